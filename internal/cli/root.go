@@ -1,0 +1,47 @@
+// Package cli implements the cirrus command line, with one file per command.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// commandConstructors lists the top-level commands. Each command's file appends
+// to it, so that a build constraint on the file decides where the command exists.
+var commandConstructors []func() *cobra.Command
+
+func registerCommand(constructor func() *cobra.Command) {
+	commandConstructors = append(commandConstructors, constructor)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "cirrus",
+		Short:         "Run services that sleep at zero cost and wake from a memory snapshot",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	for _, constructor := range commandConstructors {
+		root.AddCommand(constructor())
+	}
+	return root
+}
+
+// Execute runs the command named by os.Args and returns the process exit code.
+// The first SIGINT or SIGTERM cancels the command's context; a second one
+// terminates the process.
+func Execute() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	if err := newRootCommand().ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "cirrus:", err)
+		return 1
+	}
+	return 0
+}

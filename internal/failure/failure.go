@@ -1,0 +1,69 @@
+// Package failure defines the platform's error codes and maps each one to its
+// HTTP status, delivery state and message.
+package failure
+
+import "net/http"
+
+// Code identifies why the platform, and not the app, answered a request.
+// The numeric values travel in session frames, so they never change.
+type Code uint8
+
+// The codes. None is the zero value and means success.
+const (
+	None Code = iota
+	ServiceNotFound
+	ConcurrencyLimit
+	QueueFull
+	WakeTimeout
+	RestoreFailed
+	NoCapacity
+	Unavailable
+	InstanceFailed
+	HostLost
+	DeadlineExceeded
+)
+
+// Values of the Cirrus-Delivery header.
+const (
+	DeliveryNone    = "none"
+	DeliveryUnknown = "unknown"
+)
+
+// Description is what a client is told about a Code.
+type Description struct {
+	Name       string // value of Cirrus-Error
+	Status     int
+	Delivery   string // value of Cirrus-Delivery
+	RetryAfter bool
+	Message    string
+}
+
+var descriptions = [...]Description{
+	ServiceNotFound:  {"service_not_found", http.StatusNotFound, DeliveryNone, false, "no service is deployed at this host name"},
+	ConcurrencyLimit: {"concurrency_limit", http.StatusTooManyRequests, DeliveryNone, true, "the service is at its max_concurrency"},
+	QueueFull:        {"queue_full", http.StatusServiceUnavailable, DeliveryNone, true, "the buffer of requests waiting for an instance is full"},
+	WakeTimeout:      {"wake_timeout", http.StatusServiceUnavailable, DeliveryNone, true, "no instance became ready within the wake timeout"},
+	RestoreFailed:    {"restore_failed", http.StatusServiceUnavailable, DeliveryNone, true, "the service could not be restored from its snapshot"},
+	NoCapacity:       {"no_capacity", http.StatusServiceUnavailable, DeliveryNone, true, "no host has capacity for another instance"},
+	Unavailable:      {"unavailable", http.StatusServiceUnavailable, DeliveryNone, true, "no host can admit requests for this service"},
+	InstanceFailed:   {"instance_failed", http.StatusBadGateway, DeliveryUnknown, true, "the instance failed before it responded"},
+	HostLost:         {"host_lost", http.StatusBadGateway, DeliveryUnknown, true, "the connection to the host was lost before a response"},
+	DeadlineExceeded: {"deadline_exceeded", http.StatusGatewayTimeout, DeliveryUnknown, true, "the request exceeded the service's deadline"},
+}
+
+// Describe returns the description of c. A code that this version does not
+// define is described as HostLost, which makes no claim about delivery.
+func (c Code) Describe() Description {
+	if c == None || int(c) >= len(descriptions) {
+		return descriptions[HostLost]
+	}
+	return descriptions[c]
+}
+
+// String returns the stable name of c.
+func (c Code) String() string {
+	if c == None {
+		return "none"
+	}
+	return c.Describe().Name
+}
