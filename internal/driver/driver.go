@@ -1,0 +1,154 @@
+// Package driver defines how a host turns an artifact into a snapshot and a
+// snapshot into a running instance. The interface assumes nothing about the
+// isolation technology: package process implements it with Linux namespaces,
+// and a microVM driver could implement it with vsock connections.
+package driver
+
+import (
+	"context"
+	"time"
+)
+
+// Driver builds and restores snapshots. All methods are safe for concurrent use.
+type Driver interface {
+	// CompatibilityClass identifies the CPU, kernel and snapshot format. A
+	// snapshot restores only on a driver of the class that built it. The value
+	// is a valid file name.
+	CompatibilityClass() string
+
+	// BuildSnapshot boots the app, waits for readiness, sends the warm-up
+	// requests, checkpoints it into spec.OutputDirectory and verifies one
+	// restore. A failure caused by the app is a *BuildError.
+	BuildSnapshot(ctx context.Context, spec BuildSpec) error
+
+	// VerifySnapshot reads the whole snapshot in directory and checks its
+	// version, class and checksums. It returns ErrCorruptSnapshot on a mismatch.
+	VerifySnapshot(directory string) error
+
+	// Restore starts an instance. It returns as soon as the instance accepts
+	// connections, which can be before the app runs: see Instance.Restored.
+	// ctx bounds only this call. It returns ErrCorruptSnapshot or ErrNoCapacity
+	// where those apply. The first restore of a directory verifies it.
+	Restore(ctx context.Context, spec RestoreSpec) (Instance, error)
+
+	// ForgetSnapshot drops what the driver has cached for directory. Call it
+	// when the directory is deleted or replaced. Instances keep running.
+	ForgetSnapshot(directory string)
+
+	// ReadMemory reports the real memory use of the machine. It is cheap enough
+	// to call for every restore.
+	ReadMemory() Memory
+
+	// ExtendSurvival arms a kernel timer that kills every instance after
+	// timeout, even if this process is stopped. Each call replaces the previous
+	// deadline, and there is none before the first call. After an expiry,
+	// Restore returns ErrSurvivalExpired until the next call.
+	ExtendSurvival(timeout time.Duration) error
+
+	// ListIsolationGaps returns the guarantees that this driver cannot enforce
+	// on this machine.
+	ListIsolationGaps() []IsolationGap
+
+	// Close kills every instance and releases the driver's resources.
+	Close() error
+}
+
+// Instance is one restored copy of an app. All methods are safe for concurrent use.
+type Instance interface {
+	// Connect returns a non-blocking, close-on-exec stream socket connected to
+	// the app's port, which the caller owns. It does not block, so an event loop
+	// may call it. The handshake can still be in progress, in which case a write
+	// returns EAGAIN until the socket is writable, and a refusal surfaces as an
+	// error of the first read or write. Bytes written before Restored is closed
+	// wait in the kernel. It returns ErrInstanceExited after the exit.
+	Connect() (fd int, err error)
+
+	// Restored is closed once the app's code may run. It is never closed if the
+	// restore fails: then Exited is closed, ExitError wraps ErrRestoreFailed,
+	// and the app has read no byte from any connection.
+	Restored() <-chan struct{}
+
+	// Exited is closed when every process of the instance has ended.
+	Exited() <-chan struct{}
+
+	// ExitError describes the exit, after Exited is closed. It is nil if the
+	// exit followed a call to Stop.
+	ExitError() error
+
+	// Stop sends SIGTERM, and SIGKILL after gracePeriod; zero kills at once. It
+	// does not block, and may be called repeatedly.
+	Stop(gracePeriod time.Duration)
+}
+
+// DefaultGracePeriod is the time between SIGTERM and SIGKILL at an idle release.
+const DefaultGracePeriod = 2 * time.Second
+
+// Limits bounds the resources of one instance. A zero field selects the
+// driver's default.
+type Limits struct {
+	MemoryBytes   int64 // includes the files that the instance writes
+	CPUMillicores int
+	MaxTasks      int // processes and threads
+}
+
+// LogSink receives the interleaved stdout and stderr of one instance, in chunks
+// that need not end at a line boundary. The driver bounds the byte rate and
+// never calls it concurrently for one instance. It must not block or retain chunk.
+type LogSink func(chunk []byte)
+
+// BuildSpec describes the snapshot to build.
+type BuildSpec struct {
+	// ArtifactDirectory holds the app's files, and is never modified. The app
+	// runs as another user: the directory and its contents must be readable by
+	// all (0755 and 0644), while its parents may be private.
+	ArtifactDirectory string
+	// OutputDirectory is an existing, empty directory. On success it holds only
+	// regular files, already fsynced, and may be renamed or copied to other hosts.
+	OutputDirectory string
+
+	Command     []string
+	Environment []string // KEY=VALUE; the driver adds PORT, and defaults for PATH and HOME
+	Limits      Limits
+
+	// ReadinessPath is polled with GET until its status is below 400. If it is
+	// empty, the app is ready when it accepts a connection.
+	ReadinessPath string
+	// WarmupPaths are requested with GET, in order, before the checkpoint.
+	WarmupPaths []string
+	// AfterRestorePath, if set, is requested with POST after every restore and
+	// before any other request. A status of 400 or above fails the restore.
+	AfterRestorePath string
+	// BootTimeout bounds readiness and warm-up. Zero selects the driver's default.
+	BootTimeout time.Duration
+
+	Log LogSink // optional
+}
+
+// RestoreSpec describes the instance to start.
+type RestoreSpec struct {
+	SnapshotDirectory string
+	// ArtifactDirectory has the same contents as at the build, at any path. It
+	// must exist until the instance exits.
+	ArtifactDirectory string
+	Limits            Limits
+	Log               LogSink // optional
+}
+
+// Memory is the memory that instances can use on this machine.
+type Memory struct {
+	TotalBytes int64
+	// HeadroomBytes is the available memory above the driver's reserve. Restore
+	// returns ErrNoCapacity when it is zero.
+	HeadroomBytes int64
+}
+
+// IsolationGap is one guarantee that a driver cannot enforce.
+type IsolationGap struct {
+	Guarantee string // for example "memory, CPU and process limits"
+	Cause     string
+	Remedy    string
+}
+
+func (g IsolationGap) String() string {
+	return "cannot enforce " + g.Guarantee + ": " + g.Cause + "; " + g.Remedy
+}
