@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// defaultPorts differ by role so that one machine can run a node of each.
+var defaultPorts = map[pki.Role]struct{ cluster, admin int }{
+	pki.RoleController: {7401, 7409},
+	pki.RoleRouter:     {7411, 7419},
+	pki.RoleHost:       {7421, 7429},
+}
+
+// addNodeFlags defines the flags that every role has.
+func addNodeFlags(command *cobra.Command, config *node.Config, role pki.Role) {
+	hostname, _ := os.Hostname()
+	flags := command.Flags()
+	flags.StringVar(&config.DataDir, "data-dir", "/var/lib/cirrus/"+string(role), "directory for the node's credentials and data")
+	flags.StringVar(&config.Name, "name", "", "node name (default: the name in the node's certificate)")
+	flags.StringVar(&config.Machine, "machine", hostname, "name of the machine; nodes with the same value fail together")
+	flags.StringVar(&config.Zone, "zone", "", "name of the availability zone")
+	flags.StringVar(&config.ClusterListen, "cluster-listen", fmt.Sprintf(":%d", defaultPorts[role].cluster), "address for calls from other nodes")
+	flags.StringVar(&config.AdminListen, "admin-listen", fmt.Sprintf("127.0.0.1:%d", defaultPorts[role].admin), "address for metrics, health and pprof; empty disables them")
+	flags.StringVar(&config.AdvertiseHost, "advertise-host", hostname, "host name or IP address at which other nodes reach this one")
+	flags.StringSliceVar(&config.Controllers, "controllers", nil, "--cluster-listen addresses of the controllers")
+	flags.String("log-level", "info", "debug, info, warn or error")
+}
+
+// runNode sets up logging, opens the data directory (which sets
+// config.Identity) and calls run, which returns when the node has stopped.
+func runNode(command *cobra.Command, config *node.Config, role pki.Role, run func(context.Context) error) (err error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(command.Flag("log-level").Value.String())); err != nil {
+		return fmt.Errorf("--log-level: %w", err)
+	}
+	if config.DataDir, err = filepath.Abs(config.DataDir); err != nil {
+		return fmt.Errorf("--data-dir: %w", err)
+	}
+	unlock, err := config.Open(role)
+	if err != nil {
+		return err
+	}
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Name))
+	return errors.Join(run(command.Context()), unlock())
+}
