@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/node"
 )
 
 // commandConstructors lists the top-level commands. Each command's file appends
@@ -36,9 +38,18 @@ func newRootCommand() *cobra.Command {
 // The first SIGINT or SIGTERM cancels the command's context; a second one
 // terminates the process.
 func Execute() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	context.AfterFunc(ctx, stop)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	go func() {
+		var cause error
+		if <-signals == os.Interrupt {
+			cause = node.ErrInterrupted
+		}
+		signal.Stop(signals)
+		cancel(cause)
+	}()
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "cirrus:", err)
 		return 1

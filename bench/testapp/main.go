@@ -1,0 +1,80 @@
+// Command testapp is the ordinary net/http server that tests and benchmarks deploy.
+//
+// Environment: PORT; VERSION, reported by /info and the App-Version header;
+// HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
+// "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT.
+// It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1 and h2c.
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"hash/crc32"
+	"log"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+)
+
+type app struct {
+	bootID       string
+	version      string
+	logsRequests bool
+	heap         []byte
+	heapChecksum uint32
+
+	mutex           sync.Mutex
+	requestCount    int
+	activeCount     int
+	peakActiveCount int
+}
+
+func main() {
+	heapMegabytes, _ := strconv.Atoi(os.Getenv("HEAP_MB"))
+	keepAliveTimeout, _ := time.ParseDuration(os.Getenv("KEEP_ALIVE_TIMEOUT"))
+	a := &app{
+		bootID:       rand.Text(),
+		version:      os.Getenv("VERSION"),
+		logsRequests: os.Getenv("LOG_REQUESTS") == "1",
+		heap:         make([]byte, heapMegabytes<<20),
+	}
+	rand.Read(a.heap)
+	a.heapChecksum = crc32.ChecksumIEEE(a.heap)
+	fmt.Println("boot", a.bootID)
+
+	protocols := &http.Protocols{}
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{Addr: ":" + os.Getenv("PORT"), Handler: a.countRequests(a.buildRoutes()), Protocols: protocols, IdleTimeout: keepAliveTimeout}
+	log.Fatal(server.ListenAndServe())
+}
+
+func (a *app) countRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Form = r.URL.Query() // FormValue must not consume the body.
+		a.mutex.Lock()
+		a.requestCount++
+		a.activeCount++
+		activeCount := a.activeCount
+		a.peakActiveCount = max(a.peakActiveCount, activeCount)
+		a.mutex.Unlock()
+		a.logEvent("begin", r)
+		defer func() {
+			a.logEvent("end", r)
+			a.mutex.Lock()
+			a.activeCount--
+			a.mutex.Unlock()
+		}()
+		w.Header().Set("App-Version", a.version)
+		w.Header().Set("App-Active-Count", strconv.Itoa(activeCount))
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (a *app) logEvent(event string, r *http.Request) {
+	if id := r.FormValue("id"); a.logsRequests && id != "" {
+		fmt.Println(event, id, time.Now().UnixNano())
+	}
+}
