@@ -1,0 +1,194 @@
+// Package dircache stores immutable directories by key. A directory appears
+// atomically and durably, is filled once however many callers ask for it, and
+// is never collected while a handle to it is open. A directory without a handle
+// costs no memory.
+package dircache
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/internal/atomicfile"
+)
+
+// temporaryName is the subdirectory for entries that are being filled or removed.
+const temporaryName = ".temporary"
+
+const maxKeyLength = 200
+
+// ErrNotFound means that the cache has no directory for a key.
+var ErrNotFound = errors.New("not stored on this host")
+
+// Cache is a set of directories under one root. It is safe for concurrent use.
+type Cache struct {
+	root     string
+	onRemove func(path string)
+	fills    singleflight.Group
+
+	mutex        sync.Mutex
+	handleCounts map[string]int
+}
+
+// Handle keeps a directory from being collected until Release.
+type Handle struct {
+	Path  string
+	key   string
+	cache *Cache
+}
+
+// Open creates root if needed and discards what an earlier process left
+// unfinished. onRemove, if not nil, is told the path of each removed directory.
+func Open(root string, onRemove func(path string)) (*Cache, error) {
+	temporary := filepath.Join(root, temporaryName)
+	if err := errors.Join(os.RemoveAll(temporary), atomicfile.MkdirAll(temporary, 0o700)); err != nil {
+		return nil, fmt.Errorf("open cache %s: %w", root, err)
+	}
+	return &Cache{root: root, onRemove: onRemove, handleCounts: map[string]int{}}, nil
+}
+
+func (c *Cache) newHandle(key string) (Handle, error) {
+	if key == "" || len(key) > maxKeyLength || key[0] == '.' || strings.ContainsAny(key, "/\x00") {
+		return Handle{}, fmt.Errorf("cache key %q is not a valid file name", key)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.handleCounts[key]++
+	return Handle{Path: c.root + "/" + key, key: key, cache: c}, nil
+}
+
+// Release ends the handle. Call it once.
+func (h Handle) Release() {
+	h.cache.mutex.Lock()
+	defer h.cache.mutex.Unlock()
+	if h.cache.handleCounts[h.key]--; h.cache.handleCounts[h.key] == 0 {
+		delete(h.cache.handleCounts, h.key)
+	}
+}
+
+// Touch sets the directory's modification time, which Collect passes to its predicate.
+func (h Handle) Touch() error {
+	return os.Chtimes(h.Path, time.Time{}, time.Now())
+}
+
+// Get returns the directory of key, or ErrNotFound. It never waits for a fill.
+func (c *Cache) Get(key string) (Handle, error) {
+	return c.GetOrFill(context.Background(), key, nil)
+}
+
+// GetOrFill returns the directory of key. If it is missing, fill writes and
+// fsyncs its contents in an empty directory. Concurrent callers share one fill
+// and its error. The end of ctx ends only this caller's wait.
+func (c *Cache) GetOrFill(ctx context.Context, key string, fill func(directory string) error) (Handle, error) {
+	handle, err := c.newHandle(key)
+	if err != nil {
+		return Handle{}, err
+	}
+	if _, err = os.Stat(handle.Path); errors.Is(err, fs.ErrNotExist) {
+		err = c.waitForFill(ctx, handle.Path, fill)
+	}
+	if err != nil {
+		handle.Release()
+		return Handle{}, err
+	}
+	return handle, nil
+}
+
+func (c *Cache) waitForFill(ctx context.Context, path string, fill func(string) error) error {
+	if fill == nil {
+		return ErrNotFound
+	}
+	select {
+	case result := <-c.fills.DoChan(path, func() (any, error) { return nil, c.create(path, fill) }):
+		return result.Err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (c *Cache) create(path string, fill func(string) error) error {
+	if _, err := os.Stat(path); err == nil {
+		return nil // Another fill ended between the caller's check and this one's start.
+	}
+	temporary := c.newTemporaryPath()
+	defer os.RemoveAll(temporary)
+	// Instances run as other users, so the mode must not depend on the umask. The root is private.
+	if err := errors.Join(os.Mkdir(temporary, 0o755), os.Chmod(temporary, 0o755)); err != nil {
+		return err
+	}
+	if err := fill(temporary); err != nil {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(temporary); err != nil {
+		return err
+	}
+	if err := os.Rename(temporary, path); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(c.root)
+}
+
+func (c *Cache) newTemporaryPath() string {
+	return filepath.Join(c.root, temporaryName, rand.Text())
+}
+
+// Remove deletes the directory of key even if handles to it are open.
+func (c *Cache) Remove(key string) error {
+	return c.removeIf(key, func(time.Time) bool { return true })
+}
+
+// ListKeys returns the key of every stored directory.
+func (c *Cache) ListKeys() ([]string, error) {
+	entries, err := os.ReadDir(c.root)
+	keys := make([]string, 0, len(entries))
+	for _, entry := range entries {
+		if entry.Name() != temporaryName {
+			keys = append(keys, entry.Name())
+		}
+	}
+	return keys, err
+}
+
+// Collect deletes each directory that has no open handle and for which
+// isGarbage is true. isGarbage runs under the cache's mutex.
+func (c *Cache) Collect(isGarbage func(key string, modified time.Time) bool) error {
+	keys, err := c.ListKeys()
+	for _, key := range keys {
+		err = errors.Join(err, c.removeIf(key, func(modified time.Time) bool {
+			return c.handleCounts[key] == 0 && isGarbage(key, modified)
+		}))
+	}
+	return err
+}
+
+func (c *Cache) removeIf(key string, shouldRemove func(modified time.Time) bool) error {
+	path, temporary := filepath.Join(c.root, key), c.newTemporaryPath()
+	// The rename happens under the mutex, so a new handle either prevents it or
+	// finds the directory missing. The slow deletion happens outside.
+	c.mutex.Lock()
+	info, err := os.Stat(path)
+	isRemoved := err == nil && shouldRemove(info.ModTime())
+	if isRemoved {
+		err = os.Rename(path, temporary)
+	}
+	c.mutex.Unlock()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil || !isRemoved {
+		return err
+	}
+	if c.onRemove != nil {
+		c.onRemove(path)
+	}
+	return os.RemoveAll(temporary)
+}

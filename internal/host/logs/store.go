@@ -1,0 +1,162 @@
+// Package logs keeps the recent output of each service in two bounded files.
+// Writers never wait for the disk, and a service with no unwritten output and
+// no follower costs no memory and no descriptor.
+package logs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// segmentSize bounds each of a service's two files, its unwritten output and
+	// the backlog of each follower.
+	segmentSize = 512 << 10
+	flushDelay  = 100 * time.Millisecond
+
+	formatDirectory = "v1"
+	currentSuffix   = ".log"
+	previousSuffix  = ".old"
+)
+
+// Store holds the logs of one host. It is safe for concurrent use.
+type Store struct {
+	directory string
+
+	// fileMutex is held while files are read or changed, and is taken before mutex.
+	fileMutex sync.Mutex
+
+	mutex            sync.Mutex
+	unwritten        map[string]*buffer
+	followers        map[string][]*Follower
+	isFlushScheduled bool
+}
+
+// Open returns the store under directory, which it creates if needed.
+func Open(directory string) (*Store, error) {
+	directory = filepath.Join(directory, formatDirectory)
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("open log store: %w", err)
+	}
+	return &Store{directory: directory, unwritten: map[string]*buffer{}, followers: map[string][]*Follower{}}, nil
+}
+
+func (s *Store) formatPath(serviceKey, suffix string) string {
+	return filepath.Join(s.directory, filepath.Base(serviceKey)+suffix)
+}
+
+// appendEncoded adds one encoded entry to the log of a service.
+func (s *Store) appendEncoded(serviceKey string, encoded []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unwritten[serviceKey] == nil {
+		s.unwritten[serviceKey] = &buffer{}
+	}
+	s.unwritten[serviceKey].add(encoded)
+	for _, follower := range s.followers[serviceKey] {
+		follower.backlog.add(encoded)
+		select {
+		case follower.changed <- struct{}{}:
+		default:
+		}
+	}
+	if !s.isFlushScheduled {
+		s.isFlushScheduled = true
+		time.AfterFunc(flushDelay, s.Flush)
+	}
+}
+
+// Flush writes all buffered output to its files. Output that the disk refuses is dropped.
+func (s *Store) Flush() {
+	s.mutex.Lock()
+	s.isFlushScheduled = false
+	serviceKeys := slices.Collect(maps.Keys(s.unwritten))
+	s.mutex.Unlock()
+	var lastError error
+	for _, serviceKey := range serviceKeys {
+		if err := s.flushService(serviceKey); err != nil {
+			lastError = err
+		}
+	}
+	if lastError != nil {
+		slog.Warn("dropped service output that could not be written", "error", lastError)
+	}
+}
+
+func (s *Store) flushService(serviceKey string) error {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	s.mutex.Lock()
+	unwritten := s.unwritten[serviceKey]
+	delete(s.unwritten, serviceKey)
+	s.mutex.Unlock()
+	if unwritten == nil {
+		return nil
+	}
+	data, path := unwritten.take(), s.formatPath(serviceKey, currentSuffix)
+	var size int64
+	if info, err := os.Stat(path); err == nil {
+		size = info.Size()
+	}
+	if size > 0 && size+int64(len(data)) > segmentSize {
+		if err := os.Rename(path, s.formatPath(serviceKey, previousSuffix)); err != nil {
+			return err
+		}
+		size = 0
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err != nil {
+		err = errors.Join(err, file.Truncate(size)) // A partial line would merge with the next one.
+	}
+	return errors.Join(err, file.Close())
+}
+
+// Read returns the stored entries of a service, oldest first, and a follower
+// that receives exactly the later ones. The caller closes the follower.
+func (s *Store) Read(serviceKey string) ([]Entry, *Follower, error) {
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	var entries []Entry
+	for _, suffix := range []string{previousSuffix, currentSuffix} {
+		data, err := os.ReadFile(s.formatPath(serviceKey, suffix))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, nil, fmt.Errorf("read log of service %q: %w", serviceKey, err)
+		}
+		entries = appendDecoded(entries, data)
+	}
+	follower := &Follower{store: s, serviceKey: serviceKey, changed: make(chan struct{}, 1)}
+	var unwritten []byte
+	s.mutex.Lock()
+	if pending := s.unwritten[serviceKey]; pending != nil {
+		unwritten = pending.data // Writers only append, so these bytes do not change.
+	}
+	s.followers[serviceKey] = append(s.followers[serviceKey], follower)
+	s.mutex.Unlock()
+	return appendDecoded(entries, unwritten), follower, nil
+}
+
+// Collect deletes each file for which isGarbage is true.
+func (s *Store) Collect(isGarbage func(serviceKey string, modified time.Time) bool) error {
+	files, err := os.ReadDir(s.directory)
+	for _, file := range files {
+		serviceKey := strings.TrimSuffix(file.Name(), filepath.Ext(file.Name()))
+		s.fileMutex.Lock()
+		if info, statError := file.Info(); statError == nil && isGarbage(serviceKey, info.ModTime()) {
+			err = errors.Join(err, os.Remove(filepath.Join(s.directory, file.Name())))
+		}
+		s.fileMutex.Unlock()
+	}
+	return err
+}
