@@ -17,23 +17,24 @@ type Driver interface {
 	CompatibilityClass() string
 
 	// BuildSnapshot boots the app, waits for readiness, sends the warm-up
-	// requests, checkpoints it into spec.OutputDirectory and verifies one
+	// requests, checkpoints it into spec.OutputPath and verifies one
 	// restore. A failure caused by the app is a *BuildError.
 	BuildSnapshot(ctx context.Context, spec BuildSpec) error
 
-	// VerifySnapshot reads the whole snapshot in directory and checks its
-	// version, class and checksums. It returns ErrCorruptSnapshot on a mismatch.
-	VerifySnapshot(directory string) error
+	// OpenSnapshot reads the whole file at path and verifies its version, class
+	// and checksums. It returns ErrCorruptSnapshot on a mismatch. path must name
+	// the same file until the Snapshot is closed, and may be /proc/self/fd/N.
+	OpenSnapshot(path string) (Snapshot, error)
 
 	// Restore starts an instance. It returns as soon as the instance accepts
 	// connections, which can be before the app runs: see Instance.Restored.
 	// ctx bounds only this call. It returns ErrCorruptSnapshot or ErrNoCapacity
-	// where those apply. The first restore of a directory verifies it.
+	// where those apply.
 	Restore(ctx context.Context, spec RestoreSpec) (Instance, error)
 
-	// ForgetSnapshot drops what the driver has cached for directory. Call it
-	// when the directory is deleted or replaced. Instances keep running.
-	ForgetSnapshot(directory string)
+	// SetDormantServiceCount reports how many services could wake on this host,
+	// so that the driver can prepare for a burst in which some of them do.
+	SetDormantServiceCount(count int)
 
 	// ReadMemory reports the real memory use of the machine. It is cheap enough
 	// to call for every restore.
@@ -50,6 +51,15 @@ type Driver interface {
 	ListIsolationGaps() []IsolationGap
 
 	// Close kills every instance and releases the driver's resources.
+	Close() error
+}
+
+// Snapshot is a verified snapshot file. It holds no descriptor and little
+// memory, so keep it open while its service is dormant: OpenSnapshot is too
+// slow for the wake path.
+type Snapshot interface {
+	// Close releases what the driver derived from the file, once the last
+	// instance of the snapshot has exited.
 	Close() error
 }
 
@@ -102,9 +112,10 @@ type BuildSpec struct {
 	// runs as another user: the directory and its contents must be readable by
 	// all (0755 and 0644), while its parents may be private.
 	ArtifactDirectory string
-	// OutputDirectory is an existing, empty directory. On success it holds only
-	// regular files, already fsynced, and may be renamed or copied to other hosts.
-	OutputDirectory string
+	// OutputPath names the file to create or truncate, and may be
+	// /proc/self/fd/N. The snapshot is that one file, which may be renamed or
+	// copied to other hosts. The caller makes it durable.
+	OutputPath string
 
 	Command     []string
 	Environment []string // KEY=VALUE; the driver adds PORT, and defaults for PATH and HOME
@@ -126,7 +137,7 @@ type BuildSpec struct {
 
 // RestoreSpec describes the instance to start.
 type RestoreSpec struct {
-	SnapshotDirectory string
+	Snapshot Snapshot // from OpenSnapshot of the same driver
 	// ArtifactDirectory has the same contents as at the build, at any path. It
 	// must exist until the instance exits.
 	ArtifactDirectory string
