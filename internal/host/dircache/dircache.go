@@ -146,8 +146,21 @@ func (c *Cache) Remove(key string) error {
 	return c.removeIf(key, func(time.Time) bool { return true })
 }
 
-// ListKeys returns the key of every stored directory.
-func (c *Cache) ListKeys() ([]string, error) {
+// RemoveUnused deletes the directory of key unless a handle to it is open.
+func (c *Cache) RemoveUnused(key string) error {
+	return c.removeIf(key, func(time.Time) bool { return c.handleCounts[key] == 0 })
+}
+
+// Contains reports whether the directory of key is stored.
+func (c *Cache) Contains(key string) bool {
+	handle, err := c.Get(key)
+	if err == nil {
+		handle.Release()
+	}
+	return err == nil
+}
+
+func (c *Cache) listKeys() ([]string, error) {
 	entries, err := os.ReadDir(c.root)
 	keys := make([]string, 0, len(entries))
 	for _, entry := range entries {
@@ -161,7 +174,7 @@ func (c *Cache) ListKeys() ([]string, error) {
 // Collect deletes each directory that has no open handle and for which
 // isGarbage is true. isGarbage runs under the cache's mutex.
 func (c *Cache) Collect(isGarbage func(key string, modified time.Time) bool) error {
-	keys, err := c.ListKeys()
+	keys, err := c.listKeys()
 	for _, key := range keys {
 		err = errors.Join(err, c.removeIf(key, func(modified time.Time) bool {
 			return c.handleCounts[key] == 0 && isGarbage(key, modified)
