@@ -1,0 +1,65 @@
+package stub
+
+import "golang.org/x/sys/unix"
+
+// Return sends descriptors to the host, where Channel.Run returns them. They
+// stay open in the stub.
+func (p *Program) Return(descriptors ...any) {
+	size := cmsgHeaderSize + 4*len(descriptors)
+	rights := p.Words(size, unix.SOL_SOCKET|unix.SCM_RIGHTS<<32)
+	numbers := p.Buffer(4 * len(descriptors)) // adjacent to the cmsghdr
+	for index, descriptor := range descriptors {
+		p.Store(numbers.Add(4*index), descriptor)
+	}
+	header := p.Words(0, 0, p.Words([]byte{messageDescriptors}, 1), 1, rights, size, 0)
+	p.Call("return descriptors", unix.SYS_SENDMSG, Control(), header, 0)
+}
+
+// Reply completes the host's Channel.Wait. Channel.Run appends it by itself.
+func (p *Program) Reply() {
+	p.Call("reply", unix.SYS_WRITE, Control(), []byte{messageReply}, 1)
+}
+
+// MoveControl renumbers the control descriptor.
+func (p *Program) MoveControl(descriptor int) {
+	p.Call("move the control descriptor", unix.SYS_DUP3, Control(), descriptor, unix.O_CLOEXEC)
+	p.Call("close the old control descriptor", unix.SYS_CLOSE, Control())
+	p.Store(Address(controlVariable), descriptor)
+}
+
+// Fork creates a process that continues at child, and returns its pid.
+func (p *Program) Fork(child Value) Value {
+	pid := p.CallResult("fork", unix.SYS_CLONE, unix.SIGCHLD)
+	p.JumpIfEqual(pid, 0, child)
+	return pid
+}
+
+// ReapUntil makes the process behave as the init of a pid namespace, and never
+// continues. It reaps every child and forwards SIGHUP, SIGINT, SIGTERM, SIGUSR1
+// and SIGUSR2 to pid. When pid ends, it exits with pid's exit status, or with
+// 128 plus the number of the signal that killed pid.
+func (p *Program) ReapUntil(pid any) {
+	const childExited = 1 // CLD_EXITED
+	var signalSet uint64
+	for _, signal := range []unix.Signal{unix.SIGCHLD, unix.SIGHUP, unix.SIGINT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2} {
+		signalSet |= 1 << (signal - 1)
+	}
+	info := p.Buffer(128)
+	code, child, status := info.Add(8), info.Add(16), info.Add(24)
+	reap, sleep, exit := p.NewLabel(), p.NewLabel(), p.NewLabel()
+
+	p.Bind(reap)
+	p.Call("reap a child", unix.SYS_WAITID, unix.P_ALL, 0, info, unix.WEXITED|unix.WNOHANG|unix.WALL, 0)
+	p.JumpIfEqual(child.Load(), 0, sleep)
+	p.JumpIfNotEqual(child.Load(), pid, reap)
+	p.JumpIfEqual(code.Load(), childExited, exit)
+	p.StoreSum(status, status.Load(), 128)
+	p.Bind(exit)
+	p.Call("exit", unix.SYS_EXIT_GROUP, status.Load())
+
+	p.Bind(sleep)
+	signal := p.Try("wait for a signal", unix.SYS_RT_SIGTIMEDWAIT, p.Words(signalSet), 0, 0, 8)
+	p.JumpIfEqual(signal, unix.SIGCHLD, reap)
+	p.Try("forward a signal", unix.SYS_KILL, pid, signal)
+	p.Jump(sleep)
+}
