@@ -12,10 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The one-byte messages from the stub. A failure record is told apart by its size.
+// The first byte of a message from the stub. A failure record has no such byte,
+// and is identified by its size.
 const (
 	messageReply       = 1
 	messageDescriptors = 2
+	messageOutput      = 3
+
+	outputHeaderSize = failureRecordSize + 1
+	maxOutputSize    = 256
 )
 
 // ErrClosed means that every process has closed the stub's end of a Channel,
@@ -28,6 +33,7 @@ type Channel struct {
 	file    *os.File
 	socket  syscall.RawConn
 	current *Program // the last program sent, which describes failures
+	output  []byte
 }
 
 // NewChannel returns a channel and the end to pass to the stub at
@@ -56,14 +62,22 @@ func (c *Channel) Close() error { return c.file.Close() }
 // Received(0), Received(1) and so on. It returns the descriptors that the
 // program passed to Return. A failed instruction yields a *StepError.
 func (c *Channel) Run(ctx context.Context, program *Program, descriptors ...int) ([]int, error) {
-	program = program.Clone()
-	program.Reply()
-	program.Jump(Address(serveAddress))
-	if err := c.Start(program, descriptors...); err != nil {
+	if err := c.Send(program, descriptors...); err != nil {
 		return nil, err
 	}
 	return c.Wait(ctx)
 }
+
+// Send is the first half of Run, and Wait is the second.
+func (c *Channel) Send(program *Program, descriptors ...int) error {
+	program = program.Clone()
+	program.Reply()
+	program.Serve()
+	return c.Start(program, descriptors...)
+}
+
+// Output returns what the last Wait received from ReturnBytes, concatenated.
+func (c *Channel) Output() []byte { return c.output }
 
 // Start sends the stub's final program, in which every path must end in execve,
 // exit, ReapUntil or SignalReturn.
@@ -100,6 +114,7 @@ func (c *Channel) Start(program *Program, descriptors ...int) error {
 func (c *Channel) Wait(ctx context.Context) (descriptors []int, err error) {
 	stop := context.AfterFunc(ctx, func() { _ = c.file.SetReadDeadline(time.Unix(1, 0)) })
 	defer stop()
+	c.output = nil
 	for replied := false; !replied && err == nil; {
 		replied, err = c.receiveMessage(&descriptors)
 	}
@@ -117,7 +132,7 @@ func (c *Channel) Wait(ctx context.Context) (descriptors []int, err error) {
 
 func (c *Channel) receiveMessage(descriptors *[]int) (replied bool, err error) {
 	var (
-		message          [failureRecordSize]byte
+		message          [outputHeaderSize + maxOutputSize]byte
 		rights           [cmsgHeaderSize + 4*MaxDescriptors]byte
 		size, rightsSize int
 		flags            int
@@ -152,6 +167,9 @@ func (c *Channel) receiveMessage(descriptors *[]int) (replied bool, err error) {
 			c.current.DescribeError(failure, commandAddress)
 		}
 		return false, failure
+	}
+	if message[0] == messageOutput && size >= outputHeaderSize {
+		c.output = append(c.output, message[outputHeaderSize:size]...)
 	}
 	return message[0] == messageReply, nil
 }

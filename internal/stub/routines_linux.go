@@ -20,6 +20,18 @@ func (p *Program) Reply() {
 	p.Call("reply", unix.SYS_WRITE, Control(), []byte{messageReply}, 1)
 }
 
+// ReturnBytes sends the size bytes at address to the host, where
+// Channel.Output has them. size is at most 256.
+func (p *Program) ReturnBytes(address Value, size int) {
+	header := make([]byte, outputHeaderSize)
+	header[0] = messageOutput
+	p.Call("return bytes", unix.SYS_WRITEV, Control(), p.Words(header, len(header), address, size), 2)
+}
+
+// Serve ends the program and waits for the next one on the control descriptor.
+// A child that has duplicated its own socket onto Control() becomes a new stub.
+func (p *Program) Serve() { p.Jump(Address(serveAddress)) }
+
 // MoveControl renumbers the control descriptor.
 func (p *Program) MoveControl(descriptor int) {
 	p.Call("move the control descriptor", unix.SYS_DUP3, Control(), descriptor, unix.O_CLOEXEC)
@@ -28,8 +40,11 @@ func (p *Program) MoveControl(descriptor int) {
 }
 
 // Fork creates a process that continues at child, and returns its pid.
-func (p *Program) Fork(child Value) Value {
-	pid := p.CallResult("fork", unix.SYS_CLONE, unix.SIGCHLD)
+func (p *Program) Fork(child Value) Value { return p.ForkWithFlags(0, child) }
+
+// ForkWithFlags is Fork with CLONE_NEW* flags.
+func (p *Program) ForkWithFlags(flags uint64, child Value) Value {
+	pid := p.CallResult("fork", unix.SYS_CLONE, flags|uint64(unix.SIGCHLD))
 	p.JumpIfEqual(pid, 0, child)
 	return pid
 }
