@@ -50,6 +50,9 @@ const (
 	// ClusterServiceGetBootSpecProcedure is the fully-qualified name of the ClusterService's
 	// GetBootSpec RPC.
 	ClusterServiceGetBootSpecProcedure = "/cirrus.cluster.v1.ClusterService/GetBootSpec"
+	// ClusterServiceGetDataKeyProcedure is the fully-qualified name of the ClusterService's GetDataKey
+	// RPC.
+	ClusterServiceGetDataKeyProcedure = "/cirrus.cluster.v1.ClusterService/GetDataKey"
 	// ClusterServiceGetBlobProcedure is the fully-qualified name of the ClusterService's GetBlob RPC.
 	ClusterServiceGetBlobProcedure = "/cirrus.cluster.v1.ClusterService/GetBlob"
 	// ClusterServiceReportUsageProcedure is the fully-qualified name of the ClusterService's
@@ -81,7 +84,8 @@ type ClusterServiceClient interface {
 	// receives the shards that list it as a replica or former replica with all their
 	// services, and the services that list it as a holder with their shards.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest]) (*connect.ServerStreamForClient[v1.FeedUpdate], error)
-	// Returns the current store revision after a linearizable read.
+	// Returns the current store revision after a linearizable read, and makes the
+	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
 	// Hosts only. Fails with failed_precondition unless the caller is the home of
 	// the service's shard at epoch. Idempotent.
@@ -90,7 +94,9 @@ type ClusterServiceClient interface {
 	ReleaseFormerReplica(context.Context, *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
-	// Hosts and controllers only.
+	// Hosts only. Returns the material of the cluster's seal.Key.
+	GetDataKey(context.Context, *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error)
+	// Hosts only.
 	GetBlob(context.Context, *connect.Request[v1.GetBlobRequest]) (*connect.Response[v1.GetBlobResponse], error)
 	// Hosts only.
 	ReportUsage(context.Context, *connect.Request[v1.ReportUsageRequest]) (*connect.Response[v1.ReportUsageResponse], error)
@@ -141,6 +147,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceGetBootSpecProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetBootSpec")),
+			connect.WithClientOptions(opts...),
+		),
+		getDataKey: connect.NewClient[v1.GetDataKeyRequest, v1.GetDataKeyResponse](
+			httpClient,
+			baseURL+ClusterServiceGetDataKeyProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("GetDataKey")),
 			connect.WithClientOptions(opts...),
 		),
 		getBlob: connect.NewClient[v1.GetBlobRequest, v1.GetBlobResponse](
@@ -195,6 +207,7 @@ type clusterServiceClient struct {
 	updateHolders        *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
 	releaseFormerReplica *connect.Client[v1.ReleaseFormerReplicaRequest, v1.ReleaseFormerReplicaResponse]
 	getBootSpec          *connect.Client[v1.GetBootSpecRequest, v1.BootSpec]
+	getDataKey           *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
 	getBlob              *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
 	reportUsage          *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
 	getAcmeValue         *connect.Client[v1.GetAcmeValueRequest, v1.AcmeValue]
@@ -227,6 +240,11 @@ func (c *clusterServiceClient) ReleaseFormerReplica(ctx context.Context, req *co
 // GetBootSpec calls cirrus.cluster.v1.ClusterService.GetBootSpec.
 func (c *clusterServiceClient) GetBootSpec(ctx context.Context, req *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error) {
 	return c.getBootSpec.CallUnary(ctx, req)
+}
+
+// GetDataKey calls cirrus.cluster.v1.ClusterService.GetDataKey.
+func (c *clusterServiceClient) GetDataKey(ctx context.Context, req *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error) {
+	return c.getDataKey.CallUnary(ctx, req)
 }
 
 // GetBlob calls cirrus.cluster.v1.ClusterService.GetBlob.
@@ -271,7 +289,8 @@ type ClusterServiceHandler interface {
 	// receives the shards that list it as a replica or former replica with all their
 	// services, and the services that list it as a holder with their shards.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest], *connect.ServerStream[v1.FeedUpdate]) error
-	// Returns the current store revision after a linearizable read.
+	// Returns the current store revision after a linearizable read, and makes the
+	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
 	// Hosts only. Fails with failed_precondition unless the caller is the home of
 	// the service's shard at epoch. Idempotent.
@@ -280,7 +299,9 @@ type ClusterServiceHandler interface {
 	ReleaseFormerReplica(context.Context, *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
-	// Hosts and controllers only.
+	// Hosts only. Returns the material of the cluster's seal.Key.
+	GetDataKey(context.Context, *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error)
+	// Hosts only.
 	GetBlob(context.Context, *connect.Request[v1.GetBlobRequest]) (*connect.Response[v1.GetBlobResponse], error)
 	// Hosts only.
 	ReportUsage(context.Context, *connect.Request[v1.ReportUsageRequest]) (*connect.Response[v1.ReportUsageResponse], error)
@@ -327,6 +348,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceGetBootSpecProcedure,
 		svc.GetBootSpec,
 		connect.WithSchema(clusterServiceMethods.ByName("GetBootSpec")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceGetDataKeyHandler := connect.NewUnaryHandler(
+		ClusterServiceGetDataKeyProcedure,
+		svc.GetDataKey,
+		connect.WithSchema(clusterServiceMethods.ByName("GetDataKey")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceGetBlobHandler := connect.NewUnaryHandler(
@@ -383,6 +410,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceReleaseFormerReplicaHandler.ServeHTTP(w, r)
 		case ClusterServiceGetBootSpecProcedure:
 			clusterServiceGetBootSpecHandler.ServeHTTP(w, r)
+		case ClusterServiceGetDataKeyProcedure:
+			clusterServiceGetDataKeyHandler.ServeHTTP(w, r)
 		case ClusterServiceGetBlobProcedure:
 			clusterServiceGetBlobHandler.ServeHTTP(w, r)
 		case ClusterServiceReportUsageProcedure:
@@ -424,6 +453,10 @@ func (UnimplementedClusterServiceHandler) ReleaseFormerReplica(context.Context, 
 
 func (UnimplementedClusterServiceHandler) GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.GetBootSpec is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) GetDataKey(context.Context, *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.GetDataKey is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) GetBlob(context.Context, *connect.Request[v1.GetBlobRequest]) (*connect.Response[v1.GetBlobResponse], error) {

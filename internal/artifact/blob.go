@@ -1,0 +1,78 @@
+// Package artifact defines the stored form of an app's directory: a manifest
+// and the content-addressed blobs that it lists.
+//
+// The blobs, concatenated, are the contents of the regular files in manifest
+// order. Small files share a blob, so that 20,000 files cost about a hundred
+// uploads and fsyncs. A boundary depends only on the file before it, so a
+// change to one file changes only the blobs around it. The manifest is itself a
+// blob, and its digest names the artifact.
+package artifact
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// Limits of one artifact.
+const (
+	MaxEntryCount = 250_000
+	MaxTotalSize  = 8 << 30
+	// MaxBlobSize bounds uncompressed content. Only a manifest exceeds maxChunkSize.
+	MaxBlobSize = 48 << 20
+
+	maxChunkSize = 4 << 20
+	// parallelism bounds the blobs that one transfer holds in memory.
+	parallelism = 8
+)
+
+// FetchFunc returns the uncompressed and verified content of a blob.
+type FetchFunc func(ctx context.Context, digest string) ([]byte, error)
+
+// The constructors fail only for invalid options, and these are constants.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(parallelism))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlobSize), zstd.WithDecoderConcurrency(parallelism))
+		return decoder
+	})
+)
+
+// ComputeDigest returns the hexadecimal SHA-256 of uncompressed content.
+func ComputeDigest(content []byte) string {
+	sum := sha256.Sum256(content)
+	return hex.EncodeToString(sum[:])
+}
+
+// ValidateDigest checks the form of digest, which makes it safe as a file name.
+func ValidateDigest(digest string) error {
+	if len(digest) != 2*sha256.Size || strings.Trim(digest, "0123456789abcdef") != "" {
+		return fmt.Errorf("digest %.80q is not a SHA-256 hash in lowercase hexadecimal", digest)
+	}
+	return nil
+}
+
+// EncodeBlob returns the form in which content is transferred and stored.
+func EncodeBlob(content []byte) []byte {
+	return getEncoder().EncodeAll(content, nil)
+}
+
+// DecodeBlob is the inverse of EncodeBlob. It verifies the content against digest.
+func DecodeBlob(digest string, data []byte) ([]byte, error) {
+	content, err := getDecoder().DecodeAll(data, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress blob %s: %w", digest, err)
+	}
+	if actual := ComputeDigest(content); actual != digest {
+		return nil, fmt.Errorf("blob %s is corrupt: its content has digest %s", digest, actual)
+	}
+	return content, nil
+}

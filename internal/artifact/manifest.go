@@ -1,0 +1,176 @@
+package artifact
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"path"
+	"strings"
+)
+
+const (
+	manifestVersion = 1
+	// Linux limits.
+	maxPathLength     = 4095
+	maxFileNameLength = 255
+)
+
+// EntryType is the kind of a directory entry. Owners, times and other mode bits are not stored.
+type EntryType string
+
+// The entry types.
+const (
+	TypeDirectory  EntryType = "directory"
+	TypeFile       EntryType = "file"
+	TypeExecutable EntryType = "executable"
+	TypeSymlink    EntryType = "symlink"
+)
+
+// Entry is one file, directory or symbolic link.
+type Entry struct {
+	// Path is relative and slash-separated. Its parent is an earlier entry.
+	Path   string    `json:"path"`
+	Type   EntryType `json:"type"`
+	Size   int64     `json:"size,omitempty"`
+	Target string    `json:"target,omitempty"`
+}
+
+func (e Entry) isRegular() bool {
+	return e.Type == TypeFile || e.Type == TypeExecutable
+}
+
+// Blob identifies one part of the concatenated file contents.
+type Blob struct {
+	Digest string `json:"digest"`
+	Size   int64  `json:"size"`
+}
+
+// Manifest lists an artifact's entries and blobs.
+type Manifest struct {
+	Version int     `json:"version"`
+	Entries []Entry `json:"entries"`
+	Blobs   []Blob  `json:"blobs"`
+}
+
+// FetchManifest returns the validated manifest of the artifact with the given digest.
+func FetchManifest(ctx context.Context, fetch FetchFunc, digest string) (*Manifest, error) {
+	content, err := fetch(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
+	return ParseManifest(content)
+}
+
+// ParseManifest decodes and validates an untrusted manifest.
+func ParseManifest(content []byte) (*Manifest, error) {
+	var manifest Manifest
+	if err := json.Unmarshal(content, &manifest); err != nil {
+		return nil, fmt.Errorf("parse artifact manifest: %w", err)
+	}
+	if err := manifest.validate(); err != nil {
+		return nil, fmt.Errorf("artifact manifest: %w", err)
+	}
+	return &manifest, nil
+}
+
+// ComputeSize returns the total size of the files in bytes.
+func (m *Manifest) ComputeSize() int64 {
+	var size int64
+	for _, entry := range m.Entries {
+		size += entry.Size
+	}
+	return size
+}
+
+func (m *Manifest) validate() error {
+	if m.Version != manifestVersion {
+		return fmt.Errorf("version %d is not supported, expected %d", m.Version, manifestVersion)
+	}
+	// Every parent is a directory entry and paths are unique, so extraction never
+	// writes through a symbolic link.
+	types := make(map[string]EntryType, len(m.Entries)+1)
+	types["."] = TypeDirectory
+	for _, entry := range m.Entries {
+		if err := entry.validate(); err != nil {
+			return err
+		}
+		if types[entry.Path] != "" {
+			return fmt.Errorf("path %q occurs twice", entry.Path)
+		}
+		if types[path.Dir(entry.Path)] != TypeDirectory {
+			return fmt.Errorf("the parent of path %q is not an earlier directory entry", entry.Path)
+		}
+		types[entry.Path] = entry.Type
+	}
+	fileSize := m.ComputeSize()
+	if err := checkLimits(len(m.Entries), fileSize); err != nil {
+		return err
+	}
+	var blobSize int64
+	for _, blob := range m.Blobs {
+		if err := ValidateDigest(blob.Digest); err != nil {
+			return err
+		}
+		if blob.Size <= 0 || blob.Size > maxChunkSize {
+			return fmt.Errorf("size %d of blob %s is outside the range 1 to %d", blob.Size, blob.Digest, maxChunkSize)
+		}
+		blobSize += blob.Size
+	}
+	if blobSize != fileSize {
+		return fmt.Errorf("the blobs have %d bytes, but the files have %d", blobSize, fileSize)
+	}
+	return nil
+}
+
+func (e Entry) validate() error {
+	switch {
+	case len(e.Path) > maxPathLength || len(path.Base(e.Path)) > maxFileNameLength:
+		return fmt.Errorf("path %.80q... is too long", e.Path)
+	case !fs.ValidPath(e.Path) || strings.ContainsRune(e.Path, 0):
+		return fmt.Errorf("path %q is not a relative UTF-8 path inside the artifact", e.Path)
+	case !e.isRegular() && e.Type != TypeDirectory && e.Type != TypeSymlink:
+		return fmt.Errorf("path %q has the unknown type %.20q", e.Path, e.Type)
+	case e.Size < 0 || e.Size > MaxTotalSize || (e.Size > 0 && !e.isRegular()):
+		return fmt.Errorf("%s %q has the invalid size %d", e.Type, e.Path, e.Size)
+	case (e.Type == TypeSymlink) != (e.Target != "") || len(e.Target) > maxPathLength || strings.ContainsRune(e.Target, 0):
+		return fmt.Errorf("%s %q has the invalid target %.80q", e.Type, e.Path, e.Target)
+	}
+	return nil
+}
+
+func checkLimits(entryCount int, totalSize int64) error {
+	if entryCount > MaxEntryCount {
+		return fmt.Errorf("the app has more than the maximum of %d files and directories", MaxEntryCount)
+	}
+	if totalSize > MaxTotalSize {
+		return fmt.Errorf("the app is larger than the maximum of %d GiB", MaxTotalSize>>30)
+	}
+	return nil
+}
+
+// segment is the part of a file that one blob contains.
+type segment struct {
+	entry          *Entry
+	offset, length int64
+}
+
+// listSegments returns the segments of each blob. The sizes of blobs and files must agree.
+func (m *Manifest) listSegments() [][]segment {
+	segments := make([][]segment, len(m.Blobs))
+	entryIndex, offset := 0, int64(0)
+	for blobIndex, blob := range m.Blobs {
+		for remaining := blob.Size; remaining > 0; {
+			entry := &m.Entries[entryIndex]
+			if offset == entry.Size {
+				entryIndex, offset = entryIndex+1, 0
+				continue
+			}
+			length := min(remaining, entry.Size-offset)
+			segments[blobIndex] = append(segments[blobIndex], segment{entry, offset, length})
+			offset += length
+			remaining -= length
+		}
+	}
+	return segments
+}

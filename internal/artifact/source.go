@@ -1,0 +1,171 @@
+package artifact
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// averageChunkSize is the expected size of a blob of small files. A larger file has blobs of its own.
+	averageChunkSize = 1 << 20
+	// minimumFileWeight bounds the expected number of files in a blob, so that
+	// extraction of many tiny files is still parallel.
+	minimumFileWeight = 4 << 10
+)
+
+// ExcludeFunc reports whether to omit an entry, given its relative slash-separated path.
+type ExcludeFunc func(path string, isDirectory bool) bool
+
+// Source is a scanned directory.
+type Source struct {
+	// Digest names the artifact.
+	Digest   string
+	Manifest *Manifest
+
+	directory       string
+	manifestContent []byte
+	segments        [][]segment
+}
+
+// Scan reads and hashes directory. exclude may be nil. Symbolic links are stored
+// and not followed. Sockets, pipes and devices are omitted.
+func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, error) {
+	entries, err := listEntries(ctx, directory, exclude)
+	if err != nil {
+		return nil, fmt.Errorf("read directory %s: %w", directory, err)
+	}
+	manifest := &Manifest{Version: manifestVersion, Entries: entries, Blobs: planBlobs(entries)}
+	source := &Source{Manifest: manifest, directory: directory, segments: manifest.listSegments()}
+	err = forEachIndex(ctx, len(manifest.Blobs), func(_ context.Context, index int) error {
+		content, err := source.readBlob(index)
+		manifest.Blobs[index].Digest = ComputeDigest(content)
+		return err
+	})
+	if err == nil {
+		err = manifest.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read directory %s: %w", directory, err)
+	}
+	if source.manifestContent, err = json.Marshal(manifest); err != nil {
+		return nil, err
+	}
+	if len(source.manifestContent) > MaxBlobSize {
+		return nil, fmt.Errorf("the list of files in %s has %d bytes, above the maximum of %d", directory, len(source.manifestContent), MaxBlobSize)
+	}
+	source.Digest = ComputeDigest(source.manifestContent)
+	return source, nil
+}
+
+func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]Entry, error) {
+	var entries []Entry
+	var totalSize int64
+	fileSystem := os.DirFS(directory)
+	err := fs.WalkDir(fileSystem, ".", func(path string, item fs.DirEntry, err error) error {
+		if err != nil || path == "." {
+			return err
+		}
+		if exclude != nil && exclude(path, item.IsDir()) {
+			if item.IsDir() {
+				return fs.SkipDir
+			}
+			return nil
+		}
+		entry, err := describeEntry(fileSystem, path, item)
+		if err != nil || entry.Type == "" {
+			return err
+		}
+		entries = append(entries, entry)
+		totalSize += entry.Size
+		if err := checkLimits(len(entries), totalSize); err != nil {
+			return err
+		}
+		return ctx.Err()
+	})
+	return entries, err
+}
+
+// describeEntry returns an Entry without Type for a special file.
+func describeEntry(fileSystem fs.FS, path string, item fs.DirEntry) (Entry, error) {
+	switch {
+	case item.IsDir():
+		return Entry{Path: path, Type: TypeDirectory}, nil
+	case item.Type() == fs.ModeSymlink:
+		target, err := fs.ReadLink(fileSystem, path)
+		return Entry{Path: path, Type: TypeSymlink, Target: filepath.ToSlash(target)}, err
+	case !item.Type().IsRegular():
+		return Entry{}, nil
+	}
+	info, err := item.Info()
+	if err != nil {
+		return Entry{}, err
+	}
+	// Windows has no execute bit, and a cross-compiled binary must still run.
+	if info.Mode()&0o111 != 0 || runtime.GOOS == "windows" {
+		return Entry{Path: path, Type: TypeExecutable, Size: info.Size()}, nil
+	}
+	return Entry{Path: path, Type: TypeFile, Size: info.Size()}, nil
+}
+
+// planBlobs returns the blobs with their sizes and without digests.
+func planBlobs(entries []Entry) []Blob {
+	var blobs []Blob
+	var pendingSize int64
+	flushPending := func() {
+		for pendingSize > 0 {
+			size := min(pendingSize, maxChunkSize)
+			blobs = append(blobs, Blob{Size: size})
+			pendingSize -= size
+		}
+	}
+	for _, entry := range entries {
+		if entry.Size >= averageChunkSize || pendingSize+entry.Size > maxChunkSize {
+			flushPending()
+		}
+		pendingSize += entry.Size
+		if int64(xxhash.Sum64String(entry.Path)%averageChunkSize) < max(entry.Size, minimumFileWeight) {
+			flushPending()
+		}
+	}
+	flushPending()
+	return blobs
+}
+
+func (s *Source) readBlob(index int) ([]byte, error) {
+	content := make([]byte, s.Manifest.Blobs[index].Size)
+	remaining := content
+	for _, part := range s.segments[index] {
+		file, err := os.Open(filepath.Join(s.directory, filepath.FromSlash(part.entry.Path)))
+		if err != nil {
+			return nil, err
+		}
+		_, err = file.ReadAt(remaining[:part.length], part.offset)
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("read %s, which had %d bytes when it was listed: %w", part.entry.Path, part.entry.Size, err)
+		}
+		remaining = remaining[part.length:]
+	}
+	return content, nil
+}
+
+// forEachIndex calls visit for 0 to count-1 with bounded parallelism, and stops at the first error.
+func forEachIndex(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for index := 0; index < count && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return visit(groupContext, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,143 @@
+// Package clusterclient is how hosts and routers use the controllers: calls
+// with failover, and a local copy of the records in the node's feed.
+package clusterclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+// Timeouts of one attempt on one controller.
+const (
+	callTimeout = 4 * time.Second
+	blobTimeout = 20 * time.Second
+)
+
+var errNoControllers = errors.New("--controllers lists no address")
+
+// Client calls one controller until it fails, then the next. It is safe for concurrent use.
+type Client struct {
+	controllers []clusterv1connect.ClusterServiceClient
+	// cursor, modulo len(controllers), selects the current controller.
+	cursor atomic.Uint64
+}
+
+// New returns a client for the controllers' cluster listeners at addresses.
+func New(httpClient connect.HTTPClient, addresses []string) *Client {
+	client := &Client{}
+	for _, address := range addresses {
+		client.controllers = append(client.controllers, clusterv1connect.NewClusterServiceClient(
+			httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+	client.cursor.Store(uint64(rand.Uint32()))
+	return client
+}
+
+// CallFunc makes one attempt of an idempotent call.
+type CallFunc = func(context.Context, clusterv1connect.ClusterServiceClient) error
+
+// Call tries each controller at most once, until one gives a definite answer.
+func (c *Client) Call(ctx context.Context, call CallFunc) error {
+	return c.callWithTimeout(ctx, callTimeout, call)
+}
+
+func (c *Client) callWithTimeout(ctx context.Context, timeout time.Duration, call CallFunc) error {
+	err := errNoControllers
+	cursor := c.cursor.Load()
+	for range c.controllers {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = call(attemptContext, c.getController(cursor))
+		cancel()
+		if err == nil || ctx.Err() != nil || isDefinite(err) {
+			return err
+		}
+		c.skipController(cursor)
+		cursor++
+	}
+	return fmt.Errorf("no controller answered: %w", err)
+}
+
+func (c *Client) getController(cursor uint64) clusterv1connect.ClusterServiceClient {
+	return c.controllers[cursor%uint64(len(c.controllers))]
+}
+
+// skipController advances once, however many calls saw the same controller fail.
+func (c *Client) skipController(cursor uint64) {
+	c.cursor.CompareAndSwap(cursor, cursor+1)
+}
+
+// isDefinite reports whether every controller would return err.
+func isDefinite(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition, connect.CodePermissionDenied:
+		return true
+	default:
+		return false
+	}
+}
+
+// Invoke is Call for one unary method, such as clusterv1connect.ClusterServiceClient.GetDataKey.
+func Invoke[Request, Response any](
+	ctx context.Context,
+	client *Client,
+	method func(clusterv1connect.ClusterServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request,
+) (*Response, error) {
+	var response *connect.Response[Response]
+	err := client.Call(ctx, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) (err error) {
+		response, err = method(controller, ctx, connect.NewRequest(request))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// UpdateHolders returns the store revision that a new holder must load. The error
+// has connect.CodeFailedPrecondition if the caller is not the home at request.Epoch.
+func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHoldersRequest) (int64, error) {
+	response, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.UpdateHolders, request)
+	return response.GetStoreRevision(), err
+}
+
+// GetBootSpec returns what a host needs to rebuild the snapshot of a revision.
+func (c *Client) GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*clusterv1.BootSpec, error) {
+	return Invoke(ctx, c, clusterv1connect.ClusterServiceClient.GetBootSpec, &clusterv1.GetBootSpecRequest{ServiceKey: serviceKey, Revision: revision})
+}
+
+// GetDataKey returns the key that protects secrets and snapshots.
+func (c *Client) GetDataKey(ctx context.Context) (*seal.Key, error) {
+	response, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.GetDataKey, &clusterv1.GetDataKeyRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return seal.NewKey(response.Material)
+}
+
+// FetchArtifact downloads an artifact into directory; see artifact.Extract.
+func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory string) error {
+	fetchBlob := func(ctx context.Context, blobDigest string) (content []byte, err error) {
+		err = c.callWithTimeout(ctx, blobTimeout, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
+			response, err := controller.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: project, Digest: blobDigest}))
+			if err == nil {
+				content, err = artifact.DecodeBlob(blobDigest, response.Msg.Data)
+			}
+			return err
+		})
+		return content, err
+	}
+	return artifact.Extract(ctx, fetchBlob, digest, directory)
+}
