@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -41,53 +40,63 @@ type chunk struct {
 
 func (c chunk) getPlaintext() []byte { return c.buffer[:len(c.buffer)-tagSize] }
 
-// SealFile encrypts the file at sourcePath into a new, fsynced file at targetPath.
-func (k *Key) SealFile(targetPath, sourcePath, context string) error {
-	return convertFile(targetPath, sourcePath, func(target, source *os.File, size int64) error {
-		header := append([]byte(fileMagic), make([]byte, saltSize)...)
-		rand.Read(header[len(fileMagic):])
-		header = binary.BigEndian.AppendUint64(header, uint64(size))
-		if _, err := target.Write(header); err != nil {
+// SealFile encrypts source into the empty file target. OpenFile needs the same context.
+func (k *Key) SealFile(target, source *os.File, context string) error {
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	header := append([]byte(fileMagic), make([]byte, saltSize)...)
+	rand.Read(header[len(fileMagic):])
+	header = binary.BigEndian.AppendUint64(header, uint64(info.Size()))
+	if _, err := target.WriteAt(header, 0); err != nil {
+		return err
+	}
+	return k.processChunks(header, context, info.Size(), func(aead cipher.AEAD, c chunk) error {
+		if _, err := source.ReadAt(c.getPlaintext(), c.plainOffset); err != nil {
 			return err
 		}
-		err := k.processChunks(header, context, size, func(aead cipher.AEAD, c chunk) error {
-			if _, err := source.ReadAt(c.getPlaintext(), c.plainOffset); err != nil {
-				return err
-			}
-			_, err := target.WriteAt(aead.Seal(c.buffer[:0], c.nonce, c.getPlaintext(), nil), c.sealedOffset)
-			return err
-		})
-		return errors.Join(err, target.Sync())
+		_, err := target.WriteAt(aead.Seal(c.buffer[:0], c.nonce, c.getPlaintext(), nil), c.sealedOffset)
+		return err
 	})
 }
 
-// OpenFile is the inverse of SealFile. Chunks of zeros become holes, and the result is not fsynced.
-func (k *Key) OpenFile(targetPath, sourcePath, context string) error {
-	return convertFile(targetPath, sourcePath, func(target, source *os.File, sealedSize int64) error {
-		header := make([]byte, fileHeaderSize)
-		if _, err := io.ReadFull(source, header); err != nil || !bytes.HasPrefix(header, []byte(fileMagic)) {
-			return fmt.Errorf("%w: %s has no valid header", ErrCorruptFile, sourcePath)
+// IsSealedFile reports whether file starts like a result of SealFile.
+func IsSealedFile(file *os.File) bool {
+	magic := make([]byte, len(fileMagic))
+	_, err := file.ReadAt(magic, 0)
+	return err == nil && string(magic) == fileMagic
+}
+
+// OpenFile decrypts source into the empty file target. Chunks of zeros become holes.
+func (k *Key) OpenFile(target, source *os.File, context string) error {
+	info, err := source.Stat()
+	if err != nil {
+		return err
+	}
+	header := make([]byte, fileHeaderSize)
+	if _, err := source.ReadAt(header, 0); err != nil {
+		return fmt.Errorf("%w: read header of %s: %w", ErrCorruptFile, source.Name(), err)
+	}
+	size := int64(binary.BigEndian.Uint64(header[fileHeaderSize-8:]))
+	if size < 0 || info.Size() != int64(fileHeaderSize)+size+countChunks(size)*tagSize {
+		return fmt.Errorf("%w: %s has %d bytes for a plaintext of %d", ErrCorruptFile, source.Name(), info.Size(), size)
+	}
+	if err := target.Truncate(size); err != nil {
+		return err
+	}
+	return k.processChunks(header, context, size, func(aead cipher.AEAD, c chunk) error {
+		if _, err := source.ReadAt(c.buffer, c.sealedOffset); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorruptFile, err)
 		}
-		size := int64(binary.BigEndian.Uint64(header[fileHeaderSize-8:]))
-		if size < 0 || sealedSize != int64(fileHeaderSize)+size+countChunks(size)*tagSize {
-			return fmt.Errorf("%w: %s has %d bytes for a plaintext of %d", ErrCorruptFile, sourcePath, sealedSize, size)
+		plaintext, err := aead.Open(c.buffer[:0], c.nonce, c.buffer, nil)
+		if err != nil {
+			return fmt.Errorf("%w: %s fails authentication at offset %d", ErrCorruptFile, source.Name(), c.sealedOffset)
 		}
-		if err := target.Truncate(size); err != nil {
-			return err
+		if !bytes.Equal(plaintext, zeroChunk[:len(plaintext)]) {
+			_, err = target.WriteAt(plaintext, c.plainOffset)
 		}
-		return k.processChunks(header, context, size, func(aead cipher.AEAD, c chunk) error {
-			if _, err := source.ReadAt(c.buffer, c.sealedOffset); err != nil {
-				return err
-			}
-			plaintext, err := aead.Open(c.buffer[:0], c.nonce, c.buffer, nil)
-			if err != nil {
-				return fmt.Errorf("%w: %s fails authentication at offset %d", ErrCorruptFile, sourcePath, c.sealedOffset)
-			}
-			if !bytes.Equal(plaintext, zeroChunk[:len(plaintext)]) {
-				_, err = target.WriteAt(plaintext, c.plainOffset)
-			}
-			return err
-		})
+		return err
 	})
 }
 
@@ -125,22 +134,4 @@ func (k *Key) processChunks(header []byte, context string, size int64, process f
 		})
 	}
 	return workers.Wait()
-}
-
-// convertFile creates targetPath with the mode of sourcePath and calls convert.
-func convertFile(targetPath, sourcePath string, convert func(target, source *os.File, sourceSize int64) error) error {
-	source, err := os.Open(sourcePath)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	info, err := source.Stat()
-	if err != nil {
-		return err
-	}
-	target, err := os.OpenFile(targetPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode().Perm())
-	if err != nil {
-		return err
-	}
-	return errors.Join(convert(target, source, info.Size()), target.Close())
 }

@@ -31,9 +31,8 @@ var ErrNotFound = errors.New("not stored on this host")
 
 // Cache is a set of directories under one root. It is safe for concurrent use.
 type Cache struct {
-	root     string
-	onRemove func(path string)
-	fills    singleflight.Group
+	root  string
+	fills singleflight.Group
 
 	mutex        sync.Mutex
 	handleCounts map[string]int
@@ -47,13 +46,13 @@ type Handle struct {
 }
 
 // Open creates root if needed and discards what an earlier process left
-// unfinished. onRemove, if not nil, is told the path of each removed directory.
-func Open(root string, onRemove func(path string)) (*Cache, error) {
+// unfinished.
+func Open(root string) (*Cache, error) {
 	temporary := filepath.Join(root, temporaryName)
 	if err := errors.Join(os.RemoveAll(temporary), atomicfile.MkdirAll(temporary, 0o700)); err != nil {
 		return nil, fmt.Errorf("open cache %s: %w", root, err)
 	}
-	return &Cache{root: root, onRemove: onRemove, handleCounts: map[string]int{}}, nil
+	return &Cache{root: root, handleCounts: map[string]int{}}, nil
 }
 
 func (c *Cache) newHandle(key string) (Handle, error) {
@@ -141,67 +140,26 @@ func (c *Cache) newTemporaryPath() string {
 	return filepath.Join(c.root, temporaryName, rand.Text())
 }
 
-// Remove deletes the directory of key even if handles to it are open.
-func (c *Cache) Remove(key string) error {
-	return c.removeIf(key, func(time.Time) bool { return true })
-}
-
-// RemoveUnused deletes the directory of key unless a handle to it is open.
-func (c *Cache) RemoveUnused(key string) error {
-	return c.removeIf(key, func(time.Time) bool { return c.handleCounts[key] == 0 })
-}
-
-// Contains reports whether the directory of key is stored.
-func (c *Cache) Contains(key string) bool {
-	handle, err := c.Get(key)
-	if err == nil {
-		handle.Release()
-	}
-	return err == nil
-}
-
-func (c *Cache) listKeys() ([]string, error) {
-	entries, err := os.ReadDir(c.root)
-	keys := make([]string, 0, len(entries))
-	for _, entry := range entries {
-		if entry.Name() != temporaryName {
-			keys = append(keys, entry.Name())
-		}
-	}
-	return keys, err
-}
-
 // Collect deletes each directory that has no open handle and for which
 // isGarbage is true. isGarbage runs under the cache's mutex.
 func (c *Cache) Collect(isGarbage func(key string, modified time.Time) bool) error {
-	keys, err := c.listKeys()
-	for _, key := range keys {
-		err = errors.Join(err, c.removeIf(key, func(modified time.Time) bool {
-			return c.handleCounts[key] == 0 && isGarbage(key, modified)
-		}))
+	entries, err := os.ReadDir(c.root)
+	for _, entry := range entries {
+		if entry.Name() == temporaryName {
+			continue
+		}
+		// The rename happens under the mutex, so a new handle either prevents it or
+		// finds the directory missing. The slow deletion happens outside.
+		var temporary string
+		c.mutex.Lock()
+		if info, statError := entry.Info(); statError == nil && c.handleCounts[entry.Name()] == 0 && isGarbage(entry.Name(), info.ModTime()) {
+			temporary = c.newTemporaryPath()
+			err = errors.Join(err, os.Rename(filepath.Join(c.root, entry.Name()), temporary))
+		}
+		c.mutex.Unlock()
+		if temporary != "" {
+			err = errors.Join(err, os.RemoveAll(temporary))
+		}
 	}
 	return err
-}
-
-func (c *Cache) removeIf(key string, shouldRemove func(modified time.Time) bool) error {
-	path, temporary := filepath.Join(c.root, key), c.newTemporaryPath()
-	// The rename happens under the mutex, so a new handle either prevents it or
-	// finds the directory missing. The slow deletion happens outside.
-	c.mutex.Lock()
-	info, err := os.Stat(path)
-	isRemoved := err == nil && shouldRemove(info.ModTime())
-	if isRemoved {
-		err = os.Rename(path, temporary)
-	}
-	c.mutex.Unlock()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if err != nil || !isRemoved {
-		return err
-	}
-	if c.onRemove != nil {
-		c.onRemove(path)
-	}
-	return os.RemoveAll(temporary)
 }

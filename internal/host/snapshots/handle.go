@@ -1,0 +1,221 @@
+package snapshots
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+// maxUnusedDecryptedCount bounds descriptors when snapshots are small.
+const maxUnusedDecryptedCount = 1024
+
+// Handle is a counted reference to a verified snapshot.
+type Handle struct {
+	Snapshot  driver.Snapshot
+	store     *Store
+	key       string
+	version   fileVersion
+	decrypted *os.File // nil unless the file is sealed
+
+	// Guarded by store.mutex.
+	referenceCount int
+	touched        time.Time
+	unusedElement  *list.Element
+}
+
+// fileVersion changes whenever a file is written or replaced, so one stat call
+// shows whether an earlier verification still holds.
+type fileVersion struct {
+	inode      uint64
+	size       int64
+	changeTime unix.Timespec
+}
+
+func (s *Store) readVersion(key string) (fileVersion, error) {
+	var status unix.Stat_t
+	err := unix.Stat(s.formatPath(key), &status)
+	return fileVersion{status.Ino, status.Size, status.Ctim}, err
+}
+
+// TryAcquire returns the snapshot if it is verified and unchanged since, or nil.
+// It is on the wake path and makes one system call.
+func (s *Store) TryAcquire(key string) *Handle {
+	version, err := s.readVersion(key)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	handle := s.verified[key]
+	if handle == nil || err != nil || version != handle.version {
+		s.forgetLocked(key)
+		return nil
+	}
+	s.removeFromUnusedLocked(handle)
+	handle.referenceCount++
+	return handle
+}
+
+// Acquire returns the snapshot, after decrypting and verifying it if needed.
+func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
+	if err := validateKey(key); err != nil {
+		return nil, err
+	}
+	for {
+		if handle := s.TryAcquire(key); handle != nil {
+			return handle, nil
+		}
+		select {
+		case result := <-s.loads.DoChan(key, func() (any, error) { return nil, s.load(key) }):
+			if result.Err != nil {
+				return nil, result.Err
+			}
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *Store) load(key string) error {
+	version, err := s.readVersion(key)
+	handle := &Handle{store: s, key: key, version: version}
+	if err == nil {
+		err = handle.verify()
+	}
+	switch {
+	case errors.Is(err, driver.ErrCorruptSnapshot) || errors.Is(err, seal.ErrCorruptFile):
+		return errors.Join(ErrNotFound, handle.RemoveCorrupt(err))
+	case errors.Is(err, os.ErrNotExist):
+		return ErrNotFound
+	case err != nil:
+		return fmt.Errorf("open snapshot %s: %w", key, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.forgetLocked(key)
+	s.verified[key] = handle
+	// No trim follows, or a snapshot above the bound could never be acquired.
+	s.addToUnusedLocked(handle)
+	return nil
+}
+
+func (h *Handle) verify() (err error) {
+	path := h.store.formatPath(h.key)
+	stored, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	if seal.IsSealedFile(stored) {
+		if h.decrypted, err = createMemoryFile(); err != nil {
+			return err
+		}
+		path = h.decrypted.Name()
+		err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.key)
+	}
+	if err == nil {
+		h.Snapshot, err = h.store.config.Verifier.OpenSnapshot(path)
+	}
+	if err != nil && h.decrypted != nil {
+		h.decrypted.Close()
+	}
+	return err
+}
+
+// createMemoryFile returns a file that is on no disk and whose name is a path to it.
+func createMemoryFile() (*os.File, error) {
+	fd, err := unix.MemfdCreate("cirrus-snapshot", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, fmt.Errorf("memfd_create: %w", err)
+	}
+	return os.NewFile(uintptr(fd), fmt.Sprintf("/proc/self/fd/%d", fd)), nil
+}
+
+// Size returns the size of the stored file in bytes.
+func (h *Handle) Size() int64 { return h.version.size }
+
+// Touch restarts the snapshot's age for Collect.
+func (h *Handle) Touch() {
+	h.store.mutex.Lock()
+	defer h.store.mutex.Unlock()
+	h.touched = time.Now()
+}
+
+// RemoveCorrupt deletes the snapshot's file, unless another has replaced it.
+func (h *Handle) RemoveCorrupt(cause error) error {
+	slog.Warn("deleting a corrupt snapshot", "snapshot", h.key, "error", cause)
+	return h.store.removeIf(h.key, func(*Handle) bool {
+		version, err := h.store.readVersion(h.key)
+		return err != nil || version == h.version
+	})
+}
+
+// Release ends one reference.
+func (h *Handle) Release() {
+	s := h.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h.referenceCount--; h.referenceCount > 0 {
+		return
+	}
+	if s.verified[h.key] != h {
+		go h.close()
+		return
+	}
+	s.addToUnusedLocked(h)
+	s.trimLocked(s.config.MaxDecryptedBytes)
+}
+
+// close can free hundreds of megabytes, so callers that hold the mutex start it on a goroutine.
+func (h *Handle) close() {
+	h.Snapshot.Close()
+	if h.decrypted != nil {
+		h.decrypted.Close()
+	}
+}
+
+// DropDecrypted frees the decrypted snapshots that no instance uses.
+func (s *Store) DropDecrypted() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.trimLocked(0)
+}
+
+func (s *Store) trimLocked(maxBytes int64) {
+	for s.unusedDecryptedBytes > maxBytes || s.unusedDecrypted.Len() > maxUnusedDecryptedCount {
+		s.forgetLocked(s.unusedDecrypted.Front().Value.(*Handle).key)
+	}
+}
+
+func (s *Store) forgetLocked(key string) {
+	handle := s.verified[key]
+	if handle == nil {
+		return
+	}
+	delete(s.verified, key)
+	s.removeFromUnusedLocked(handle)
+	if handle.referenceCount == 0 {
+		go handle.close()
+	}
+}
+
+func (s *Store) addToUnusedLocked(handle *Handle) {
+	if handle.decrypted != nil {
+		handle.unusedElement = s.unusedDecrypted.PushBack(handle)
+		s.unusedDecryptedBytes += handle.Size()
+	}
+}
+
+func (s *Store) removeFromUnusedLocked(handle *Handle) {
+	if handle.unusedElement != nil {
+		s.unusedDecrypted.Remove(handle.unusedElement)
+		s.unusedDecryptedBytes -= handle.Size()
+		handle.unusedElement = nil
+	}
+}
