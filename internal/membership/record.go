@@ -1,0 +1,129 @@
+package membership
+
+// Role is the kind of a registered node.
+type Role uint8
+
+// The values equal those of cirrus.cluster.v1.NodeRole.
+const (
+	RoleRouter Role = 2
+	RoleHost   Role = 3
+)
+
+// State is the controllers' view of a node. A router is never Fenced.
+type State uint8
+
+// The values equal those of cirrus.cluster.v1.NodeState.
+const (
+	// Unregistered is the state of the zero Record.
+	Unregistered State = iota
+	// Active nodes get their renewals granted.
+	Active
+	// Suspect nodes were silent. A Suspect host may still admit. Its next
+	// renewal makes it Active again with the same incarnation.
+	Suspect
+	// Fenced hosts never admit again in this incarnation, but may have open requests.
+	Fenced
+	// Dead hosts are fenced and have no instances.
+	Dead
+	// Removed nodes count as Dead. Their data directory can never register again.
+	Removed
+)
+
+// String returns the name that logs and metrics use.
+func (s State) String() string {
+	return [...]string{"unregistered", "active", "suspect", "fenced", "dead", "removed"}[s]
+}
+
+// IsFenced reports whether the incarnation has lost admission for good.
+func (s State) IsFenced() bool { return s >= Fenced }
+
+// Phase is a process's own progress through a graceful shutdown. It only increases.
+type Phase uint8
+
+const (
+	// Running is the initial phase.
+	Running Phase = iota
+	// Stopping asks the controllers to hand the node's duties to other nodes.
+	Stopping
+	// Stopped declares that the node admits nothing and has no instances.
+	Stopped
+)
+
+// Identity describes one process of a node.
+type Identity struct {
+	Name    string
+	Role    Role
+	Machine string
+	Zone    string
+	// DiskID identifies the data directory on its machine. The directory is
+	// locked, so a new process with the same DiskID proves that the last has exited.
+	DiskID string
+	// ProcessID is random and differs for each start of the node.
+	ProcessID      uint64
+	ClusterAddress string
+	SessionAddress string
+	ClientAddress  string
+	Version        string
+}
+
+// Record is the stored state of one node.
+//
+// Invariant: only the process in Identity can have open requests under Name.
+// A new incarnation starts without grants and homes, but not always without
+// open requests: a Fenced process that reconnects keeps its streams.
+type Record struct {
+	Identity
+	// Revision is the store revision of the last write, or zero if there is no
+	// record. In a Record to be written, it is the revision to compare against.
+	Revision int64
+	// Incarnation is the store revision of the registration. In a Record to be
+	// written, zero means the revision of that write.
+	Incarnation int64
+	State       State
+	Phase       Phase
+	// SuspectRevision is, in a Fenced record, the Revision of the Suspect record before it.
+	SuspectRevision int64
+	// Restarted is false only for the first process that ever used Name.
+	Restarted bool
+	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
+	DrainRequested   bool
+	RemovalRequested bool
+	// OpenRequestsKnown is set in a Fenced record once every router has
+	// reported. OpenRequests then bounds the host's open requests by service
+	// key, and all other slots that were granted to the host are free.
+	OpenRequestsKnown bool
+	OpenRequests      map[string]uint32
+}
+
+// AssignRevision returns the record as the store holds it after a write at revision.
+func (r Record) AssignRevision(revision int64) Record {
+	r.Revision = revision
+	if r.Incarnation == 0 {
+		r.Incarnation = revision
+	}
+	return r
+}
+
+// IsDraining reports whether the node should hand over its duties and get no new ones.
+func (r Record) IsDraining() bool {
+	return r.DrainRequested || r.RemovalRequested || r.Phase != Running
+}
+
+// getSuspectRevision returns the store revision since which renewals are
+// withheld, or zero if the record is neither Suspect nor Fenced.
+func (r Record) getSuspectRevision() int64 {
+	if r.State == Suspect {
+		return r.Revision
+	}
+	return r.SuspectRevision
+}
+
+// withState returns the record to write for a transition to state.
+func (r Record) withState(state State) Record {
+	suspectRevision := r.getSuspectRevision()
+	r.State, r.SuspectRevision, r.OpenRequestsKnown, r.OpenRequests = state, 0, false, nil
+	if state == Fenced {
+		r.SuspectRevision = suspectRevision
+	}
+	return r
+}
