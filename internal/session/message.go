@@ -16,6 +16,7 @@
 package session
 
 import (
+	"net/http"
 	"time"
 
 	"cirrus.example/cirrus/internal/failure"
@@ -42,8 +43,15 @@ type Acquire struct {
 	IsFailover bool
 	// IsRedirected means that the router chose this host from Holders.
 	IsRedirected bool
-	RequestID    RequestID
+	// MayDeferLeased lets the host hold back a Leased without IsRestoring until
+	// the response head, for at most MaxLeasedDelay. That saves a write, a read
+	// and a wake-up. Set it when nothing in the router waits for the Leased.
+	MayDeferLeased bool
+	RequestID      RequestID
 }
+
+// MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.
+const MaxLeasedDelay = 100 * time.Millisecond
 
 // Leased reports that the stream holds a lease. One with IsRestoring is followed
 // by another without it once the instance accepts the request, or by a Rejection.
@@ -121,6 +129,11 @@ type ResponseHead struct {
 	BodyLength int64
 }
 
+// IsInterim reports a 1xx status other than 101: another head follows.
+func (h *ResponseHead) IsInterim() bool {
+	return h.Status < http.StatusOK && h.Status != http.StatusSwitchingProtocols
+}
+
 // ClientStreamHandler receives a stream's events in the router. Exactly one of
 // OnRejected, OnEnd and OnReset is its last call, unless Reset came first.
 type ClientStreamHandler interface {
@@ -132,6 +145,7 @@ type ClientStreamHandler interface {
 
 // ServerStreamHandler receives a stream's events in the host.
 type ServerStreamHandler interface {
+	OnAcquire(acquire *Acquire)
 	OnHead(head *RequestHead)
 	BodyHandler
 }

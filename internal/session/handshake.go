@@ -1,0 +1,67 @@
+package session
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"time"
+)
+
+const (
+	helloMagic       = "CIRRUS"
+	protocolVersion  = 1
+	handshakeTimeout = 10 * time.Second
+)
+
+// helloHeader precedes the node name in the first message of each side.
+type helloHeader struct {
+	Magic       [len(helloMagic)]byte
+	Version     uint16
+	Incarnation uint64
+	NameLength  uint16
+}
+
+// Handshake is an authenticated connection that no loop has adopted yet.
+type Handshake struct {
+	Conn *tls.Conn
+	Peer Hello
+}
+
+// performHandshake runs the TLS handshake and exchanges hellos. It closes conn on error.
+func performHandshake(ctx context.Context, conn *tls.Conn, local Hello) (*Handshake, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	stopWatching := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
+	peer, err := exchangeHellos(conn, local)
+	if !stopWatching() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = conn.NetConn().Close()
+		return nil, fmt.Errorf("session handshake with %s: %w", conn.RemoteAddr(), err)
+	}
+	return &Handshake{Conn: conn, Peer: peer}, nil
+}
+
+func exchangeHellos(conn io.ReadWriter, local Hello) (Hello, error) {
+	header := helloHeader{Version: protocolVersion, Incarnation: local.Incarnation, NameLength: uint16(len(local.Name))}
+	copy(header.Magic[:], helloMagic)
+	message, err := binary.Append(nil, binary.BigEndian, header)
+	if err != nil {
+		return Hello{}, err
+	}
+	if _, err := conn.Write(append(message, local.Name...)); err != nil {
+		return Hello{}, err
+	}
+	if err := binary.Read(conn, binary.BigEndian, &header); err != nil {
+		return Hello{}, err
+	}
+	if string(header.Magic[:]) != helloMagic || header.Version != protocolVersion {
+		return Hello{}, fmt.Errorf("peer speaks protocol %q version %d, expected %q version %d", header.Magic, header.Version, helloMagic, protocolVersion)
+	}
+	name := make([]byte, header.NameLength)
+	_, err = io.ReadFull(conn, name)
+	return Hello{Name: string(name), Incarnation: header.Incarnation}, err
+}
