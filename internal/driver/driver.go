@@ -85,6 +85,12 @@ type Instance interface {
 	// exit followed a call to Stop.
 	ExitError() error
 
+	// IsCrashing reports whether the app's main process has exited or is
+	// exiting, or another of its processes is ending abnormally. A dying process
+	// closes its sockets with an ordinary FIN, so this distinguishes a complete
+	// close-delimited response from a truncated one. It may block briefly.
+	IsCrashing() bool
+
 	// Stop sends SIGTERM, and SIGKILL after gracePeriod; zero kills at once. It
 	// does not block, and may be called repeatedly.
 	Stop(gracePeriod time.Duration)
