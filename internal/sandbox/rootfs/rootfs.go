@@ -1,0 +1,166 @@
+//go:build linux
+
+// Package rootfs builds the directory that is the read-only root of every
+// sandbox of a host.
+package rootfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// Paths and names inside a sandbox.
+const (
+	AppDirectory     = "/app"
+	ScratchDirectory = "/tmp"
+	Hostname         = "cirrus"
+)
+
+var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/nix/store"}
+
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"}
+
+// configurationPatterns select the parts of /etc that runtimes need. The rest
+// can describe the host or hold credentials. They are copied instead of
+// mounted because every mount adds to the cost of every sandbox.
+var configurationPatterns = []string{
+	"/etc/alternatives", "/etc/ca-certificates", "/etc/crypto-policies", "/etc/fonts", "/etc/gai.conf",
+	"/etc/java*", "/etc/ld.so.*", "/etc/ld-musl-*", "/etc/locale.alias", "/etc/mime.types", "/etc/os-release",
+	"/etc/perl", "/etc/php", "/etc/pki/ca-trust", "/etc/pki/java", "/etc/pki/tls/cert.pem", "/etc/pki/tls/certs",
+	"/etc/pki/tls/openssl.cnf", "/etc/protocols", "/etc/python3*", "/etc/services", "/etc/ssl/cert.pem",
+	"/etc/ssl/certs", "/etc/ssl/openssl.cnf",
+}
+
+var generatedFiles = map[string][]byte{
+	"/etc/passwd":        []byte("root:x:0:0::" + ScratchDirectory + ":/bin/sh\nnobody:x:65534:65534::/:/bin/false\n"),
+	"/etc/group":         []byte("root:x:0:\nnogroup:x:65534:\n"),
+	"/etc/hostname":      []byte(Hostname + "\n"),
+	"/etc/hosts":         []byte("127.0.0.1 localhost " + Hostname + "\n"),
+	"/etc/nsswitch.conf": []byte("passwd: files\ngroup: files\nhosts: files dns\n"),
+}
+
+var symlinks = map[string]string{
+	"/dev/fd":     "/proc/self/fd",
+	"/dev/stdin":  "/proc/self/fd/0",
+	"/dev/stdout": "/proc/self/fd/1",
+	"/dev/stderr": "/proc/self/fd/2",
+	"/dev/random": "urandom", // the same generator since Linux 5.6
+	"/dev/shm":    ScratchDirectory,
+	"/var/tmp":    ScratchDirectory,
+}
+
+// generatedTime is the modification time of generated files. It is the same on
+// every host, because a snapshot identifies an open file by its time and size.
+var generatedTime = time.Unix(1, 0)
+
+// Build replaces directory with a new root that also holds extraFiles, by
+// absolute path. It returns the host paths to bind at the same paths in it.
+func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, err error) {
+	if err := os.RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	root := &builder{directory: directory, directories: map[string]bool{}}
+	for _, path := range []string{AppDirectory, ScratchDirectory, "/proc"} {
+		root.addDirectory(path)
+	}
+	for _, path := range systemDirectories {
+		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+			root.addDirectory(path)
+			bindPaths = append(bindPaths, path)
+		} else if err == nil {
+			root.copyTree(path)
+		}
+	}
+	for _, path := range devices {
+		root.addFile(path, nil, generatedTime)
+	}
+	for _, pattern := range configurationPatterns {
+		paths, _ := filepath.Glob(pattern) // fails only for a malformed pattern
+		for _, path := range paths {
+			root.copyTree(path)
+		}
+	}
+	files := maps.Clone(generatedFiles)
+	maps.Copy(files, extraFiles)
+	for path, contents := range files {
+		root.addFile(path, contents, generatedTime)
+	}
+	for path, target := range symlinks {
+		root.addSymlink(path, target)
+	}
+	if root.err != nil {
+		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
+	}
+	return append(bindPaths, devices...), nil
+}
+
+// builder creates world-readable entries whatever the umask, and keeps the first error.
+type builder struct {
+	directory   string
+	directories map[string]bool
+	err         error
+}
+
+func (b *builder) recordError(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+// prepareEntry creates the parents of path and returns its location on the host.
+func (b *builder) prepareEntry(path string) string {
+	if path != "/" {
+		b.addDirectory(filepath.Dir(path))
+	}
+	return filepath.Join(b.directory, path)
+}
+
+func (b *builder) addDirectory(path string) {
+	if !b.directories[path] {
+		b.directories[path] = true
+		location := b.prepareEntry(path)
+		b.recordError(os.Mkdir(location, 0o755))
+		b.recordError(os.Chmod(location, 0o755))
+	}
+}
+
+func (b *builder) addFile(path string, contents []byte, modified time.Time) {
+	location := b.prepareEntry(path)
+	b.recordError(os.WriteFile(location, contents, 0o644))
+	b.recordError(os.Chmod(location, 0o644))
+	b.recordError(os.Chtimes(location, modified, modified))
+}
+
+func (b *builder) addSymlink(path, target string) {
+	b.recordError(os.Symlink(target, b.prepareEntry(path)))
+}
+
+// copyTree copies the entries under source that every user of the host may read.
+func (b *builder) copyTree(source string) {
+	b.recordError(filepath.Walk(source, func(path string, info fs.FileInfo, err error) error {
+		switch {
+		case errors.Is(err, fs.ErrPermission) || errors.Is(err, fs.ErrNotExist):
+			return nil
+		case err != nil:
+			return err
+		case info.IsDir() && info.Mode()&0o005 != 0o005:
+			return filepath.SkipDir
+		case info.IsDir():
+			b.addDirectory(path)
+		case info.Mode()&fs.ModeSymlink != 0:
+			target, err := os.Readlink(path)
+			b.recordError(err)
+			b.addSymlink(path, target)
+		case info.Mode().IsRegular() && info.Mode()&0o004 != 0:
+			contents, err := os.ReadFile(path)
+			b.recordError(err)
+			b.addFile(path, contents, info.ModTime())
+		}
+		return nil
+	}))
+}
