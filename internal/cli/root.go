@@ -51,7 +51,7 @@ func Execute() int {
 		cancel(cause)
 	}()
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cirrus:", err)
+		fmt.Fprintln(os.Stderr, "cirrus:", escapeControlCharacters(err.Error(), "\n\t"))
 		return 1
 	}
 	return 0

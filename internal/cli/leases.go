@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+)
+
+func init() {
+	registerCommand(newLeasesCommand)
+}
+
+func newLeasesCommand() *cobra.Command {
+	return newServiceCommand("leases NAME", "List the open requests and streams that keep a service's instances up", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		result, err := call.ListLeases(ctx, &cirrusv1.ListLeasesRequest{Project: call.project, Service: call.arguments[0]})
+		if err != nil {
+			return err
+		}
+		call.warnUnreachable(result.GetUnreachableHosts())
+		if len(result.GetLeases()) == 0 {
+			call.printProgress("no open leases; an instance that is still up is released after its idle timeout")
+		}
+		rows := []row{{"LEASE", "AGE", "REVISION", "INSTANCE", "HOST", "ROUTER", "DEADLINE"}}
+		for _, lease := range result.GetLeases() {
+			rows = append(rows, row{lease.GetId(), formatAge(lease.GetStartTime()), lease.GetRevision(), lease.GetInstance(), lease.GetHost(), lease.GetOwner(), formatTime(lease.GetDeadline())})
+		}
+		return call.printTable(result, rows...)
+	})
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+)
+
+func init() {
+	registerCommand(newNodesCommand)
+	registerCommand(newNodeCommand)
+}
+
+func newNodesCommand() *cobra.Command {
+	return newAPICommand("nodes", "List the cluster's nodes", cobra.NoArgs, func(ctx context.Context, call *invocation) error {
+		result, err := call.ListNodes(ctx, &cirrusv1.ListNodesRequest{})
+		if err != nil {
+			return err
+		}
+		rows := []row{{"NAME", "ROLE", "STATE", "ZONE", "MACHINE", "ADDRESS", "HOMES", "REPLICAS", "VERSION"}}
+		for _, node := range result.GetNodes() {
+			state := node.GetState()
+			if node.GetDraining() {
+				state += ",draining"
+			}
+			if node.GetLeader() {
+				state += ",leader"
+			}
+			rows = append(rows, row{node.GetName(), node.GetRole(), state, cmp.Or(node.GetZone(), "-"), cmp.Or(node.GetMachine(), "-"), node.GetAddress(), node.GetHomeShardCount(), node.GetReplicaShardCount(), node.GetVersion()})
+		}
+		return call.printTable(result, rows...)
+	})
+}
+
+func newNodeCommand() *cobra.Command {
+	var cancel bool
+	drain := newAPICommand("drain NODE", "Stop new work on a node and move its shards; open streams continue", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		result, err := call.DrainNode(ctx, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
+		if err != nil {
+			return err
+		}
+		if cancel {
+			return call.printLine(result, "%s is in service", call.arguments[0])
+		}
+		return call.printLine(result, "%s is draining", call.arguments[0])
+	})
+	drain.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")
+	remove := newAPICommand("remove NODE", "Remove a node that is no longer running", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		result, err := call.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0]})
+		if err != nil {
+			return err
+		}
+		return call.printLine(result, "removed %s", call.arguments[0])
+	})
+	return newCommandGroup("node", "Drain or remove a node", drain, remove)
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+)
+
+func init() {
+	registerCommand(newStatusCommand)
+}
+
+func newStatusCommand() *cobra.Command {
+	return newServiceCommand("status NAME", "Show a service's state, settings and instances", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		result, err := call.GetService(ctx, &cirrusv1.GetServiceRequest{Project: call.project, Service: call.arguments[0]})
+		if err != nil {
+			return err
+		}
+		call.warnUnreachable(result.GetUnreachableHosts())
+		service, revision := result.GetService(), result.GetRevision()
+		settings := revision.GetSettings()
+		rows := []row{
+			{"Service", service.GetName()},
+			{"Project", service.GetProject()},
+			{"URL", service.GetUrl()},
+			{"State", service.GetState()},
+			{"Traffic", formatTraffic(service.GetTraffic())},
+			{"Deployed", formatTime(service.GetDeployTime())},
+			{"Command", fmt.Sprintf("%q", revision.GetCommand())},
+			{"Idle timeout", settings.GetIdleTimeout().AsDuration()},
+			{"Max concurrency", settings.GetMaxConcurrency()},
+			{"Instance concurrency", settings.GetInstanceConcurrency()},
+			{"Deadline", settings.GetDeadline().AsDuration()},
+			{"Queue timeout", settings.GetQueueTimeout().AsDuration()},
+			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
+			{"Protocol", settings.GetProtocol()},
+			{"Home", result.GetHome()},
+			{"Replicas", strings.Join(result.GetReplicas(), " ")},
+		}
+		for _, key := range slices.Sorted(maps.Keys(revision.GetEnv())) {
+			rows = append(rows, row{"Variable", key + "=" + revision.GetEnv()[key]})
+		}
+		for _, key := range revision.GetSecretNames() {
+			rows = append(rows, row{"Secret", key})
+		}
+		for _, domain := range result.GetDomains() {
+			rows = append(rows, row{"Domain", domain})
+		}
+		for _, instance := range result.GetInstances() {
+			rows = append(rows, row{"Instance", fmt.Sprintf("%s: %s on %s, %s, age %s, leases %d",
+				instance.GetId(), instance.GetRevision(), instance.GetHost(), instance.GetState(), formatAge(instance.GetStartTime()), instance.GetLeaseCount())})
+		}
+		return call.printTable(result, rows...)
+	})
+}

@@ -1,0 +1,15 @@
+// Package version reports which build of Cirrus is running.
+package version
+
+import "runtime/debug"
+
+// release is set by scripts/release through the linker.
+var release string
+
+// Get returns the release name, or the module version that the Go tool recorded.
+func Get() string {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
+		return info.Main.Version
+	}
+	return release
+}
