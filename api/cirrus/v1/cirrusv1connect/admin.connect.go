@@ -59,19 +59,19 @@ const (
 
 // AdminServiceClient is a client for the cirrus.v1.AdminService service.
 type AdminServiceClient interface {
-	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
-	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
+	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// Removes a node that is no longer running.
-	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Creates a project or changes its quota.
-	SetProject(context.Context, *connect.Request[v1.SetProjectRequest]) (*connect.Response[v1.Project], error)
-	ListProjects(context.Context, *connect.Request[v1.ListProjectsRequest]) (*connect.Response[v1.ListProjectsResponse], error)
+	SetProject(context.Context, *v1.SetProjectRequest) (*v1.Project, error)
+	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
 	// Deletes a project that has no services, and revokes its tokens.
-	DeleteProject(context.Context, *connect.Request[v1.DeleteProjectRequest]) (*connect.Response[v1.DeleteProjectResponse], error)
-	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
-	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
-	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
+	DeleteProject(context.Context, *v1.DeleteProjectRequest) (*v1.DeleteProjectResponse, error)
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 }
 
 // NewAdminServiceClient constructs a client for the cirrus.v1.AdminService service. By default, it
@@ -156,65 +156,101 @@ type adminServiceClient struct {
 }
 
 // ListNodes calls cirrus.v1.AdminService.ListNodes.
-func (c *adminServiceClient) ListNodes(ctx context.Context, req *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
-	return c.listNodes.CallUnary(ctx, req)
+func (c *adminServiceClient) ListNodes(ctx context.Context, req *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
+	response, err := c.listNodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DrainNode calls cirrus.v1.AdminService.DrainNode.
-func (c *adminServiceClient) DrainNode(ctx context.Context, req *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error) {
-	return c.drainNode.CallUnary(ctx, req)
+func (c *adminServiceClient) DrainNode(ctx context.Context, req *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {
+	response, err := c.drainNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RemoveNode calls cirrus.v1.AdminService.RemoveNode.
-func (c *adminServiceClient) RemoveNode(ctx context.Context, req *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
-	return c.removeNode.CallUnary(ctx, req)
+func (c *adminServiceClient) RemoveNode(ctx context.Context, req *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
+	response, err := c.removeNode.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetProject calls cirrus.v1.AdminService.SetProject.
-func (c *adminServiceClient) SetProject(ctx context.Context, req *connect.Request[v1.SetProjectRequest]) (*connect.Response[v1.Project], error) {
-	return c.setProject.CallUnary(ctx, req)
+func (c *adminServiceClient) SetProject(ctx context.Context, req *v1.SetProjectRequest) (*v1.Project, error) {
+	response, err := c.setProject.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListProjects calls cirrus.v1.AdminService.ListProjects.
-func (c *adminServiceClient) ListProjects(ctx context.Context, req *connect.Request[v1.ListProjectsRequest]) (*connect.Response[v1.ListProjectsResponse], error) {
-	return c.listProjects.CallUnary(ctx, req)
+func (c *adminServiceClient) ListProjects(ctx context.Context, req *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error) {
+	response, err := c.listProjects.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeleteProject calls cirrus.v1.AdminService.DeleteProject.
-func (c *adminServiceClient) DeleteProject(ctx context.Context, req *connect.Request[v1.DeleteProjectRequest]) (*connect.Response[v1.DeleteProjectResponse], error) {
-	return c.deleteProject.CallUnary(ctx, req)
+func (c *adminServiceClient) DeleteProject(ctx context.Context, req *v1.DeleteProjectRequest) (*v1.DeleteProjectResponse, error) {
+	response, err := c.deleteProject.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CreateToken calls cirrus.v1.AdminService.CreateToken.
-func (c *adminServiceClient) CreateToken(ctx context.Context, req *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
-	return c.createToken.CallUnary(ctx, req)
+func (c *adminServiceClient) CreateToken(ctx context.Context, req *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
+	response, err := c.createToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListTokens calls cirrus.v1.AdminService.ListTokens.
-func (c *adminServiceClient) ListTokens(ctx context.Context, req *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
-	return c.listTokens.CallUnary(ctx, req)
+func (c *adminServiceClient) ListTokens(ctx context.Context, req *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RevokeToken calls cirrus.v1.AdminService.RevokeToken.
-func (c *adminServiceClient) RevokeToken(ctx context.Context, req *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
-	return c.revokeToken.CallUnary(ctx, req)
+func (c *adminServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
+	response, err := c.revokeToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // AdminServiceHandler is an implementation of the cirrus.v1.AdminService service.
 type AdminServiceHandler interface {
-	ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error)
+	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
-	DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error)
+	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// Removes a node that is no longer running.
-	RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error)
+	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Creates a project or changes its quota.
-	SetProject(context.Context, *connect.Request[v1.SetProjectRequest]) (*connect.Response[v1.Project], error)
-	ListProjects(context.Context, *connect.Request[v1.ListProjectsRequest]) (*connect.Response[v1.ListProjectsResponse], error)
+	SetProject(context.Context, *v1.SetProjectRequest) (*v1.Project, error)
+	ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error)
 	// Deletes a project that has no services, and revokes its tokens.
-	DeleteProject(context.Context, *connect.Request[v1.DeleteProjectRequest]) (*connect.Response[v1.DeleteProjectResponse], error)
-	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
-	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
-	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
+	DeleteProject(context.Context, *v1.DeleteProjectRequest) (*v1.DeleteProjectResponse, error)
+	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
+	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
+	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -224,55 +260,55 @@ type AdminServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	adminServiceMethods := v1.File_cirrus_v1_admin_proto.Services().ByName("AdminService").Methods()
-	adminServiceListNodesHandler := connect.NewUnaryHandler(
+	adminServiceListNodesHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListNodesProcedure,
 		svc.ListNodes,
 		connect.WithSchema(adminServiceMethods.ByName("ListNodes")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceDrainNodeHandler := connect.NewUnaryHandler(
+	adminServiceDrainNodeHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDrainNodeProcedure,
 		svc.DrainNode,
 		connect.WithSchema(adminServiceMethods.ByName("DrainNode")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceRemoveNodeHandler := connect.NewUnaryHandler(
+	adminServiceRemoveNodeHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceRemoveNodeProcedure,
 		svc.RemoveNode,
 		connect.WithSchema(adminServiceMethods.ByName("RemoveNode")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceSetProjectHandler := connect.NewUnaryHandler(
+	adminServiceSetProjectHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceSetProjectProcedure,
 		svc.SetProject,
 		connect.WithSchema(adminServiceMethods.ByName("SetProject")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceListProjectsHandler := connect.NewUnaryHandler(
+	adminServiceListProjectsHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListProjectsProcedure,
 		svc.ListProjects,
 		connect.WithSchema(adminServiceMethods.ByName("ListProjects")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceDeleteProjectHandler := connect.NewUnaryHandler(
+	adminServiceDeleteProjectHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceDeleteProjectProcedure,
 		svc.DeleteProject,
 		connect.WithSchema(adminServiceMethods.ByName("DeleteProject")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceCreateTokenHandler := connect.NewUnaryHandler(
+	adminServiceCreateTokenHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceCreateTokenProcedure,
 		svc.CreateToken,
 		connect.WithSchema(adminServiceMethods.ByName("CreateToken")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceListTokensHandler := connect.NewUnaryHandler(
+	adminServiceListTokensHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceListTokensProcedure,
 		svc.ListTokens,
 		connect.WithSchema(adminServiceMethods.ByName("ListTokens")),
 		connect.WithHandlerOptions(opts...),
 	)
-	adminServiceRevokeTokenHandler := connect.NewUnaryHandler(
+	adminServiceRevokeTokenHandler := connect.NewUnaryHandlerSimple(
 		AdminServiceRevokeTokenProcedure,
 		svc.RevokeToken,
 		connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
@@ -307,38 +343,38 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 // UnimplementedAdminServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedAdminServiceHandler struct{}
 
-func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *connect.Request[v1.ListNodesRequest]) (*connect.Response[v1.ListNodesResponse], error) {
+func (UnimplementedAdminServiceHandler) ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.ListNodes is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) DrainNode(context.Context, *connect.Request[v1.DrainNodeRequest]) (*connect.Response[v1.DrainNodeResponse], error) {
+func (UnimplementedAdminServiceHandler) DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.DrainNode is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *connect.Request[v1.RemoveNodeRequest]) (*connect.Response[v1.RemoveNodeResponse], error) {
+func (UnimplementedAdminServiceHandler) RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.RemoveNode is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) SetProject(context.Context, *connect.Request[v1.SetProjectRequest]) (*connect.Response[v1.Project], error) {
+func (UnimplementedAdminServiceHandler) SetProject(context.Context, *v1.SetProjectRequest) (*v1.Project, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.SetProject is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) ListProjects(context.Context, *connect.Request[v1.ListProjectsRequest]) (*connect.Response[v1.ListProjectsResponse], error) {
+func (UnimplementedAdminServiceHandler) ListProjects(context.Context, *v1.ListProjectsRequest) (*v1.ListProjectsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.ListProjects is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) DeleteProject(context.Context, *connect.Request[v1.DeleteProjectRequest]) (*connect.Response[v1.DeleteProjectResponse], error) {
+func (UnimplementedAdminServiceHandler) DeleteProject(context.Context, *v1.DeleteProjectRequest) (*v1.DeleteProjectResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.DeleteProject is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error) {
+func (UnimplementedAdminServiceHandler) CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.CreateToken is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error) {
+func (UnimplementedAdminServiceHandler) ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.ListTokens is not implemented"))
 }
 
-func (UnimplementedAdminServiceHandler) RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error) {
+func (UnimplementedAdminServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.RevokeToken is not implemented"))
 }

@@ -91,30 +91,30 @@ const (
 // CirrusServiceClient is a client for the cirrus.v1.CirrusService service.
 type CirrusServiceClient interface {
 	// Describes the caller's token and the cluster.
-	GetIdentity(context.Context, *connect.Request[v1.GetIdentityRequest]) (*connect.Response[v1.GetIdentityResponse], error)
-	FindMissingBlobs(context.Context, *connect.Request[v1.FindMissingBlobsRequest]) (*connect.Response[v1.FindMissingBlobsResponse], error)
-	UploadBlob(context.Context, *connect.Request[v1.UploadBlobRequest]) (*connect.Response[v1.UploadBlobResponse], error)
+	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
+	FindMissingBlobs(context.Context, *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error)
+	UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error)
 	// Creates a revision. Success is the acknowledgement: the revision is durable,
 	// and new connections reach it. After the code unavailable or a broken connection,
 	// repeat the request with the same idempotency_key on any controller.
-	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
+	Deploy(context.Context, *v1.DeployRequest) (*v1.DeployResponse, error)
 	// Deploy, with an event at the start of each step. The last event has the result.
-	DeployWithProgress(context.Context, *connect.Request[v1.DeployRequest]) (*connect.ServerStreamForClient[v1.DeployEvent], error)
-	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.DeployResponse], error)
-	SetTraffic(context.Context, *connect.Request[v1.SetTrafficRequest]) (*connect.Response[v1.SetTrafficResponse], error)
-	DeleteService(context.Context, *connect.Request[v1.DeleteServiceRequest]) (*connect.Response[v1.DeleteServiceResponse], error)
-	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
-	GetService(context.Context, *connect.Request[v1.GetServiceRequest]) (*connect.Response[v1.GetServiceResponse], error)
-	ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error)
-	ListLeases(context.Context, *connect.Request[v1.ListLeasesRequest]) (*connect.Response[v1.ListLeasesResponse], error)
-	GetLogs(context.Context, *connect.Request[v1.GetLogsRequest]) (*connect.Response[v1.GetLogsResponse], error)
+	DeployWithProgress(context.Context, *v1.DeployRequest) (*connect.ServerStreamForClient[v1.DeployEvent], error)
+	Rollback(context.Context, *v1.RollbackRequest) (*v1.DeployResponse, error)
+	SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error)
+	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
+	ListRevisions(context.Context, *v1.ListRevisionsRequest) (*v1.ListRevisionsResponse, error)
+	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
+	GetLogs(context.Context, *v1.GetLogsRequest) (*v1.GetLogsResponse, error)
 	// Sends what GetLogs would, then new entries until the caller disconnects.
-	FollowLogs(context.Context, *connect.Request[v1.GetLogsRequest]) (*connect.ServerStreamForClient[v1.GetLogsResponse], error)
-	GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error)
+	FollowLogs(context.Context, *v1.GetLogsRequest) (*connect.ServerStreamForClient[v1.GetLogsResponse], error)
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	// Adds a custom domain, or changes its service or certificate.
-	SetDomain(context.Context, *connect.Request[v1.SetDomainRequest]) (*connect.Response[v1.Domain], error)
-	DeleteDomain(context.Context, *connect.Request[v1.DeleteDomainRequest]) (*connect.Response[v1.DeleteDomainResponse], error)
-	ListDomains(context.Context, *connect.Request[v1.ListDomainsRequest]) (*connect.Response[v1.ListDomainsResponse], error)
+	SetDomain(context.Context, *v1.SetDomainRequest) (*v1.Domain, error)
+	DeleteDomain(context.Context, *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error)
+	ListDomains(context.Context, *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error)
 }
 
 // NewCirrusServiceClient constructs a client for the cirrus.v1.CirrusService service. By default,
@@ -262,122 +262,186 @@ type cirrusServiceClient struct {
 }
 
 // GetIdentity calls cirrus.v1.CirrusService.GetIdentity.
-func (c *cirrusServiceClient) GetIdentity(ctx context.Context, req *connect.Request[v1.GetIdentityRequest]) (*connect.Response[v1.GetIdentityResponse], error) {
-	return c.getIdentity.CallUnary(ctx, req)
+func (c *cirrusServiceClient) GetIdentity(ctx context.Context, req *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error) {
+	response, err := c.getIdentity.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // FindMissingBlobs calls cirrus.v1.CirrusService.FindMissingBlobs.
-func (c *cirrusServiceClient) FindMissingBlobs(ctx context.Context, req *connect.Request[v1.FindMissingBlobsRequest]) (*connect.Response[v1.FindMissingBlobsResponse], error) {
-	return c.findMissingBlobs.CallUnary(ctx, req)
+func (c *cirrusServiceClient) FindMissingBlobs(ctx context.Context, req *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error) {
+	response, err := c.findMissingBlobs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // UploadBlob calls cirrus.v1.CirrusService.UploadBlob.
-func (c *cirrusServiceClient) UploadBlob(ctx context.Context, req *connect.Request[v1.UploadBlobRequest]) (*connect.Response[v1.UploadBlobResponse], error) {
-	return c.uploadBlob.CallUnary(ctx, req)
+func (c *cirrusServiceClient) UploadBlob(ctx context.Context, req *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error) {
+	response, err := c.uploadBlob.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Deploy calls cirrus.v1.CirrusService.Deploy.
-func (c *cirrusServiceClient) Deploy(ctx context.Context, req *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error) {
-	return c.deploy.CallUnary(ctx, req)
+func (c *cirrusServiceClient) Deploy(ctx context.Context, req *v1.DeployRequest) (*v1.DeployResponse, error) {
+	response, err := c.deploy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeployWithProgress calls cirrus.v1.CirrusService.DeployWithProgress.
-func (c *cirrusServiceClient) DeployWithProgress(ctx context.Context, req *connect.Request[v1.DeployRequest]) (*connect.ServerStreamForClient[v1.DeployEvent], error) {
-	return c.deployWithProgress.CallServerStream(ctx, req)
+func (c *cirrusServiceClient) DeployWithProgress(ctx context.Context, req *v1.DeployRequest) (*connect.ServerStreamForClient[v1.DeployEvent], error) {
+	return c.deployWithProgress.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Rollback calls cirrus.v1.CirrusService.Rollback.
-func (c *cirrusServiceClient) Rollback(ctx context.Context, req *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.DeployResponse], error) {
-	return c.rollback.CallUnary(ctx, req)
+func (c *cirrusServiceClient) Rollback(ctx context.Context, req *v1.RollbackRequest) (*v1.DeployResponse, error) {
+	response, err := c.rollback.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetTraffic calls cirrus.v1.CirrusService.SetTraffic.
-func (c *cirrusServiceClient) SetTraffic(ctx context.Context, req *connect.Request[v1.SetTrafficRequest]) (*connect.Response[v1.SetTrafficResponse], error) {
-	return c.setTraffic.CallUnary(ctx, req)
+func (c *cirrusServiceClient) SetTraffic(ctx context.Context, req *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error) {
+	response, err := c.setTraffic.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeleteService calls cirrus.v1.CirrusService.DeleteService.
-func (c *cirrusServiceClient) DeleteService(ctx context.Context, req *connect.Request[v1.DeleteServiceRequest]) (*connect.Response[v1.DeleteServiceResponse], error) {
-	return c.deleteService.CallUnary(ctx, req)
+func (c *cirrusServiceClient) DeleteService(ctx context.Context, req *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error) {
+	response, err := c.deleteService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListServices calls cirrus.v1.CirrusService.ListServices.
-func (c *cirrusServiceClient) ListServices(ctx context.Context, req *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
-	return c.listServices.CallUnary(ctx, req)
+func (c *cirrusServiceClient) ListServices(ctx context.Context, req *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
+	response, err := c.listServices.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetService calls cirrus.v1.CirrusService.GetService.
-func (c *cirrusServiceClient) GetService(ctx context.Context, req *connect.Request[v1.GetServiceRequest]) (*connect.Response[v1.GetServiceResponse], error) {
-	return c.getService.CallUnary(ctx, req)
+func (c *cirrusServiceClient) GetService(ctx context.Context, req *v1.GetServiceRequest) (*v1.GetServiceResponse, error) {
+	response, err := c.getService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListRevisions calls cirrus.v1.CirrusService.ListRevisions.
-func (c *cirrusServiceClient) ListRevisions(ctx context.Context, req *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error) {
-	return c.listRevisions.CallUnary(ctx, req)
+func (c *cirrusServiceClient) ListRevisions(ctx context.Context, req *v1.ListRevisionsRequest) (*v1.ListRevisionsResponse, error) {
+	response, err := c.listRevisions.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListLeases calls cirrus.v1.CirrusService.ListLeases.
-func (c *cirrusServiceClient) ListLeases(ctx context.Context, req *connect.Request[v1.ListLeasesRequest]) (*connect.Response[v1.ListLeasesResponse], error) {
-	return c.listLeases.CallUnary(ctx, req)
+func (c *cirrusServiceClient) ListLeases(ctx context.Context, req *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error) {
+	response, err := c.listLeases.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetLogs calls cirrus.v1.CirrusService.GetLogs.
-func (c *cirrusServiceClient) GetLogs(ctx context.Context, req *connect.Request[v1.GetLogsRequest]) (*connect.Response[v1.GetLogsResponse], error) {
-	return c.getLogs.CallUnary(ctx, req)
+func (c *cirrusServiceClient) GetLogs(ctx context.Context, req *v1.GetLogsRequest) (*v1.GetLogsResponse, error) {
+	response, err := c.getLogs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // FollowLogs calls cirrus.v1.CirrusService.FollowLogs.
-func (c *cirrusServiceClient) FollowLogs(ctx context.Context, req *connect.Request[v1.GetLogsRequest]) (*connect.ServerStreamForClient[v1.GetLogsResponse], error) {
-	return c.followLogs.CallServerStream(ctx, req)
+func (c *cirrusServiceClient) FollowLogs(ctx context.Context, req *v1.GetLogsRequest) (*connect.ServerStreamForClient[v1.GetLogsResponse], error) {
+	return c.followLogs.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetUsage calls cirrus.v1.CirrusService.GetUsage.
-func (c *cirrusServiceClient) GetUsage(ctx context.Context, req *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error) {
-	return c.getUsage.CallUnary(ctx, req)
+func (c *cirrusServiceClient) GetUsage(ctx context.Context, req *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
+	response, err := c.getUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetDomain calls cirrus.v1.CirrusService.SetDomain.
-func (c *cirrusServiceClient) SetDomain(ctx context.Context, req *connect.Request[v1.SetDomainRequest]) (*connect.Response[v1.Domain], error) {
-	return c.setDomain.CallUnary(ctx, req)
+func (c *cirrusServiceClient) SetDomain(ctx context.Context, req *v1.SetDomainRequest) (*v1.Domain, error) {
+	response, err := c.setDomain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // DeleteDomain calls cirrus.v1.CirrusService.DeleteDomain.
-func (c *cirrusServiceClient) DeleteDomain(ctx context.Context, req *connect.Request[v1.DeleteDomainRequest]) (*connect.Response[v1.DeleteDomainResponse], error) {
-	return c.deleteDomain.CallUnary(ctx, req)
+func (c *cirrusServiceClient) DeleteDomain(ctx context.Context, req *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error) {
+	response, err := c.deleteDomain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListDomains calls cirrus.v1.CirrusService.ListDomains.
-func (c *cirrusServiceClient) ListDomains(ctx context.Context, req *connect.Request[v1.ListDomainsRequest]) (*connect.Response[v1.ListDomainsResponse], error) {
-	return c.listDomains.CallUnary(ctx, req)
+func (c *cirrusServiceClient) ListDomains(ctx context.Context, req *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error) {
+	response, err := c.listDomains.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CirrusServiceHandler is an implementation of the cirrus.v1.CirrusService service.
 type CirrusServiceHandler interface {
 	// Describes the caller's token and the cluster.
-	GetIdentity(context.Context, *connect.Request[v1.GetIdentityRequest]) (*connect.Response[v1.GetIdentityResponse], error)
-	FindMissingBlobs(context.Context, *connect.Request[v1.FindMissingBlobsRequest]) (*connect.Response[v1.FindMissingBlobsResponse], error)
-	UploadBlob(context.Context, *connect.Request[v1.UploadBlobRequest]) (*connect.Response[v1.UploadBlobResponse], error)
+	GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error)
+	FindMissingBlobs(context.Context, *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error)
+	UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error)
 	// Creates a revision. Success is the acknowledgement: the revision is durable,
 	// and new connections reach it. After the code unavailable or a broken connection,
 	// repeat the request with the same idempotency_key on any controller.
-	Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error)
+	Deploy(context.Context, *v1.DeployRequest) (*v1.DeployResponse, error)
 	// Deploy, with an event at the start of each step. The last event has the result.
-	DeployWithProgress(context.Context, *connect.Request[v1.DeployRequest], *connect.ServerStream[v1.DeployEvent]) error
-	Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.DeployResponse], error)
-	SetTraffic(context.Context, *connect.Request[v1.SetTrafficRequest]) (*connect.Response[v1.SetTrafficResponse], error)
-	DeleteService(context.Context, *connect.Request[v1.DeleteServiceRequest]) (*connect.Response[v1.DeleteServiceResponse], error)
-	ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error)
-	GetService(context.Context, *connect.Request[v1.GetServiceRequest]) (*connect.Response[v1.GetServiceResponse], error)
-	ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error)
-	ListLeases(context.Context, *connect.Request[v1.ListLeasesRequest]) (*connect.Response[v1.ListLeasesResponse], error)
-	GetLogs(context.Context, *connect.Request[v1.GetLogsRequest]) (*connect.Response[v1.GetLogsResponse], error)
+	DeployWithProgress(context.Context, *v1.DeployRequest, *connect.ServerStream[v1.DeployEvent]) error
+	Rollback(context.Context, *v1.RollbackRequest) (*v1.DeployResponse, error)
+	SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error)
+	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
+	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
+	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
+	ListRevisions(context.Context, *v1.ListRevisionsRequest) (*v1.ListRevisionsResponse, error)
+	ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error)
+	GetLogs(context.Context, *v1.GetLogsRequest) (*v1.GetLogsResponse, error)
 	// Sends what GetLogs would, then new entries until the caller disconnects.
-	FollowLogs(context.Context, *connect.Request[v1.GetLogsRequest], *connect.ServerStream[v1.GetLogsResponse]) error
-	GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error)
+	FollowLogs(context.Context, *v1.GetLogsRequest, *connect.ServerStream[v1.GetLogsResponse]) error
+	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
 	// Adds a custom domain, or changes its service or certificate.
-	SetDomain(context.Context, *connect.Request[v1.SetDomainRequest]) (*connect.Response[v1.Domain], error)
-	DeleteDomain(context.Context, *connect.Request[v1.DeleteDomainRequest]) (*connect.Response[v1.DeleteDomainResponse], error)
-	ListDomains(context.Context, *connect.Request[v1.ListDomainsRequest]) (*connect.Response[v1.ListDomainsResponse], error)
+	SetDomain(context.Context, *v1.SetDomainRequest) (*v1.Domain, error)
+	DeleteDomain(context.Context, *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error)
+	ListDomains(context.Context, *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error)
 }
 
 // NewCirrusServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -387,109 +451,109 @@ type CirrusServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	cirrusServiceMethods := v1.File_cirrus_v1_cirrus_proto.Services().ByName("CirrusService").Methods()
-	cirrusServiceGetIdentityHandler := connect.NewUnaryHandler(
+	cirrusServiceGetIdentityHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetIdentityProcedure,
 		svc.GetIdentity,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetIdentity")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceFindMissingBlobsHandler := connect.NewUnaryHandler(
+	cirrusServiceFindMissingBlobsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceFindMissingBlobsProcedure,
 		svc.FindMissingBlobs,
 		connect.WithSchema(cirrusServiceMethods.ByName("FindMissingBlobs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceUploadBlobHandler := connect.NewUnaryHandler(
+	cirrusServiceUploadBlobHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceUploadBlobProcedure,
 		svc.UploadBlob,
 		connect.WithSchema(cirrusServiceMethods.ByName("UploadBlob")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceDeployHandler := connect.NewUnaryHandler(
+	cirrusServiceDeployHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceDeployProcedure,
 		svc.Deploy,
 		connect.WithSchema(cirrusServiceMethods.ByName("Deploy")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceDeployWithProgressHandler := connect.NewServerStreamHandler(
+	cirrusServiceDeployWithProgressHandler := connect.NewServerStreamHandlerSimple(
 		CirrusServiceDeployWithProgressProcedure,
 		svc.DeployWithProgress,
 		connect.WithSchema(cirrusServiceMethods.ByName("DeployWithProgress")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceRollbackHandler := connect.NewUnaryHandler(
+	cirrusServiceRollbackHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceRollbackProcedure,
 		svc.Rollback,
 		connect.WithSchema(cirrusServiceMethods.ByName("Rollback")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceSetTrafficHandler := connect.NewUnaryHandler(
+	cirrusServiceSetTrafficHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceSetTrafficProcedure,
 		svc.SetTraffic,
 		connect.WithSchema(cirrusServiceMethods.ByName("SetTraffic")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceDeleteServiceHandler := connect.NewUnaryHandler(
+	cirrusServiceDeleteServiceHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceDeleteServiceProcedure,
 		svc.DeleteService,
 		connect.WithSchema(cirrusServiceMethods.ByName("DeleteService")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceListServicesHandler := connect.NewUnaryHandler(
+	cirrusServiceListServicesHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListServicesProcedure,
 		svc.ListServices,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListServices")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceGetServiceHandler := connect.NewUnaryHandler(
+	cirrusServiceGetServiceHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetServiceProcedure,
 		svc.GetService,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetService")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceListRevisionsHandler := connect.NewUnaryHandler(
+	cirrusServiceListRevisionsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListRevisionsProcedure,
 		svc.ListRevisions,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListRevisions")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceListLeasesHandler := connect.NewUnaryHandler(
+	cirrusServiceListLeasesHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListLeasesProcedure,
 		svc.ListLeases,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListLeases")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceGetLogsHandler := connect.NewUnaryHandler(
+	cirrusServiceGetLogsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetLogsProcedure,
 		svc.GetLogs,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceFollowLogsHandler := connect.NewServerStreamHandler(
+	cirrusServiceFollowLogsHandler := connect.NewServerStreamHandlerSimple(
 		CirrusServiceFollowLogsProcedure,
 		svc.FollowLogs,
 		connect.WithSchema(cirrusServiceMethods.ByName("FollowLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceGetUsageHandler := connect.NewUnaryHandler(
+	cirrusServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetUsageProcedure,
 		svc.GetUsage,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetUsage")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceSetDomainHandler := connect.NewUnaryHandler(
+	cirrusServiceSetDomainHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceSetDomainProcedure,
 		svc.SetDomain,
 		connect.WithSchema(cirrusServiceMethods.ByName("SetDomain")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceDeleteDomainHandler := connect.NewUnaryHandler(
+	cirrusServiceDeleteDomainHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceDeleteDomainProcedure,
 		svc.DeleteDomain,
 		connect.WithSchema(cirrusServiceMethods.ByName("DeleteDomain")),
 		connect.WithHandlerOptions(opts...),
 	)
-	cirrusServiceListDomainsHandler := connect.NewUnaryHandler(
+	cirrusServiceListDomainsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListDomainsProcedure,
 		svc.ListDomains,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListDomains")),
@@ -542,74 +606,74 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 // UnimplementedCirrusServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedCirrusServiceHandler struct{}
 
-func (UnimplementedCirrusServiceHandler) GetIdentity(context.Context, *connect.Request[v1.GetIdentityRequest]) (*connect.Response[v1.GetIdentityResponse], error) {
+func (UnimplementedCirrusServiceHandler) GetIdentity(context.Context, *v1.GetIdentityRequest) (*v1.GetIdentityResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.GetIdentity is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) FindMissingBlobs(context.Context, *connect.Request[v1.FindMissingBlobsRequest]) (*connect.Response[v1.FindMissingBlobsResponse], error) {
+func (UnimplementedCirrusServiceHandler) FindMissingBlobs(context.Context, *v1.FindMissingBlobsRequest) (*v1.FindMissingBlobsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.FindMissingBlobs is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) UploadBlob(context.Context, *connect.Request[v1.UploadBlobRequest]) (*connect.Response[v1.UploadBlobResponse], error) {
+func (UnimplementedCirrusServiceHandler) UploadBlob(context.Context, *v1.UploadBlobRequest) (*v1.UploadBlobResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.UploadBlob is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) Deploy(context.Context, *connect.Request[v1.DeployRequest]) (*connect.Response[v1.DeployResponse], error) {
+func (UnimplementedCirrusServiceHandler) Deploy(context.Context, *v1.DeployRequest) (*v1.DeployResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.Deploy is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) DeployWithProgress(context.Context, *connect.Request[v1.DeployRequest], *connect.ServerStream[v1.DeployEvent]) error {
+func (UnimplementedCirrusServiceHandler) DeployWithProgress(context.Context, *v1.DeployRequest, *connect.ServerStream[v1.DeployEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.DeployWithProgress is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) Rollback(context.Context, *connect.Request[v1.RollbackRequest]) (*connect.Response[v1.DeployResponse], error) {
+func (UnimplementedCirrusServiceHandler) Rollback(context.Context, *v1.RollbackRequest) (*v1.DeployResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.Rollback is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) SetTraffic(context.Context, *connect.Request[v1.SetTrafficRequest]) (*connect.Response[v1.SetTrafficResponse], error) {
+func (UnimplementedCirrusServiceHandler) SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.SetTraffic is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) DeleteService(context.Context, *connect.Request[v1.DeleteServiceRequest]) (*connect.Response[v1.DeleteServiceResponse], error) {
+func (UnimplementedCirrusServiceHandler) DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.DeleteService is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) ListServices(context.Context, *connect.Request[v1.ListServicesRequest]) (*connect.Response[v1.ListServicesResponse], error) {
+func (UnimplementedCirrusServiceHandler) ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.ListServices is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) GetService(context.Context, *connect.Request[v1.GetServiceRequest]) (*connect.Response[v1.GetServiceResponse], error) {
+func (UnimplementedCirrusServiceHandler) GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.GetService is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) ListRevisions(context.Context, *connect.Request[v1.ListRevisionsRequest]) (*connect.Response[v1.ListRevisionsResponse], error) {
+func (UnimplementedCirrusServiceHandler) ListRevisions(context.Context, *v1.ListRevisionsRequest) (*v1.ListRevisionsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.ListRevisions is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) ListLeases(context.Context, *connect.Request[v1.ListLeasesRequest]) (*connect.Response[v1.ListLeasesResponse], error) {
+func (UnimplementedCirrusServiceHandler) ListLeases(context.Context, *v1.ListLeasesRequest) (*v1.ListLeasesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.ListLeases is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) GetLogs(context.Context, *connect.Request[v1.GetLogsRequest]) (*connect.Response[v1.GetLogsResponse], error) {
+func (UnimplementedCirrusServiceHandler) GetLogs(context.Context, *v1.GetLogsRequest) (*v1.GetLogsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.GetLogs is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) FollowLogs(context.Context, *connect.Request[v1.GetLogsRequest], *connect.ServerStream[v1.GetLogsResponse]) error {
+func (UnimplementedCirrusServiceHandler) FollowLogs(context.Context, *v1.GetLogsRequest, *connect.ServerStream[v1.GetLogsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.FollowLogs is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error) {
+func (UnimplementedCirrusServiceHandler) GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.GetUsage is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) SetDomain(context.Context, *connect.Request[v1.SetDomainRequest]) (*connect.Response[v1.Domain], error) {
+func (UnimplementedCirrusServiceHandler) SetDomain(context.Context, *v1.SetDomainRequest) (*v1.Domain, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.SetDomain is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) DeleteDomain(context.Context, *connect.Request[v1.DeleteDomainRequest]) (*connect.Response[v1.DeleteDomainResponse], error) {
+func (UnimplementedCirrusServiceHandler) DeleteDomain(context.Context, *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.DeleteDomain is not implemented"))
 }
 
-func (UnimplementedCirrusServiceHandler) ListDomains(context.Context, *connect.Request[v1.ListDomainsRequest]) (*connect.Response[v1.ListDomainsResponse], error) {
+func (UnimplementedCirrusServiceHandler) ListDomains(context.Context, *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.ListDomains is not implemented"))
 }
