@@ -93,8 +93,3 @@ func Verify(reader io.Reader, id string, size int64) error {
 	}
 	return body.Close()
 }
-
-// FormatMessage returns message number index of the stream id.
-func FormatMessage(id string, index int) string {
-	return fmt.Sprintf("%s %d", id, index)
-}

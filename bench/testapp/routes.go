@@ -3,7 +3,6 @@ package main
 import (
 	"crypto/rand"
 	"encoding/json"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"net/http"
@@ -110,7 +109,7 @@ func serveEvents(w http.ResponseWriter, r *http.Request) {
 		if index > 0 && !waitForDuration(r, "interval") {
 			panic(http.ErrAbortHandler)
 		}
-		if _, err := fmt.Fprintf(flushWriter{w}, "data: %s\n\n", payload.FormatMessage(r.FormValue("id"), index)); err != nil {
+		if _, err := io.WriteString(flushWriter{w}, payload.FormatEvent(r.FormValue("id"), index)); err != nil {
 			return
 		}
 	}
