@@ -136,6 +136,56 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{1}
 }
 
+// NodePhase is a process's own progress through a graceful shutdown.
+type NodePhase int32
+
+const (
+	NodePhase_NODE_PHASE_RUNNING  NodePhase = 0
+	NodePhase_NODE_PHASE_STOPPING NodePhase = 1
+	NodePhase_NODE_PHASE_STOPPED  NodePhase = 2
+)
+
+// Enum value maps for NodePhase.
+var (
+	NodePhase_name = map[int32]string{
+		0: "NODE_PHASE_RUNNING",
+		1: "NODE_PHASE_STOPPING",
+		2: "NODE_PHASE_STOPPED",
+	}
+	NodePhase_value = map[string]int32{
+		"NODE_PHASE_RUNNING":  0,
+		"NODE_PHASE_STOPPING": 1,
+		"NODE_PHASE_STOPPED":  2,
+	}
+)
+
+func (x NodePhase) Enum() *NodePhase {
+	p := new(NodePhase)
+	*p = x
+	return p
+}
+
+func (x NodePhase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodePhase) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_v1_topology_proto_enumTypes[2].Descriptor()
+}
+
+func (NodePhase) Type() protoreflect.EnumType {
+	return &file_cluster_v1_topology_proto_enumTypes[2]
+}
+
+func (x NodePhase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodePhase.Descriptor instead.
+func (NodePhase) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{2}
+}
+
 // ClusterRecord holds the parameters that are fixed when the cluster is created.
 type ClusterRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -231,10 +281,23 @@ type NodeRecord struct {
 	SessionAddress string `protobuf:"bytes,9,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
 	// Routers only: HOST:PORT of the plain-HTTP client listener.
 	ClientAddress string `protobuf:"bytes,10,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	Draining      bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
-	Version       string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The node hands over its duties: an operator asked for it, or the node is shutting down.
+	Draining bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
+	Version  string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
+	// Set in a FENCED record once every router has reported. open_slots then bounds the
+	// host's open requests by service key, and its other slots are free. It only shrinks.
+	OpenSlotsKnown bool              `protobuf:"varint,13,opt,name=open_slots_known,json=openSlotsKnown,proto3" json:"open_slots_known,omitempty"`
+	OpenSlots      map[string]uint32 `protobuf:"bytes,14,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The remaining fields are described in internal/membership.Record.
+	DiskId           string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId        uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Phase            NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
+	SuspectRevision  int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
+	Restarted        bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	DrainRequested   bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	RemovalRequested bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -351,6 +414,69 @@ func (x *NodeRecord) GetVersion() string {
 	return ""
 }
 
+func (x *NodeRecord) GetOpenSlotsKnown() bool {
+	if x != nil {
+		return x.OpenSlotsKnown
+	}
+	return false
+}
+
+func (x *NodeRecord) GetOpenSlots() map[string]uint32 {
+	if x != nil {
+		return x.OpenSlots
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetPhase() NodePhase {
+	if x != nil {
+		return x.Phase
+	}
+	return NodePhase_NODE_PHASE_RUNNING
+}
+
+func (x *NodeRecord) GetSuspectRevision() int64 {
+	if x != nil {
+		return x.SuspectRevision
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
+func (x *NodeRecord) GetDrainRequested() bool {
+	if x != nil {
+		return x.DrainRequested
+	}
+	return false
+}
+
+func (x *NodeRecord) GetRemovalRequested() bool {
+	if x != nil {
+		return x.RemovalRequested
+	}
+	return false
+}
+
 // ShardRecord places one shard on hosts, which it lists by node name.
 type ShardRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -364,8 +490,12 @@ type ShardRecord struct {
 	Standby string `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Hosts that stay holders of all the shard's services until they confirm zero leases.
 	FormerReplicas []string `protobuf:"bytes,7,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The replicas that have not yet confirmed that they hold the shard's records and snapshots.
+	Joining []string `protobuf:"bytes,10,rep,name=joining,proto3" json:"joining,omitempty"`
+	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
+	Leaving       string `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -447,11 +577,27 @@ func (x *ShardRecord) GetFormerReplicas() []string {
 	return nil
 }
 
+func (x *ShardRecord) GetJoining() []string {
+	if x != nil {
+		return x.Joining
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetLeaving() string {
+	if x != nil {
+		return x.Leaving
+	}
+	return ""
+}
+
 // WitnessRecord lists the routers that renew admission leases when no controller can.
 type WitnessRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
-	Routers       []string               `protobuf:"bytes,2,rep,name=routers,proto3" json:"routers,omitempty"`
+	Current       *WitnessSet            `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	// Earlier sets that some hosts may still use.
+	Retired       []*WitnessSet `protobuf:"bytes,3,rep,name=retired,proto3" json:"retired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,11 +639,139 @@ func (x *WitnessRecord) GetStoreRevision() int64 {
 	return 0
 }
 
-func (x *WitnessRecord) GetRouters() []string {
+func (x *WitnessRecord) GetCurrent() *WitnessSet {
 	if x != nil {
-		return x.Routers
+		return x.Current
 	}
 	return nil
+}
+
+func (x *WitnessRecord) GetRetired() []*WitnessSet {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+type WitnessSet struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Members []*WitnessMember       `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Retired sets only: the hosts that may still use the set. Empty means any host.
+	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessSet) Reset() {
+	*x = WitnessSet{}
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessSet) ProtoMessage() {}
+
+func (x *WitnessSet) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
+func (*WitnessSet) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WitnessSet) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *WitnessSet) GetMembers() []*WitnessMember {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *WitnessSet) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type WitnessMember struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ClusterAddress string                 `protobuf:"bytes,2,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
+	DiskId         string                 `protobuf:"bytes,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WitnessMember) Reset() {
+	*x = WitnessMember{}
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessMember) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessMember) ProtoMessage() {}
+
+func (x *WitnessMember) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessMember.ProtoReflect.Descriptor instead.
+func (*WitnessMember) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WitnessMember) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessMember) GetClusterAddress() string {
+	if x != nil {
+		return x.ClusterAddress
+	}
+	return ""
+}
+
+func (x *WitnessMember) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
 }
 
 var File_cluster_v1_topology_proto protoreflect.FileDescriptor
@@ -512,7 +786,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\xab\x03\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\xeb\x06\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -527,7 +801,21 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0eclient_address\x18\n" +
 	" \x01(\tR\rclientAddress\x12\x1a\n" +
 	"\bdraining\x18\v \x01(\bR\bdraining\x12\x18\n" +
-	"\aversion\x18\f \x01(\tR\aversion\"\xd3\x01\n" +
+	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
+	"\x10open_slots_known\x18\r \x01(\bR\x0eopenSlotsKnown\x12K\n" +
+	"\n" +
+	"open_slots\x18\x0e \x03(\v2,.cirrus.cluster.v1.NodeRecord.OpenSlotsEntryR\topenSlots\x12\x17\n" +
+	"\adisk_id\x18\x14 \x01(\tR\x06diskId\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x15 \x01(\x06R\tprocessId\x122\n" +
+	"\x05phase\x18\x16 \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12)\n" +
+	"\x10suspect_revision\x18\x17 \x01(\x03R\x0fsuspectRevision\x12\x1c\n" +
+	"\trestarted\x18\x18 \x01(\bR\trestarted\x12'\n" +
+	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
+	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x1a<\n" +
+	"\x0eOpenSlotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -535,10 +823,23 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12\x18\n" +
 	"\astandby\x18\x06 \x01(\tR\astandby\x12'\n" +
-	"\x0fformer_replicas\x18\a \x03(\tR\x0eformerReplicas\"P\n" +
+	"\x0fformer_replicas\x18\a \x03(\tR\x0eformerReplicas\x12\x18\n" +
+	"\ajoining\x18\n" +
+	" \x03(\tR\ajoining\x12\x18\n" +
+	"\aleaving\x18\v \x01(\tR\aleaving\"\xa8\x01\n" +
 	"\rWitnessRecord\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x18\n" +
-	"\arouters\x18\x02 \x03(\tR\arouters*i\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x127\n" +
+	"\acurrent\x18\x02 \x01(\v2\x1d.cirrus.cluster.v1.WitnessSetR\acurrent\x127\n" +
+	"\aretired\x18\x03 \x03(\v2\x1d.cirrus.cluster.v1.WitnessSetR\aretired\"x\n" +
+	"\n" +
+	"WitnessSet\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12:\n" +
+	"\amembers\x18\x02 \x03(\v2 .cirrus.cluster.v1.WitnessMemberR\amembers\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"e\n" +
+	"\rWitnessMember\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x0fcluster_address\x18\x02 \x01(\tR\x0eclusterAddress\x12\x17\n" +
+	"\adisk_id\x18\x03 \x01(\tR\x06diskId*i\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14NODE_ROLE_CONTROLLER\x10\x01\x12\x14\n" +
@@ -550,7 +851,11 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x12NODE_STATE_SUSPECT\x10\x02\x12\x15\n" +
 	"\x11NODE_STATE_FENCED\x10\x03\x12\x13\n" +
 	"\x0fNODE_STATE_DEAD\x10\x04\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x05B0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
+	"\x12NODE_STATE_REMOVED\x10\x05*T\n" +
+	"\tNodePhase\x12\x16\n" +
+	"\x12NODE_PHASE_RUNNING\x10\x00\x12\x17\n" +
+	"\x13NODE_PHASE_STOPPING\x10\x01\x12\x16\n" +
+	"\x12NODE_PHASE_STOPPED\x10\x02B0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
 
 var (
 	file_cluster_v1_topology_proto_rawDescOnce sync.Once
@@ -564,24 +869,33 @@ func file_cluster_v1_topology_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_topology_proto_rawDescData
 }
 
-var file_cluster_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cluster_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cluster_v1_topology_proto_goTypes = []any{
 	(NodeRole)(0),         // 0: cirrus.cluster.v1.NodeRole
 	(NodeState)(0),        // 1: cirrus.cluster.v1.NodeState
-	(*ClusterRecord)(nil), // 2: cirrus.cluster.v1.ClusterRecord
-	(*NodeRecord)(nil),    // 3: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),   // 4: cirrus.cluster.v1.ShardRecord
-	(*WitnessRecord)(nil), // 5: cirrus.cluster.v1.WitnessRecord
+	(NodePhase)(0),        // 2: cirrus.cluster.v1.NodePhase
+	(*ClusterRecord)(nil), // 3: cirrus.cluster.v1.ClusterRecord
+	(*NodeRecord)(nil),    // 4: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),   // 5: cirrus.cluster.v1.ShardRecord
+	(*WitnessRecord)(nil), // 6: cirrus.cluster.v1.WitnessRecord
+	(*WitnessSet)(nil),    // 7: cirrus.cluster.v1.WitnessSet
+	(*WitnessMember)(nil), // 8: cirrus.cluster.v1.WitnessMember
+	nil,                   // 9: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
 }
 var file_cluster_v1_topology_proto_depIdxs = []int32{
 	0, // 0: cirrus.cluster.v1.NodeRecord.role:type_name -> cirrus.cluster.v1.NodeRole
 	1, // 1: cirrus.cluster.v1.NodeRecord.state:type_name -> cirrus.cluster.v1.NodeState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	9, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	2, // 3: cirrus.cluster.v1.NodeRecord.phase:type_name -> cirrus.cluster.v1.NodePhase
+	7, // 4: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
+	7, // 5: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
+	8, // 6: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_topology_proto_init() }
@@ -594,8 +908,8 @@ func file_cluster_v1_topology_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_topology_proto_rawDesc), len(file_cluster_v1_topology_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   4,
+			NumEnums:      3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

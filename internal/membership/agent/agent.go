@@ -1,0 +1,207 @@
+// Package agent is the I/O shell of package membership on hosts and routers. An
+// Agent registers its node and renews its lease. A router also serves a Witness.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/node"
+)
+
+// clockOrigin is the time.Time that stands for a reading of zero of Config.ReadClock.
+var clockOrigin = time.Unix(0, 0)
+
+// Config configures an Agent.
+type Config struct {
+	// Node.Identity determines whether the node registers as a host or as a router.
+	Node node.Config
+	// The addresses are the advertised ones. Hosts have a SessionAddress and routers a ClientAddress.
+	ClusterAddress string
+	SessionAddress string
+	ClientAddress  string
+	Version        string
+	// ReadClock is the clock of the deadlines in Status. A host passes
+	// CLOCK_BOOTTIME. The default is the monotonic time since New.
+	ReadClock func() time.Duration
+	// OnStatus, if set, is called after every change of the Status, about once a
+	// second. Calls are ordered and do not overlap. It must not call the Agent.
+	OnStatus func(Status)
+	// Timing defaults to membership.DefaultTiming.
+	Timing membership.Timing
+}
+
+// Status is membership.Status with deadlines as readings of Config.ReadClock.
+type Status struct {
+	Incarnation       int64
+	AdmissionDeadline time.Duration
+	SurvivalDeadline  time.Duration
+	Draining          bool
+}
+
+// Agent maintains one process's membership in the cluster. It is safe for concurrent use.
+type Agent struct {
+	config      Config
+	identity    membership.Identity
+	controllers *controllerPool
+	// renewSignal and confirmSignal wake the two loops of Run.
+	renewSignal   chan struct{}
+	confirmSignal chan struct{}
+	registered    event
+	removal       event
+
+	// statusMutex is held, outside mutex, during OnStatus.
+	statusMutex sync.Mutex
+	mutex       sync.Mutex
+	lease       *membership.Lease
+	// lastProblem is the last logged reason why renewals fail, or empty.
+	lastProblem       string
+	unconfirmedShards map[uint32]bool
+}
+
+// event is a channel that is closed at most once.
+type event struct {
+	done    chan struct{}
+	trigger func()
+}
+
+func newEvent() event {
+	done := make(chan struct{})
+	return event{done: done, trigger: sync.OnceFunc(func() { close(done) })}
+}
+
+// New returns an Agent. The data directory must be locked.
+func New(config Config) (*Agent, error) {
+	config.Timing = cmp.Or(config.Timing, membership.DefaultTiming())
+	if err := config.Timing.Validate(); err != nil {
+		return nil, err
+	}
+	if len(config.Node.Controllers) == 0 {
+		return nil, errors.New("--controllers must list the cluster address of at least one controller")
+	}
+	if config.ReadClock == nil {
+		start := time.Now()
+		config.ReadClock = func() time.Duration { return time.Since(start) }
+	}
+	diskID, err := loadDiskID(config.Node.DataDir, config.Node.Machine)
+	if err != nil {
+		return nil, err
+	}
+	identity := membership.Identity{
+		Name:           config.Node.Identity.Name,
+		Role:           wire.DecodeRole(config.Node.Identity.Role),
+		Machine:        config.Node.Machine,
+		Zone:           config.Node.Zone,
+		DiskID:         diskID,
+		ProcessID:      rand.Uint64(),
+		ClusterAddress: config.ClusterAddress,
+		SessionAddress: config.SessionAddress,
+		ClientAddress:  config.ClientAddress,
+		Version:        config.Version,
+	}
+	return &Agent{
+		config:            config,
+		identity:          identity,
+		controllers:       newControllerPool(config.Node),
+		renewSignal:       make(chan struct{}, 1),
+		confirmSignal:     make(chan struct{}, 1),
+		registered:        newEvent(),
+		removal:           newEvent(),
+		lease:             membership.NewLease(config.Timing, identity),
+		unconfirmedShards: map[uint32]bool{},
+	}, nil
+}
+
+// Run registers the node and renews its lease until ctx ends, then returns nil.
+// It must keep running while the node drains. A host calls it only when no
+// instance of an earlier process is left.
+func (a *Agent) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	loops.Go(func() { a.renewWithControllers(ctx) })
+	if a.identity.Role == membership.RoleHost {
+		loops.Go(func() { a.renewWithWitnesses(ctx) })
+		loops.Go(func() { a.sendConfirmations(ctx) })
+	}
+	loops.Wait()
+	a.controllers.close()
+	return nil
+}
+
+// Registered is closed after the first grant has been passed to OnStatus.
+func (a *Agent) Registered() <-chan struct{} { return a.registered.done }
+
+// RemovalRequested is closed when an operator removes the running node, which
+// should then shut down as it does on SIGTERM.
+func (a *Agent) RemovalRequested() <-chan struct{} { return a.removal.done }
+
+// StartDrain asks the controllers to hand the node's homes, replicas or witness duty to other nodes.
+func (a *Agent) StartDrain() {
+	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopping) })
+	sendSignal(a.renewSignal)
+}
+
+// Deregister ends admission and tells the controllers, which frees the node's
+// slots at once. A host must have stopped all its instances. After an error the
+// failure detector reaches the same result later.
+func (a *Agent) Deregister(ctx context.Context) error {
+	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopped) })
+	var err error
+	for range a.config.Node.Controllers {
+		if err = a.renewOnce(ctx, a.config.Timing.RenewInterval); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("deregister node %q: %w", a.identity.Name, err)
+}
+
+func (a *Agent) readClock() time.Time { return clockOrigin.Add(a.config.ReadClock()) }
+
+// updateLease calls update and publishes the resulting status.
+func (a *Agent) updateLease(update func(*membership.Lease)) {
+	a.statusMutex.Lock()
+	defer a.statusMutex.Unlock()
+	a.mutex.Lock()
+	previous := a.lease.Status()
+	update(a.lease)
+	status := a.lease.Status()
+	a.mutex.Unlock()
+	if status == previous || status.Incarnation == 0 {
+		return
+	}
+	if a.config.OnStatus != nil {
+		a.config.OnStatus(Status{
+			Incarnation:       status.Incarnation,
+			AdmissionDeadline: max(0, status.AdmissionDeadline.Sub(clockOrigin)),
+			SurvivalDeadline:  status.SurvivalDeadline.Sub(clockOrigin),
+			Draining:          status.Draining,
+		})
+	}
+	a.registered.trigger()
+	if status.RemovalRequested {
+		a.removal.trigger()
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// waitForSignal returns after timeout or a signal, and false if ctx has ended.
+func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-signal:
+	case <-time.After(timeout):
+	}
+	return ctx.Err() == nil
+}

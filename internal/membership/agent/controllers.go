@@ -1,0 +1,169 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/peer"
+	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/node"
+)
+
+// controllerPool selects the controller to call. Nodes start at a random one,
+// which spreads the load, and stay with it until it fails.
+type controllerPool struct {
+	clients []*peer.Controller
+	// generation modulo len(clients) is the index of the selected controller.
+	generation atomic.Uint64
+}
+
+func newControllerPool(config node.Config) *controllerPool {
+	pool := &controllerPool{}
+	for _, address := range config.Controllers {
+		pool.clients = append(pool.clients, peer.NewController(config.Identity, address))
+	}
+	pool.generation.Store(uint64(rand.Uint32()))
+	return pool
+}
+
+func (p *controllerPool) close() {
+	for _, client := range p.clients {
+		client.Close()
+	}
+}
+
+// callController calls the selected controller. It selects the next one for
+// later calls if this call fails or takes half of the renewal interval.
+func (a *Agent) callController(ctx context.Context, timeout time.Duration, call func(context.Context, membershipv1connect.MembershipServiceClient) error) error {
+	pool := a.controllers
+	generation := pool.generation.Load()
+	selectNext := func() { pool.generation.CompareAndSwap(generation, generation+1) }
+	defer time.AfterFunc(a.config.Timing.RenewInterval/2, selectNext).Stop()
+	err := pool.clients[generation%uint64(len(pool.clients))].Call(ctx, timeout, call)
+	if err != nil {
+		selectNext()
+	}
+	return err
+}
+
+// renewWithControllers sends one renewal per RenewInterval, and more while they
+// fail. A slow call overlaps with the next instead of being cancelled: on an
+// overloaded machine every call is slow, and a late reply still extends the lease.
+func (a *Agent) renewWithControllers(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	interval := a.config.Timing.RenewInterval
+	// The period starts short, so that the nodes of a starting cluster register
+	// and learn the witness set without delay.
+	for period := interval / 20; ctx.Err() == nil; period = min(period*5/4, interval) {
+		var isAnswered atomic.Bool
+		calls.Go(func() { isAnswered.Store(a.renewOnce(ctx, a.config.Timing.AdmissionLease) == nil) })
+		retryPeriod := min(period, interval*3/5)
+		start := time.Now()
+		waitForSignal(ctx, a.renewSignal, retryPeriod)
+		if isAnswered.Load() && time.Since(start) >= retryPeriod {
+			waitForSignal(ctx, a.renewSignal, period-time.Since(start))
+		}
+	}
+}
+
+func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
+	a.mutex.Lock()
+	request := a.lease.BuildRenewRequest()
+	a.mutex.Unlock()
+	sentAt := a.readClock()
+	var reply membership.RenewReply
+	err := a.callController(ctx, timeout, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {
+		response, err := client.Renew(ctx, connect.NewRequest(wire.EncodeRenewRequest(request)))
+		if err == nil {
+			reply = wire.DecodeRenewReply(response.Msg)
+		}
+		return err
+	})
+	a.updateLease(func(lease *membership.Lease) {
+		previous := lease.Status().Incarnation
+		lease.ApplyRenewal(reply, sentAt)
+		if current := lease.Status().Incarnation; previous != 0 && current != previous {
+			slog.Warn("the node was fenced and has registered again", "incarnation", current)
+		}
+		if ctx.Err() == nil && (err == nil || previous == 0 || lease.NeedsWitnesses(a.readClock())) {
+			a.logRenewalLocked(reply.Verdict, err)
+		}
+	})
+	// A process that starts on a removed data directory waits instead of
+	// exiting, so that its supervisor does not restart it in a loop.
+	if reply.Verdict == membership.NodeRemoved && request.Incarnation != 0 {
+		a.removal.trigger()
+	}
+	return err
+}
+
+// logRenewalLocked logs the outcome of a renewal if it differs from the last one.
+func (a *Agent) logRenewalLocked(verdict membership.Verdict, err error) {
+	var problem string
+	var attributes []any
+	switch {
+	case connect.CodeOf(err) == connect.CodeInvalidArgument:
+		problem, attributes = "the controller rejects the registration", []any{"error", err}
+	case err != nil:
+		problem, attributes = "no controller renews the lease", []any{"error", err}
+	case verdict == membership.NameInUse:
+		problem = "another data directory is registered under this name; waiting until its process is known to be gone"
+	case verdict == membership.NodeRemoved:
+		problem = "the node was removed from the cluster; join again with an empty data directory"
+	}
+	if problem == a.lastProblem {
+		return
+	}
+	if a.lastProblem = problem; problem == "" {
+		slog.Info("a controller renews the lease")
+	} else {
+		slog.Warn(problem, attributes...)
+	}
+}
+
+// ConfirmReplica tells the controllers, in the background, that this host holds
+// the records and snapshots of a shard whose record lists it in joining.
+func (a *Agent) ConfirmReplica(shardIndexes ...uint32) {
+	a.mutex.Lock()
+	for _, index := range shardIndexes {
+		a.unconfirmedShards[index] = true
+	}
+	a.mutex.Unlock()
+	sendSignal(a.confirmSignal)
+}
+
+func (a *Agent) sendConfirmations(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.confirmSignal:
+		}
+		a.mutex.Lock()
+		shardIndexes := slices.Sorted(maps.Keys(a.unconfirmedShards))
+		clear(a.unconfirmedShards)
+		a.mutex.Unlock()
+		if len(shardIndexes) == 0 {
+			continue
+		}
+		err := a.callController(ctx, a.config.Timing.AdmissionLease, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {
+			_, err := client.ConfirmReplicas(ctx, connect.NewRequest(&membershipv1.ConfirmReplicasRequest{Shards: shardIndexes}))
+			return err
+		})
+		if err != nil && waitForSignal(ctx, nil, a.config.Timing.RenewInterval) {
+			a.ConfirmReplica(shardIndexes...)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/peer"
+	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// CountRequestsFunc returns, by service key, the requests of this router that
+// hold or await a lease on the named host, in any of its incarnations. It is
+// called a few times a second while that host is fenced and the count is not zero.
+type CountRequestsFunc func(ctx context.Context, hostName string) (map[string]uint32, error)
+
+// Witness is a router's WitnessService. It is safe for concurrent use.
+type Witness struct {
+	agent         *Agent
+	countRequests CountRequestsFunc
+
+	mutex sync.Mutex
+	state *membership.Witness
+}
+
+// NewWitness returns the witness of the router that a registers. Serve it from
+// the start of the process, also while no controller is reachable.
+func (a *Agent) NewWitness(countRequests CountRequestsFunc) *Witness {
+	return &Witness{agent: a, countRequests: countRequests, state: membership.NewWitness(a.config.Timing, a.identity.ProcessID, a.readClock())}
+}
+
+// Register adds the service to the mux of the router's cluster listener.
+func (w *Witness) Register(mux *http.ServeMux) {
+	_, handler := membershipv1connect.NewWitnessServiceHandler(w, peer.HandlerOptions)
+	mux.Handle(membershipv1connect.WitnessServiceVouchProcedure, node.RequireRole(handler, pki.RoleHost))
+	mux.Handle(membershipv1connect.WitnessServiceInspectProcedure, node.RequireRole(handler, pki.RoleController))
+}
+
+// RecordLostRequest must be called before a request leaves the count of
+// CountRequestsFunc, if its bytes were sent and the host is unresponsive: the
+// session timed out, or the router aborted the request on a silent session. It
+// is not needed if the host's side closed the session.
+func (w *Witness) RecordLostRequest(hostName, serviceKey string) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.state.RecordLostRequest(hostName, serviceKey, w.agent.readClock())
+}
+
+// Vouch implements membershipv1connect.WitnessServiceHandler.
+func (w *Witness) Vouch(ctx context.Context, request *connect.Request[membershipv1.VouchRequest]) (*connect.Response[membershipv1.VouchResponse], error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	reply := w.state.Vouch(membership.VouchRequest{Host: node.GetCaller(ctx).Name, Revision: request.Msg.Revision}, w.agent.readClock())
+	return connect.NewResponse(&membershipv1.VouchResponse{Admitted: reply.Admitted, UptimeNanoseconds: reply.Uptime.Nanoseconds()}), nil
+}
+
+// Inspect implements membershipv1connect.WitnessServiceHandler.
+func (w *Witness) Inspect(ctx context.Context, message *connect.Request[membershipv1.InspectRequest]) (*connect.Response[membershipv1.InspectResponse], error) {
+	request := wire.DecodeInspectRequest(message.Msg)
+	openRequests := map[string]map[string]uint32{}
+	for _, query := range request.Hosts {
+		if query.CountRequests {
+			counts, err := w.countRequests(ctx, query.Host)
+			if err != nil {
+				return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("count requests on host %q: %w", query.Host, err))
+			}
+			openRequests[query.Host] = counts
+		}
+	}
+	w.mutex.Lock()
+	reply := w.state.Inspect(request, openRequests, w.agent.readClock())
+	w.mutex.Unlock()
+	return connect.NewResponse(wire.EncodeInspectReply(reply)), nil
+}

@@ -1,0 +1,120 @@
+// Package wire converts between the types of package membership and their
+// protobuf forms. Decoding a nil message gives the zero value.
+package wire
+
+import (
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/membership"
+)
+
+// EncodeRecord returns the stored form of record.
+func EncodeRecord(record membership.Record) *clusterv1.NodeRecord {
+	return &clusterv1.NodeRecord{
+		StoreRevision:    record.Revision,
+		Name:             record.Name,
+		Role:             clusterv1.NodeRole(record.Role),
+		State:            clusterv1.NodeState(record.State),
+		Incarnation:      record.Incarnation,
+		Machine:          record.Machine,
+		Zone:             record.Zone,
+		ClusterAddress:   record.ClusterAddress,
+		SessionAddress:   record.SessionAddress,
+		ClientAddress:    record.ClientAddress,
+		Draining:         record.IsDraining(),
+		Version:          record.Version,
+		OpenSlotsKnown:   record.OpenRequestsKnown,
+		OpenSlots:        record.OpenRequests,
+		DiskId:           record.DiskID,
+		ProcessId:        record.ProcessID,
+		Phase:            clusterv1.NodePhase(record.Phase),
+		SuspectRevision:  record.SuspectRevision,
+		Restarted:        record.Restarted,
+		DrainRequested:   record.DrainRequested,
+		RemovalRequested: record.RemovalRequested,
+	}
+}
+
+// DecodeRecord is the inverse of EncodeRecord.
+func DecodeRecord(message *clusterv1.NodeRecord) membership.Record {
+	if message == nil {
+		return membership.Record{}
+	}
+	return membership.Record{
+		Identity: membership.Identity{
+			Name:           message.Name,
+			Role:           membership.Role(message.Role),
+			Machine:        message.Machine,
+			Zone:           message.Zone,
+			DiskID:         message.DiskId,
+			ProcessID:      message.ProcessId,
+			ClusterAddress: message.ClusterAddress,
+			SessionAddress: message.SessionAddress,
+			ClientAddress:  message.ClientAddress,
+			Version:        message.Version,
+		},
+		Revision:          message.StoreRevision,
+		Incarnation:       message.Incarnation,
+		State:             membership.State(message.State),
+		Phase:             membership.Phase(message.Phase),
+		SuspectRevision:   message.SuspectRevision,
+		Restarted:         message.Restarted,
+		DrainRequested:    message.DrainRequested,
+		RemovalRequested:  message.RemovalRequested,
+		OpenRequestsKnown: message.OpenSlotsKnown,
+		OpenRequests:      message.OpenSlots,
+	}
+}
+
+// EncodeWitnessRecord returns the stored form of record.
+func EncodeWitnessRecord(record membership.WitnessRecord) *clusterv1.WitnessRecord {
+	return &clusterv1.WitnessRecord{
+		StoreRevision: record.Revision,
+		Current:       encodeWitnessSet(record.Current),
+		Retired: convertSlice(record.Retired, func(retired membership.RetiredWitnessSet) *clusterv1.WitnessSet {
+			set := encodeWitnessSet(retired.WitnessSet)
+			set.Hosts = retired.Hosts
+			return set
+		}),
+	}
+}
+
+// DecodeWitnessRecord is the inverse of EncodeWitnessRecord.
+func DecodeWitnessRecord(message *clusterv1.WitnessRecord) membership.WitnessRecord {
+	return membership.WitnessRecord{
+		Revision: message.GetStoreRevision(),
+		Current:  DecodeWitnessSet(message.GetCurrent()),
+		Retired: convertSlice(message.GetRetired(), func(set *clusterv1.WitnessSet) membership.RetiredWitnessSet {
+			return membership.RetiredWitnessSet{WitnessSet: DecodeWitnessSet(set), Hosts: set.Hosts}
+		}),
+	}
+}
+
+func encodeWitnessSet(set membership.WitnessSet) *clusterv1.WitnessSet {
+	return &clusterv1.WitnessSet{
+		Version: set.Version,
+		Members: convertSlice(set.Members, func(member membership.WitnessMember) *clusterv1.WitnessMember {
+			return &clusterv1.WitnessMember{Name: member.Name, ClusterAddress: member.Address, DiskId: member.DiskID}
+		}),
+	}
+}
+
+// DecodeWitnessSet decodes one set of a WitnessRecord.
+func DecodeWitnessSet(message *clusterv1.WitnessSet) membership.WitnessSet {
+	return membership.WitnessSet{
+		Version: message.GetVersion(),
+		Members: convertSlice(message.GetMembers(), func(member *clusterv1.WitnessMember) membership.WitnessMember {
+			return membership.WitnessMember{Endpoint: membership.Endpoint{Name: member.Name, Address: member.ClusterAddress}, DiskID: member.DiskId}
+		}),
+	}
+}
+
+func convertSlice[From, To any](values []From, convert func(From) To) []To {
+	if len(values) == 0 {
+		return nil
+	}
+	converted := make([]To, len(values))
+	for index, value := range values {
+		converted[index] = convert(value)
+	}
+	return converted
+}
