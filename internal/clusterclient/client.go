@@ -107,7 +107,7 @@ func Invoke[Request, Response any](
 }
 
 // UpdateHolders returns the store revision that a new holder must load. The error
-// has connect.CodeFailedPrecondition if the caller is not the home at request.Epoch.
+// has connect.CodeFailedPrecondition if a condition in request does not hold.
 func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHoldersRequest) (int64, error) {
 	response, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.UpdateHolders, request)
 	return response.GetStoreRevision(), err

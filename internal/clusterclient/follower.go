@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,11 @@ const (
 	// progressRequestDelay is how long WaitForRevision waits before it requests a heartbeat.
 	progressRequestDelay = 25 * time.Millisecond
 )
+
+// ErrClusterReplaced means that the controllers now serve another store, such as
+// one restored from a backup. Its epochs and generations are not comparable with
+// those that the node has seen, so the node must restart.
+var ErrClusterReplaced = errors.New("the controllers' store was replaced; restart this node")
 
 var errSilent = errors.New("the controller sent no heartbeat")
 
@@ -73,13 +79,24 @@ func NewFollower(client *Client, config FollowerConfig) *Follower {
 	}
 }
 
-// Run follows the feed, with failover between controllers, and returns nil when ctx ends.
+// Run follows the feed, with failover between controllers, and returns nil when ctx
+// ends. After an error, the node must exit.
 func (f *Follower) Run(ctx context.Context) error {
+	err := f.followControllers(ctx)
+	if errors.Is(err, ErrClusterReplaced) && f.config.CachePath != "" {
+		return errors.Join(err, os.Remove(f.config.CachePath))
+	}
+	return err
+}
+
+func (f *Follower) followControllers(ctx context.Context) error {
 	if len(f.client.controllers) == 0 {
 		return errNoControllers
 	}
 	var cacheWriter sync.WaitGroup
 	defer cacheWriter.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if f.config.CachePath != "" {
 		f.loadCache()
 		cacheWriter.Go(func() { f.writeCacheOnChange(ctx) })
@@ -89,6 +106,9 @@ func (f *Follower) Run(ctx context.Context) error {
 		cursor := f.client.cursor.Load()
 		f.streamCursor.Store(cursor)
 		hasApplied, err := f.followStream(ctx, f.client.getController(cursor), timeout)
+		if errors.Is(err, ErrClusterReplaced) {
+			return err
+		}
 		f.client.skipController(cursor)
 		if hasApplied && ctx.Err() == nil {
 			slog.Info("feed interrupted; trying the next controller", "error", err)
@@ -128,6 +148,9 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 			message = stream.Msg()
 		} else {
 			proto.Merge(message, stream.Msg())
+		}
+		if request.ClusterId != "" && message.Cluster != nil && message.Cluster.ClusterId != request.ClusterId {
+			return false, ErrClusterReplaced
 		}
 		if message.StoreRevision != 0 {
 			f.applyMessage(message, !hasApplied)

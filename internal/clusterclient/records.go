@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/naming"
 )
@@ -21,8 +19,8 @@ type Update struct {
 	Shards    []*clusterv1.ShardRecord
 	Services  []*clusterv1.ServiceRecord
 	Domains   []*clusterv1.DomainRecord
-	// DroppedShards and DroppedServices have left a host's scope and get no further
-	// updates. Apply them last.
+	// DroppedShards have left a host's scope and get no further updates.
+	// DroppedServices are their services. Apply both last.
 	DroppedShards   []uint32
 	DroppedServices []string
 }
@@ -46,15 +44,12 @@ type records struct {
 
 type shardState struct {
 	record *clusterv1.ShardRecord
-	// isReplicated is false when the host only holds single services of the shard.
-	isReplicated bool
-	services     map[string]serviceState
-}
-
-// serviceState omits the record, which the host keeps in its own form.
-type serviceState struct {
-	storeRevision int64
-	isHeld        bool
+	// isInScope is false from the host's removal until the shard is dropped.
+	isInScope bool
+	// services has the store revision of each record. The host keeps the records in its own form.
+	services map[string]int64
+	// latestRevision is the maximum of services.
+	latestRevision int64
 }
 
 func newRecords(hostName string) *records {
@@ -70,11 +65,11 @@ func newRecords(hostName string) *records {
 func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 	update := &Update{StoreRevision: message.StoreRevision}
 	r.revision = message.StoreRevision
-	if r.cluster != nil && message.Cluster != nil && r.cluster.ClusterId != message.Cluster.ClusterId {
-		r.resetHistory(message, update)
-	}
-	if isFirst && r.hostName != "" {
-		r.clearScope()
+	if isFirst {
+		// The message lists the whole scope of a host.
+		for _, shard := range r.shards {
+			shard.isInScope = false
+		}
 	}
 	if message.Cluster.GetStoreRevision() > r.cluster.GetStoreRevision() {
 		r.cluster, update.Cluster = message.Cluster, message.Cluster
@@ -114,10 +109,10 @@ func mergeNamed[Record namedRecord](known map[string]Record, received []Record) 
 func (r *records) mergeShard(record *clusterv1.ShardRecord, update *Update) {
 	shard := r.shards[record.Index]
 	if shard == nil {
-		shard = &shardState{}
+		shard = &shardState{services: map[string]int64{}}
 		r.shards[record.Index] = shard
 	}
-	shard.isReplicated = slices.Contains(record.Replicas, r.hostName) || slices.Contains(record.FormerReplicas, r.hostName)
+	shard.isInScope = slices.Contains(record.Replicas, r.hostName) || slices.Contains(record.Holders, r.hostName)
 	if record.StoreRevision > shard.record.GetStoreRevision() {
 		shard.record = record
 		update.Shards = append(update.Shards, record)
@@ -133,32 +128,15 @@ func (r *records) findShard(serviceKey string) *shardState {
 
 func (r *records) isInScope(serviceKey string) bool {
 	shard := r.findShard(serviceKey)
-	return shard != nil && (shard.isReplicated || shard.services[serviceKey].isHeld)
+	return shard != nil && shard.isInScope
 }
 
 func (r *records) mergeService(record *clusterv1.ServiceRecord, update *Update) {
 	shard := r.findShard(record.Key)
-	if shard == nil || record.StoreRevision < shard.services[record.Key].storeRevision {
-		return
-	}
-	if record.StoreRevision > shard.services[record.Key].storeRevision {
+	if shard != nil && record.StoreRevision > shard.services[record.Key] {
+		shard.services[record.Key] = record.StoreRevision
+		shard.latestRevision = max(shard.latestRevision, record.StoreRevision)
 		update.Services = append(update.Services, record)
-	}
-	if shard.services == nil {
-		shard.services = map[string]serviceState{}
-	}
-	shard.services[record.Key] = serviceState{record.StoreRevision, slices.Contains(record.Holders, r.hostName)}
-}
-
-// clearScope prepares for a message that lists a host's whole scope.
-func (r *records) clearScope() {
-	for _, shard := range r.shards {
-		shard.isReplicated = false
-		for key, service := range shard.services {
-			if service.storeRevision <= r.revision {
-				shard.services[key] = serviceState{storeRevision: service.storeRevision}
-			}
-		}
 	}
 }
 
@@ -166,46 +144,10 @@ func (r *records) clearScope() {
 // lagging feed could drop the shard, add it again and deliver an older record.
 func (r *records) dropOutOfScope(update *Update) {
 	for index, shard := range r.shards {
-		if shard.isReplicated {
-			continue
-		}
-		for key, service := range shard.services {
-			if !service.isHeld && service.storeRevision <= r.revision {
-				delete(shard.services, key)
-				update.DroppedServices = append(update.DroppedServices, key)
-			}
-		}
-		if len(shard.services) == 0 {
+		if !shard.isInScope && shard.latestRevision <= r.revision {
 			delete(r.shards, index)
 			update.DroppedShards = append(update.DroppedShards, index)
-		}
-	}
-}
-
-// resetHistory prepares for the complete message of a store that was restored from
-// a backup. Records that the backup lacks become tombstones in update.
-func (r *records) resetHistory(message *clusterv1.FeedUpdate, update *Update) {
-	for _, record := range message.Nodes {
-		delete(r.nodes, record.Name)
-	}
-	for _, record := range r.nodes {
-		removed := proto.CloneOf(record)
-		removed.State, removed.StoreRevision = clusterv1.NodeState_NODE_STATE_REMOVED, r.revision
-		update.Nodes = append(update.Nodes, removed)
-	}
-	for _, record := range message.Domains {
-		delete(r.domains, record.Name)
-	}
-	for name := range r.domains {
-		update.Domains = append(update.Domains, &clusterv1.DomainRecord{StoreRevision: r.revision, Name: name, Deleted: true})
-	}
-	clear(r.nodes)
-	clear(r.domains)
-	r.cluster, r.witnesses = nil, nil
-	for _, shard := range r.shards {
-		shard.record = nil
-		for key := range shard.services {
-			shard.services[key] = serviceState{}
+			update.DroppedServices = slices.AppendSeq(update.DroppedServices, maps.Keys(shard.services))
 		}
 	}
 }
@@ -220,9 +162,7 @@ func (r *records) export() *clusterv1.FeedUpdate {
 		Domains:       slices.Collect(maps.Values(r.domains)),
 	}
 	for _, shard := range r.shards {
-		if shard.record != nil {
-			message.Shards = append(message.Shards, shard.record)
-		}
+		message.Shards = append(message.Shards, shard.record)
 	}
 	return message
 }

@@ -251,13 +251,14 @@ func (x *GetStoreRevisionResponse) GetStoreRevision() int64 {
 }
 
 type UpdateHoldersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ServiceKey    string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
-	Epoch         int64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Add           []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
-	Remove        []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ExpectedStoreRevision int64                  `protobuf:"varint,2,opt,name=expected_store_revision,json=expectedStoreRevision,proto3" json:"expected_store_revision,omitempty"`
+	Add                   []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
+	Remove                []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
+	Incarnation           int64                  `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UpdateHoldersRequest) Reset() {
@@ -290,16 +291,16 @@ func (*UpdateHoldersRequest) Descriptor() ([]byte, []int) {
 	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *UpdateHoldersRequest) GetServiceKey() string {
+func (x *UpdateHoldersRequest) GetShard() uint32 {
 	if x != nil {
-		return x.ServiceKey
+		return x.Shard
 	}
-	return ""
+	return 0
 }
 
-func (x *UpdateHoldersRequest) GetEpoch() int64 {
+func (x *UpdateHoldersRequest) GetExpectedStoreRevision() int64 {
 	if x != nil {
-		return x.Epoch
+		return x.ExpectedStoreRevision
 	}
 	return 0
 }
@@ -316,6 +317,13 @@ func (x *UpdateHoldersRequest) GetRemove() []string {
 		return x.Remove
 	}
 	return nil
+}
+
+func (x *UpdateHoldersRequest) GetIncarnation() int64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type UpdateHoldersResponse struct {
@@ -363,102 +371,6 @@ func (x *UpdateHoldersResponse) GetStoreRevision() int64 {
 	return 0
 }
 
-type ReleaseFormerReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Epoch         int64                  `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Host          string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseFormerReplicaRequest) Reset() {
-	*x = ReleaseFormerReplicaRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseFormerReplicaRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseFormerReplicaRequest) ProtoMessage() {}
-
-func (x *ReleaseFormerReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseFormerReplicaRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseFormerReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ReleaseFormerReplicaRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ReleaseFormerReplicaRequest) GetEpoch() int64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ReleaseFormerReplicaRequest) GetHost() string {
-	if x != nil {
-		return x.Host
-	}
-	return ""
-}
-
-type ReleaseFormerReplicaResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseFormerReplicaResponse) Reset() {
-	*x = ReleaseFormerReplicaResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseFormerReplicaResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseFormerReplicaResponse) ProtoMessage() {}
-
-func (x *ReleaseFormerReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseFormerReplicaResponse.ProtoReflect.Descriptor instead.
-func (*ReleaseFormerReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
-}
-
 type GetBootSpecRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ServiceKey    string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
@@ -469,7 +381,7 @@ type GetBootSpecRequest struct {
 
 func (x *GetBootSpecRequest) Reset() {
 	*x = GetBootSpecRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +393,7 @@ func (x *GetBootSpecRequest) String() string {
 func (*GetBootSpecRequest) ProtoMessage() {}
 
 func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +406,7 @@ func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBootSpecRequest.ProtoReflect.Descriptor instead.
 func (*GetBootSpecRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetBootSpecRequest) GetServiceKey() string {
@@ -519,7 +431,7 @@ type GetDataKeyRequest struct {
 
 func (x *GetDataKeyRequest) Reset() {
 	*x = GetDataKeyRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +443,7 @@ func (x *GetDataKeyRequest) String() string {
 func (*GetDataKeyRequest) ProtoMessage() {}
 
 func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +456,7 @@ func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetDataKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type GetDataKeyResponse struct {
@@ -556,7 +468,7 @@ type GetDataKeyResponse struct {
 
 func (x *GetDataKeyResponse) Reset() {
 	*x = GetDataKeyResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +480,7 @@ func (x *GetDataKeyResponse) String() string {
 func (*GetDataKeyResponse) ProtoMessage() {}
 
 func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +493,7 @@ func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetDataKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetDataKeyResponse) GetMaterial() []byte {
@@ -601,7 +513,7 @@ type GetBlobRequest struct {
 
 func (x *GetBlobRequest) Reset() {
 	*x = GetBlobRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +525,7 @@ func (x *GetBlobRequest) String() string {
 func (*GetBlobRequest) ProtoMessage() {}
 
 func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +538,7 @@ func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBlobRequest) GetProject() string {
@@ -653,7 +565,7 @@ type GetBlobResponse struct {
 
 func (x *GetBlobResponse) Reset() {
 	*x = GetBlobResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +577,7 @@ func (x *GetBlobResponse) String() string {
 func (*GetBlobResponse) ProtoMessage() {}
 
 func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +590,7 @@ func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBlobResponse) GetData() []byte {
@@ -704,7 +616,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +628,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +641,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportUsageRequest) GetReporterId() string {
@@ -767,7 +679,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +691,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +704,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ServiceUsage) GetServiceKey() string {
@@ -840,7 +752,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +764,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +777,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WakeSample) GetTimeUnixMillis() int64 {
@@ -890,7 +802,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +814,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +827,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 type GetAcmeValueRequest struct {
@@ -927,7 +839,7 @@ type GetAcmeValueRequest struct {
 
 func (x *GetAcmeValueRequest) Reset() {
 	*x = GetAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +851,7 @@ func (x *GetAcmeValueRequest) String() string {
 func (*GetAcmeValueRequest) ProtoMessage() {}
 
 func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +864,7 @@ func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*GetAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetAcmeValueRequest) GetKey() string {
@@ -972,7 +884,7 @@ type AcmeValue struct {
 
 func (x *AcmeValue) Reset() {
 	*x = AcmeValue{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +896,7 @@ func (x *AcmeValue) String() string {
 func (*AcmeValue) ProtoMessage() {}
 
 func (x *AcmeValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +909,7 @@ func (x *AcmeValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeValue.ProtoReflect.Descriptor instead.
 func (*AcmeValue) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AcmeValue) GetValue() []byte {
@@ -1024,7 +936,7 @@ type PutAcmeValueRequest struct {
 
 func (x *PutAcmeValueRequest) Reset() {
 	*x = PutAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +948,7 @@ func (x *PutAcmeValueRequest) String() string {
 func (*PutAcmeValueRequest) ProtoMessage() {}
 
 func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +961,7 @@ func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutAcmeValueRequest) GetKey() string {
@@ -1074,7 +986,7 @@ type PutAcmeValueResponse struct {
 
 func (x *PutAcmeValueResponse) Reset() {
 	*x = PutAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +998,7 @@ func (x *PutAcmeValueResponse) String() string {
 func (*PutAcmeValueResponse) ProtoMessage() {}
 
 func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1011,7 @@ func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type DeleteAcmeValueRequest struct {
@@ -1112,7 +1024,7 @@ type DeleteAcmeValueRequest struct {
 
 func (x *DeleteAcmeValueRequest) Reset() {
 	*x = DeleteAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1036,7 @@ func (x *DeleteAcmeValueRequest) String() string {
 func (*DeleteAcmeValueRequest) ProtoMessage() {}
 
 func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1049,7 @@ func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DeleteAcmeValueRequest) GetKey() string {
@@ -1155,7 +1067,7 @@ type DeleteAcmeValueResponse struct {
 
 func (x *DeleteAcmeValueResponse) Reset() {
 	*x = DeleteAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1079,7 @@ func (x *DeleteAcmeValueResponse) String() string {
 func (*DeleteAcmeValueResponse) ProtoMessage() {}
 
 func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1092,7 @@ func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type ListAcmeKeysRequest struct {
@@ -1192,7 +1104,7 @@ type ListAcmeKeysRequest struct {
 
 func (x *ListAcmeKeysRequest) Reset() {
 	*x = ListAcmeKeysRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1116,7 @@ func (x *ListAcmeKeysRequest) String() string {
 func (*ListAcmeKeysRequest) ProtoMessage() {}
 
 func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1129,7 @@ func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAcmeKeysRequest) GetPrefix() string {
@@ -1237,7 +1149,7 @@ type ListAcmeKeysResponse struct {
 
 func (x *ListAcmeKeysResponse) Reset() {
 	*x = ListAcmeKeysResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1161,7 @@ func (x *ListAcmeKeysResponse) String() string {
 func (*ListAcmeKeysResponse) ProtoMessage() {}
 
 func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1174,7 @@ func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAcmeKeysResponse) GetKeys() []string {
@@ -1284,7 +1196,7 @@ type SetAcmeLockRequest struct {
 
 func (x *SetAcmeLockRequest) Reset() {
 	*x = SetAcmeLockRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1208,7 @@ func (x *SetAcmeLockRequest) String() string {
 func (*SetAcmeLockRequest) ProtoMessage() {}
 
 func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1221,7 @@ func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockRequest.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetAcmeLockRequest) GetName() string {
@@ -1343,7 +1255,7 @@ type SetAcmeLockResponse struct {
 
 func (x *SetAcmeLockResponse) Reset() {
 	*x = SetAcmeLockResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1267,7 @@ func (x *SetAcmeLockResponse) String() string {
 func (*SetAcmeLockResponse) ProtoMessage() {}
 
 func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1280,7 @@ func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockResponse.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetAcmeLockResponse) GetSucceeded() bool {
@@ -1387,7 +1299,7 @@ type PushRecordRequest struct {
 
 func (x *PushRecordRequest) Reset() {
 	*x = PushRecordRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1311,7 @@ func (x *PushRecordRequest) String() string {
 func (*PushRecordRequest) ProtoMessage() {}
 
 func (x *PushRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1324,7 @@ func (x *PushRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRecordRequest.ProtoReflect.Descriptor instead.
 func (*PushRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PushRecordRequest) GetService() *ServiceRecord {
@@ -1430,7 +1342,7 @@ type PushRecordResponse struct {
 
 func (x *PushRecordResponse) Reset() {
 	*x = PushRecordResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1354,7 @@ func (x *PushRecordResponse) String() string {
 func (*PushRecordResponse) ProtoMessage() {}
 
 func (x *PushRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1367,7 @@ func (x *PushRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRecordResponse.ProtoReflect.Descriptor instead.
 func (*PushRecordResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 var File_cluster_v1_cluster_proto protoreflect.FileDescriptor
@@ -1478,20 +1390,15 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\adomains\x18\a \x03(\v2\x1f.cirrus.cluster.v1.DomainRecordR\adomains\"\x19\n" +
 	"\x17GetStoreRevisionRequest\"A\n" +
 	"\x18GetStoreRevisionResponse\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"w\n" +
-	"\x14UpdateHoldersRequest\x12\x1f\n" +
-	"\vservice_key\x18\x01 \x01(\tR\n" +
-	"serviceKey\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x10\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"\xb0\x01\n" +
+	"\x14UpdateHoldersRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
+	"\x17expected_store_revision\x18\x02 \x01(\x03R\x15expectedStoreRevision\x12\x10\n" +
 	"\x03add\x18\x03 \x03(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x04 \x03(\tR\x06remove\">\n" +
+	"\x06remove\x18\x04 \x03(\tR\x06remove\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\">\n" +
 	"\x15UpdateHoldersResponse\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"]\n" +
-	"\x1bReleaseFormerReplicaRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x03R\x05epoch\x12\x12\n" +
-	"\x04host\x18\x03 \x01(\tR\x04host\"\x1e\n" +
-	"\x1cReleaseFormerReplicaResponse\"Q\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"Q\n" +
 	"\x12GetBootSpecRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12\x1a\n" +
@@ -1546,12 +1453,11 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\"O\n" +
 	"\x11PushRecordRequest\x12:\n" +
 	"\aservice\x18\x01 \x01(\v2 .cirrus.cluster.v1.ServiceRecordR\aservice\"\x14\n" +
-	"\x12PushRecordResponse2\xeb\t\n" +
+	"\x12PushRecordResponse2\xf2\b\n" +
 	"\x0eClusterService\x12Q\n" +
 	"\tWatchFeed\x12#.cirrus.cluster.v1.WatchFeedRequest\x1a\x1d.cirrus.cluster.v1.FeedUpdate0\x01\x12k\n" +
 	"\x10GetStoreRevision\x12*.cirrus.cluster.v1.GetStoreRevisionRequest\x1a+.cirrus.cluster.v1.GetStoreRevisionResponse\x12b\n" +
-	"\rUpdateHolders\x12'.cirrus.cluster.v1.UpdateHoldersRequest\x1a(.cirrus.cluster.v1.UpdateHoldersResponse\x12w\n" +
-	"\x14ReleaseFormerReplica\x12..cirrus.cluster.v1.ReleaseFormerReplicaRequest\x1a/.cirrus.cluster.v1.ReleaseFormerReplicaResponse\x12Q\n" +
+	"\rUpdateHolders\x12'.cirrus.cluster.v1.UpdateHoldersRequest\x1a(.cirrus.cluster.v1.UpdateHoldersResponse\x12Q\n" +
 	"\vGetBootSpec\x12%.cirrus.cluster.v1.GetBootSpecRequest\x1a\x1b.cirrus.cluster.v1.BootSpec\x12Y\n" +
 	"\n" +
 	"GetDataKey\x12$.cirrus.cluster.v1.GetDataKeyRequest\x1a%.cirrus.cluster.v1.GetDataKeyResponse\x12P\n" +
@@ -1578,85 +1484,81 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cluster_v1_cluster_proto_goTypes = []any{
-	(*WatchFeedRequest)(nil),             // 0: cirrus.cluster.v1.WatchFeedRequest
-	(*FeedUpdate)(nil),                   // 1: cirrus.cluster.v1.FeedUpdate
-	(*GetStoreRevisionRequest)(nil),      // 2: cirrus.cluster.v1.GetStoreRevisionRequest
-	(*GetStoreRevisionResponse)(nil),     // 3: cirrus.cluster.v1.GetStoreRevisionResponse
-	(*UpdateHoldersRequest)(nil),         // 4: cirrus.cluster.v1.UpdateHoldersRequest
-	(*UpdateHoldersResponse)(nil),        // 5: cirrus.cluster.v1.UpdateHoldersResponse
-	(*ReleaseFormerReplicaRequest)(nil),  // 6: cirrus.cluster.v1.ReleaseFormerReplicaRequest
-	(*ReleaseFormerReplicaResponse)(nil), // 7: cirrus.cluster.v1.ReleaseFormerReplicaResponse
-	(*GetBootSpecRequest)(nil),           // 8: cirrus.cluster.v1.GetBootSpecRequest
-	(*GetDataKeyRequest)(nil),            // 9: cirrus.cluster.v1.GetDataKeyRequest
-	(*GetDataKeyResponse)(nil),           // 10: cirrus.cluster.v1.GetDataKeyResponse
-	(*GetBlobRequest)(nil),               // 11: cirrus.cluster.v1.GetBlobRequest
-	(*GetBlobResponse)(nil),              // 12: cirrus.cluster.v1.GetBlobResponse
-	(*ReportUsageRequest)(nil),           // 13: cirrus.cluster.v1.ReportUsageRequest
-	(*ServiceUsage)(nil),                 // 14: cirrus.cluster.v1.ServiceUsage
-	(*WakeSample)(nil),                   // 15: cirrus.cluster.v1.WakeSample
-	(*ReportUsageResponse)(nil),          // 16: cirrus.cluster.v1.ReportUsageResponse
-	(*GetAcmeValueRequest)(nil),          // 17: cirrus.cluster.v1.GetAcmeValueRequest
-	(*AcmeValue)(nil),                    // 18: cirrus.cluster.v1.AcmeValue
-	(*PutAcmeValueRequest)(nil),          // 19: cirrus.cluster.v1.PutAcmeValueRequest
-	(*PutAcmeValueResponse)(nil),         // 20: cirrus.cluster.v1.PutAcmeValueResponse
-	(*DeleteAcmeValueRequest)(nil),       // 21: cirrus.cluster.v1.DeleteAcmeValueRequest
-	(*DeleteAcmeValueResponse)(nil),      // 22: cirrus.cluster.v1.DeleteAcmeValueResponse
-	(*ListAcmeKeysRequest)(nil),          // 23: cirrus.cluster.v1.ListAcmeKeysRequest
-	(*ListAcmeKeysResponse)(nil),         // 24: cirrus.cluster.v1.ListAcmeKeysResponse
-	(*SetAcmeLockRequest)(nil),           // 25: cirrus.cluster.v1.SetAcmeLockRequest
-	(*SetAcmeLockResponse)(nil),          // 26: cirrus.cluster.v1.SetAcmeLockResponse
-	(*PushRecordRequest)(nil),            // 27: cirrus.cluster.v1.PushRecordRequest
-	(*PushRecordResponse)(nil),           // 28: cirrus.cluster.v1.PushRecordResponse
-	(*ClusterRecord)(nil),                // 29: cirrus.cluster.v1.ClusterRecord
-	(*WitnessRecord)(nil),                // 30: cirrus.cluster.v1.WitnessRecord
-	(*NodeRecord)(nil),                   // 31: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),                  // 32: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),                // 33: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),                 // 34: cirrus.cluster.v1.DomainRecord
-	(*BootSpec)(nil),                     // 35: cirrus.cluster.v1.BootSpec
+	(*WatchFeedRequest)(nil),         // 0: cirrus.cluster.v1.WatchFeedRequest
+	(*FeedUpdate)(nil),               // 1: cirrus.cluster.v1.FeedUpdate
+	(*GetStoreRevisionRequest)(nil),  // 2: cirrus.cluster.v1.GetStoreRevisionRequest
+	(*GetStoreRevisionResponse)(nil), // 3: cirrus.cluster.v1.GetStoreRevisionResponse
+	(*UpdateHoldersRequest)(nil),     // 4: cirrus.cluster.v1.UpdateHoldersRequest
+	(*UpdateHoldersResponse)(nil),    // 5: cirrus.cluster.v1.UpdateHoldersResponse
+	(*GetBootSpecRequest)(nil),       // 6: cirrus.cluster.v1.GetBootSpecRequest
+	(*GetDataKeyRequest)(nil),        // 7: cirrus.cluster.v1.GetDataKeyRequest
+	(*GetDataKeyResponse)(nil),       // 8: cirrus.cluster.v1.GetDataKeyResponse
+	(*GetBlobRequest)(nil),           // 9: cirrus.cluster.v1.GetBlobRequest
+	(*GetBlobResponse)(nil),          // 10: cirrus.cluster.v1.GetBlobResponse
+	(*ReportUsageRequest)(nil),       // 11: cirrus.cluster.v1.ReportUsageRequest
+	(*ServiceUsage)(nil),             // 12: cirrus.cluster.v1.ServiceUsage
+	(*WakeSample)(nil),               // 13: cirrus.cluster.v1.WakeSample
+	(*ReportUsageResponse)(nil),      // 14: cirrus.cluster.v1.ReportUsageResponse
+	(*GetAcmeValueRequest)(nil),      // 15: cirrus.cluster.v1.GetAcmeValueRequest
+	(*AcmeValue)(nil),                // 16: cirrus.cluster.v1.AcmeValue
+	(*PutAcmeValueRequest)(nil),      // 17: cirrus.cluster.v1.PutAcmeValueRequest
+	(*PutAcmeValueResponse)(nil),     // 18: cirrus.cluster.v1.PutAcmeValueResponse
+	(*DeleteAcmeValueRequest)(nil),   // 19: cirrus.cluster.v1.DeleteAcmeValueRequest
+	(*DeleteAcmeValueResponse)(nil),  // 20: cirrus.cluster.v1.DeleteAcmeValueResponse
+	(*ListAcmeKeysRequest)(nil),      // 21: cirrus.cluster.v1.ListAcmeKeysRequest
+	(*ListAcmeKeysResponse)(nil),     // 22: cirrus.cluster.v1.ListAcmeKeysResponse
+	(*SetAcmeLockRequest)(nil),       // 23: cirrus.cluster.v1.SetAcmeLockRequest
+	(*SetAcmeLockResponse)(nil),      // 24: cirrus.cluster.v1.SetAcmeLockResponse
+	(*PushRecordRequest)(nil),        // 25: cirrus.cluster.v1.PushRecordRequest
+	(*PushRecordResponse)(nil),       // 26: cirrus.cluster.v1.PushRecordResponse
+	(*ClusterRecord)(nil),            // 27: cirrus.cluster.v1.ClusterRecord
+	(*WitnessRecord)(nil),            // 28: cirrus.cluster.v1.WitnessRecord
+	(*NodeRecord)(nil),               // 29: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),              // 30: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),            // 31: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),             // 32: cirrus.cluster.v1.DomainRecord
+	(*BootSpec)(nil),                 // 33: cirrus.cluster.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	29, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	30, // 1: cirrus.cluster.v1.FeedUpdate.witnesses:type_name -> cirrus.cluster.v1.WitnessRecord
-	31, // 2: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	32, // 3: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	33, // 4: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	34, // 5: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
-	14, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	15, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	33, // 8: cirrus.cluster.v1.PushRecordRequest.service:type_name -> cirrus.cluster.v1.ServiceRecord
+	27, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	28, // 1: cirrus.cluster.v1.FeedUpdate.witnesses:type_name -> cirrus.cluster.v1.WitnessRecord
+	29, // 2: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	30, // 3: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	31, // 4: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	32, // 5: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	12, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	13, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	31, // 8: cirrus.cluster.v1.PushRecordRequest.service:type_name -> cirrus.cluster.v1.ServiceRecord
 	0,  // 9: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
 	2,  // 10: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
 	4,  // 11: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	6,  // 12: cirrus.cluster.v1.ClusterService.ReleaseFormerReplica:input_type -> cirrus.cluster.v1.ReleaseFormerReplicaRequest
-	8,  // 13: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	9,  // 14: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	11, // 15: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	13, // 16: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	17, // 17: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	19, // 18: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	21, // 19: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	23, // 20: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	25, // 21: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	27, // 22: cirrus.cluster.v1.PushService.PushRecord:input_type -> cirrus.cluster.v1.PushRecordRequest
-	1,  // 23: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	3,  // 24: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	5,  // 25: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	7,  // 26: cirrus.cluster.v1.ClusterService.ReleaseFormerReplica:output_type -> cirrus.cluster.v1.ReleaseFormerReplicaResponse
-	35, // 27: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.cluster.v1.BootSpec
-	10, // 28: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	12, // 29: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	16, // 30: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	18, // 31: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	20, // 32: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	22, // 33: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	24, // 34: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	26, // 35: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	28, // 36: cirrus.cluster.v1.PushService.PushRecord:output_type -> cirrus.cluster.v1.PushRecordResponse
-	23, // [23:37] is the sub-list for method output_type
-	9,  // [9:23] is the sub-list for method input_type
+	6,  // 12: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	7,  // 13: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	9,  // 14: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	11, // 15: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	15, // 16: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	17, // 17: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	19, // 18: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	21, // 19: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	23, // 20: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	25, // 21: cirrus.cluster.v1.PushService.PushRecord:input_type -> cirrus.cluster.v1.PushRecordRequest
+	1,  // 22: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	3,  // 23: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	5,  // 24: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	33, // 25: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.cluster.v1.BootSpec
+	8,  // 26: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	10, // 27: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	14, // 28: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	16, // 29: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	18, // 30: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	20, // 31: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	22, // 32: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	24, // 33: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	26, // 34: cirrus.cluster.v1.PushService.PushRecord:output_type -> cirrus.cluster.v1.PushRecordResponse
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1675,7 +1577,7 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

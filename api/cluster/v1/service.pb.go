@@ -74,8 +74,7 @@ type ServiceRecord struct {
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	// See package naming.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Store revision of the last deploy, rollback, traffic change or delete. A
-	// change of holders keeps it. Zero on a write means the revision of that write.
+	// Store revision of the last deploy, rollback, traffic change or delete.
 	Generation int64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A tombstone has no revisions. Open streams continue; nothing new is admitted.
 	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
@@ -86,12 +85,14 @@ type ServiceRecord struct {
 	Revisions []*RevisionRecord `protobuf:"bytes,7,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// Percentages are positive and sum to 100.
 	Traffic []*TrafficTarget `protobuf:"bytes,8,rep,name=traffic,proto3" json:"traffic,omitempty"`
-	// Hosts outside the shard's replicas and former replicas that may have a grant.
-	Holders []string `protobuf:"bytes,9,rep,name=holders,proto3" json:"holders,omitempty"`
+	// Starts at 1, and increases when max_concurrency is lowered or the service is deleted.
+	CapVersion uint64 `protobuf:"varint,9,opt,name=cap_version,json=capVersion,proto3" json:"cap_version,omitempty"`
 	// Highest revision number ever assigned.
-	LastRevision  uint64 `protobuf:"varint,10,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRevision uint64 `protobuf:"varint,10,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	// Store revision of the first deploy. A delete keeps it.
+	CreateRevision int64 `protobuf:"varint,11,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -180,16 +181,23 @@ func (x *ServiceRecord) GetTraffic() []*TrafficTarget {
 	return nil
 }
 
-func (x *ServiceRecord) GetHolders() []string {
+func (x *ServiceRecord) GetCapVersion() uint64 {
 	if x != nil {
-		return x.Holders
+		return x.CapVersion
 	}
-	return nil
+	return 0
 }
 
 func (x *ServiceRecord) GetLastRevision() uint64 {
 	if x != nil {
 		return x.LastRevision
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetCreateRevision() int64 {
+	if x != nil {
+		return x.CreateRevision
 	}
 	return 0
 }
@@ -259,9 +267,10 @@ type RevisionRecord struct {
 	MemoryBytes         int64       `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Protocol            AppProtocol `protobuf:"varint,8,opt,name=protocol,proto3,enum=cirrus.cluster.v1.AppProtocol" json:"protocol,omitempty"`
 	// If set, the host sends POST to this path after each restore, before any request.
-	AfterRestorePath string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	AfterRestorePath     string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
+	CreateTimeUnixMillis int64  `protobuf:"varint,10,opt,name=create_time_unix_millis,json=createTimeUnixMillis,proto3" json:"create_time_unix_millis,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RevisionRecord) Reset() {
@@ -355,6 +364,13 @@ func (x *RevisionRecord) GetAfterRestorePath() string {
 		return x.AfterRestorePath
 	}
 	return ""
+}
+
+func (x *RevisionRecord) GetCreateTimeUnixMillis() int64 {
+	if x != nil {
+		return x.CreateTimeUnixMillis
+	}
+	return 0
 }
 
 // BootSpec is everything that determines the content of a snapshot.
@@ -639,7 +655,7 @@ var File_cluster_v1_service_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\x97\x03\n" +
+	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\xc7\x03\n" +
 	"\rServiceRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1e\n" +
@@ -650,13 +666,15 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0fmax_concurrency\x18\x05 \x01(\rR\x0emaxConcurrency\x12.\n" +
 	"\x13queue_timeout_nanos\x18\x06 \x01(\x03R\x11queueTimeoutNanos\x12?\n" +
 	"\trevisions\x18\a \x03(\v2!.cirrus.cluster.v1.RevisionRecordR\trevisions\x12:\n" +
-	"\atraffic\x18\b \x03(\v2 .cirrus.cluster.v1.TrafficTargetR\atraffic\x12\x18\n" +
-	"\aholders\x18\t \x03(\tR\aholders\x12#\n" +
+	"\atraffic\x18\b \x03(\v2 .cirrus.cluster.v1.TrafficTargetR\atraffic\x12\x1f\n" +
+	"\vcap_version\x18\t \x01(\x04R\n" +
+	"capVersion\x12#\n" +
 	"\rlast_revision\x18\n" +
-	" \x01(\x04R\flastRevision\"E\n" +
+	" \x01(\x04R\flastRevision\x12'\n" +
+	"\x0fcreate_revision\x18\v \x01(\x03R\x0ecreateRevision\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\"\x8d\x03\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\"\xc4\x03\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -666,7 +684,9 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0edeadline_nanos\x18\x06 \x01(\x03R\rdeadlineNanos\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\x12:\n" +
 	"\bprotocol\x18\b \x01(\x0e2\x1e.cirrus.cluster.v1.AppProtocolR\bprotocol\x12,\n" +
-	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\"\xd9\x03\n" +
+	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\x125\n" +
+	"\x17create_time_unix_millis\x18\n" +
+	" \x01(\x03R\x14createTimeUnixMillis\"\xd9\x03\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +

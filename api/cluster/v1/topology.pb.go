@@ -488,8 +488,9 @@ type ShardRecord struct {
 	Home     string   `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
 	// Empty when there is no second replica.
 	Standby string `protobuf:"bytes,6,opt,name=standby,proto3" json:"standby,omitempty"`
-	// Hosts that stay holders of all the shard's services until they confirm zero leases.
-	FormerReplicas []string `protobuf:"bytes,7,rep,name=former_replicas,json=formerReplicas,proto3" json:"former_replicas,omitempty"`
+	// Other hosts that may have grants: spill hosts, and former replicas until they
+	// confirm zero leases. They receive the services of the shard, and deploys wait for them.
+	Holders []string `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
 	// The replicas that have not yet confirmed that they hold the shard's records and snapshots.
 	Joining []string `protobuf:"bytes,10,rep,name=joining,proto3" json:"joining,omitempty"`
 	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
@@ -570,9 +571,9 @@ func (x *ShardRecord) GetStandby() string {
 	return ""
 }
 
-func (x *ShardRecord) GetFormerReplicas() []string {
+func (x *ShardRecord) GetHolders() []string {
 	if x != nil {
-		return x.FormerReplicas
+		return x.Holders
 	}
 	return nil
 }
@@ -815,15 +816,15 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf8\x01\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1a\n" +
 	"\breplicas\x18\x04 \x03(\tR\breplicas\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\tR\x04home\x12\x18\n" +
-	"\astandby\x18\x06 \x01(\tR\astandby\x12'\n" +
-	"\x0fformer_replicas\x18\a \x03(\tR\x0eformerReplicas\x12\x18\n" +
+	"\astandby\x18\x06 \x01(\tR\astandby\x12\x18\n" +
+	"\aholders\x18\a \x03(\tR\aholders\x12\x18\n" +
 	"\ajoining\x18\n" +
 	" \x03(\tR\ajoining\x12\x18\n" +
 	"\aleaving\x18\v \x01(\tR\aleaving\"\xa8\x01\n" +

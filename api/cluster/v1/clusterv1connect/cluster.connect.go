@@ -44,9 +44,6 @@ const (
 	// ClusterServiceUpdateHoldersProcedure is the fully-qualified name of the ClusterService's
 	// UpdateHolders RPC.
 	ClusterServiceUpdateHoldersProcedure = "/cirrus.cluster.v1.ClusterService/UpdateHolders"
-	// ClusterServiceReleaseFormerReplicaProcedure is the fully-qualified name of the ClusterService's
-	// ReleaseFormerReplica RPC.
-	ClusterServiceReleaseFormerReplicaProcedure = "/cirrus.cluster.v1.ClusterService/ReleaseFormerReplica"
 	// ClusterServiceGetBootSpecProcedure is the fully-qualified name of the ClusterService's
 	// GetBootSpec RPC.
 	ClusterServiceGetBootSpecProcedure = "/cirrus.cluster.v1.ClusterService/GetBootSpec"
@@ -81,17 +78,15 @@ const (
 type ClusterServiceClient interface {
 	// Streams the records in the caller's scope. All nodes receive the cluster,
 	// node and witness records. A router receives all shards and domains. A host
-	// receives the shards that list it as a replica or former replica with all their
-	// services, and the services that list it as a holder with their shards.
+	// receives the shards that list it as a replica or holder, with all their services.
+	// Each update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest]) (*connect.ServerStreamForClient[v1.FeedUpdate], error)
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
-	// Hosts only. Fails with failed_precondition unless the caller is the home of
-	// the service's shard at epoch. Idempotent.
+	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
+	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
-	// Hosts only, with the same condition as UpdateHolders.
-	ReleaseFormerReplica(context.Context, *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
 	// Hosts only. Returns the material of the cluster's seal.Key.
@@ -135,12 +130,6 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceUpdateHoldersProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("UpdateHolders")),
-			connect.WithClientOptions(opts...),
-		),
-		releaseFormerReplica: connect.NewClient[v1.ReleaseFormerReplicaRequest, v1.ReleaseFormerReplicaResponse](
-			httpClient,
-			baseURL+ClusterServiceReleaseFormerReplicaProcedure,
-			connect.WithSchema(clusterServiceMethods.ByName("ReleaseFormerReplica")),
 			connect.WithClientOptions(opts...),
 		),
 		getBootSpec: connect.NewClient[v1.GetBootSpecRequest, v1.BootSpec](
@@ -202,19 +191,18 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
-	watchFeed            *connect.Client[v1.WatchFeedRequest, v1.FeedUpdate]
-	getStoreRevision     *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
-	updateHolders        *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
-	releaseFormerReplica *connect.Client[v1.ReleaseFormerReplicaRequest, v1.ReleaseFormerReplicaResponse]
-	getBootSpec          *connect.Client[v1.GetBootSpecRequest, v1.BootSpec]
-	getDataKey           *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
-	getBlob              *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
-	reportUsage          *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
-	getAcmeValue         *connect.Client[v1.GetAcmeValueRequest, v1.AcmeValue]
-	putAcmeValue         *connect.Client[v1.PutAcmeValueRequest, v1.PutAcmeValueResponse]
-	deleteAcmeValue      *connect.Client[v1.DeleteAcmeValueRequest, v1.DeleteAcmeValueResponse]
-	listAcmeKeys         *connect.Client[v1.ListAcmeKeysRequest, v1.ListAcmeKeysResponse]
-	setAcmeLock          *connect.Client[v1.SetAcmeLockRequest, v1.SetAcmeLockResponse]
+	watchFeed        *connect.Client[v1.WatchFeedRequest, v1.FeedUpdate]
+	getStoreRevision *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
+	updateHolders    *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
+	getBootSpec      *connect.Client[v1.GetBootSpecRequest, v1.BootSpec]
+	getDataKey       *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
+	getBlob          *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
+	reportUsage      *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
+	getAcmeValue     *connect.Client[v1.GetAcmeValueRequest, v1.AcmeValue]
+	putAcmeValue     *connect.Client[v1.PutAcmeValueRequest, v1.PutAcmeValueResponse]
+	deleteAcmeValue  *connect.Client[v1.DeleteAcmeValueRequest, v1.DeleteAcmeValueResponse]
+	listAcmeKeys     *connect.Client[v1.ListAcmeKeysRequest, v1.ListAcmeKeysResponse]
+	setAcmeLock      *connect.Client[v1.SetAcmeLockRequest, v1.SetAcmeLockResponse]
 }
 
 // WatchFeed calls cirrus.cluster.v1.ClusterService.WatchFeed.
@@ -230,11 +218,6 @@ func (c *clusterServiceClient) GetStoreRevision(ctx context.Context, req *connec
 // UpdateHolders calls cirrus.cluster.v1.ClusterService.UpdateHolders.
 func (c *clusterServiceClient) UpdateHolders(ctx context.Context, req *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error) {
 	return c.updateHolders.CallUnary(ctx, req)
-}
-
-// ReleaseFormerReplica calls cirrus.cluster.v1.ClusterService.ReleaseFormerReplica.
-func (c *clusterServiceClient) ReleaseFormerReplica(ctx context.Context, req *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error) {
-	return c.releaseFormerReplica.CallUnary(ctx, req)
 }
 
 // GetBootSpec calls cirrus.cluster.v1.ClusterService.GetBootSpec.
@@ -286,17 +269,15 @@ func (c *clusterServiceClient) SetAcmeLock(ctx context.Context, req *connect.Req
 type ClusterServiceHandler interface {
 	// Streams the records in the caller's scope. All nodes receive the cluster,
 	// node and witness records. A router receives all shards and domains. A host
-	// receives the shards that list it as a replica or former replica with all their
-	// services, and the services that list it as a holder with their shards.
+	// receives the shards that list it as a replica or holder, with all their services.
+	// Each update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest], *connect.ServerStream[v1.FeedUpdate]) error
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
-	// Hosts only. Fails with failed_precondition unless the caller is the home of
-	// the service's shard at epoch. Idempotent.
+	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
+	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
-	// Hosts only, with the same condition as UpdateHolders.
-	ReleaseFormerReplica(context.Context, *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
 	// Hosts only. Returns the material of the cluster's seal.Key.
@@ -336,12 +317,6 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceUpdateHoldersProcedure,
 		svc.UpdateHolders,
 		connect.WithSchema(clusterServiceMethods.ByName("UpdateHolders")),
-		connect.WithHandlerOptions(opts...),
-	)
-	clusterServiceReleaseFormerReplicaHandler := connect.NewUnaryHandler(
-		ClusterServiceReleaseFormerReplicaProcedure,
-		svc.ReleaseFormerReplica,
-		connect.WithSchema(clusterServiceMethods.ByName("ReleaseFormerReplica")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceGetBootSpecHandler := connect.NewUnaryHandler(
@@ -406,8 +381,6 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceGetStoreRevisionHandler.ServeHTTP(w, r)
 		case ClusterServiceUpdateHoldersProcedure:
 			clusterServiceUpdateHoldersHandler.ServeHTTP(w, r)
-		case ClusterServiceReleaseFormerReplicaProcedure:
-			clusterServiceReleaseFormerReplicaHandler.ServeHTTP(w, r)
 		case ClusterServiceGetBootSpecProcedure:
 			clusterServiceGetBootSpecHandler.ServeHTTP(w, r)
 		case ClusterServiceGetDataKeyProcedure:
@@ -445,10 +418,6 @@ func (UnimplementedClusterServiceHandler) GetStoreRevision(context.Context, *con
 
 func (UnimplementedClusterServiceHandler) UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.UpdateHolders is not implemented"))
-}
-
-func (UnimplementedClusterServiceHandler) ReleaseFormerReplica(context.Context, *connect.Request[v1.ReleaseFormerReplicaRequest]) (*connect.Response[v1.ReleaseFormerReplicaResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.ReleaseFormerReplica is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error) {

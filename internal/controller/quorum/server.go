@@ -1,0 +1,105 @@
+// Package quorum runs a controller's embedded etcd member. It decides whether the
+// local disk may vote, and otherwise joins the other controllers as a learner.
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"path/filepath"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+
+	"cirrus.example/cirrus/internal/controller/store"
+)
+
+const (
+	maxStoreSize       = 8 << 30
+	maxTransactionSize = 8 << 20
+	// historyRetention bounds the duration of a scan at one revision, such as a backup's.
+	historyRetention = 5 * time.Minute
+	// defragmentThresholdMiB is the free space in the database file above which a start rewrites it.
+	defragmentThresholdMiB = 1024
+)
+
+var errStopped = errors.New("the store member has stopped")
+
+// Server is a running etcd member. It has no client port.
+type Server struct {
+	// Client calls the member in process.
+	Client *clientv3.Client
+	etcd   *embed.Etcd
+}
+
+func getStoreDirectory(dataDir string) string {
+	return filepath.Join(dataDir, "store")
+}
+
+func formatURLs(address string) []url.URL {
+	return []url.URL{{Scheme: "https", Host: address}}
+}
+
+// newEtcdConfig returns the configuration of a new single-member store without listeners.
+func newEtcdConfig(dataDir, name, storeAddress string) *embed.Config {
+	config := embed.NewConfig()
+	config.Name, config.Dir = name, getStoreDirectory(dataDir)
+	config.ListenPeerUrls, config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil, nil
+	config.AdvertisePeerUrls = formatURLs(storeAddress)
+	config.InitialCluster = config.InitialClusterFromName(name)
+	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = store.MaxOperationCount, maxTransactionSize, maxStoreSize
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
+	config.BootstrapDefragThresholdMegabytes = defragmentThresholdMiB
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger())
+	return config
+}
+
+func startServer(config *embed.Config) (*Server, error) {
+	etcd, err := embed.StartEtcd(config)
+	if err != nil {
+		return nil, fmt.Errorf("start the store in %s: %w", config.Dir, err)
+	}
+	return &Server{Client: v3client.New(etcd.Server), etcd: etcd}, nil
+}
+
+// StartStandalone creates a store in dataDir whose only member is name, and serves it without a listener.
+func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error) {
+	// Member.Start corrects the address.
+	config := newEtcdConfig(dataDir, name, "127.0.0.1:0")
+	config.TickMs, config.ElectionMs = 10, 50
+	server, err := startServer(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := server.waitUntilReady(ctx); err != nil {
+		server.Close()
+		return nil, err
+	}
+	return server, nil
+}
+
+// waitUntilReady returns nil once the member has committed a write of its own, so it has caught up.
+func (s *Server) waitUntilReady(ctx context.Context) error {
+	select {
+	case <-s.etcd.Server.ReadyNotify():
+		return nil
+	case <-s.etcd.Server.StopNotify():
+		return errStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// IsLeader reports whether this member believes that it is the Raft leader.
+func (s *Server) IsLeader() bool {
+	return s.etcd.Server.Leader() == s.etcd.Server.MemberID()
+}
+
+// Close transfers the leadership, if the member has it, and stops the member.
+func (s *Server) Close() {
+	s.Client.Close()
+	s.etcd.Close()
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Record is a pointer to a protobuf message that has the field store_revision.
+type Record interface {
+	proto.Message
+	GetStoreRevision() int64
+}
+
+// DiskTable is a set of records under one key prefix, which is read from the local etcd member.
+type DiskTable[T Record] struct {
+	store  *Store
+	prefix string
+	// revisionField is set to the store revision of the write when a record is decoded.
+	revisionField protoreflect.FieldDescriptor
+	// defaultedFields are set likewise, but only if they are zero.
+	defaultedFields []protoreflect.FieldDescriptor
+}
+
+func newDiskTable[T Record](s *Store, name string, defaultedFields ...protoreflect.Name) *DiskTable[T] {
+	var zero T
+	fields := zero.ProtoReflect().Descriptor().Fields()
+	table := &DiskTable[T]{store: s, prefix: name + "/", revisionField: fields.ByName("store_revision")}
+	for _, field := range defaultedFields {
+		table.defaultedFields = append(table.defaultedFields, fields.ByName(field))
+	}
+	return table
+}
+
+func (t *DiskTable[T]) decodeRecord(pair *mvccpb.KeyValue) (T, error) {
+	var zero T
+	message := zero.ProtoReflect().New()
+	if err := proto.Unmarshal(pair.Value, message.Interface()); err != nil {
+		return zero, fmt.Errorf("decode record %q: %w", pair.Key, err)
+	}
+	revision := protoreflect.ValueOfInt64(pair.ModRevision)
+	message.Set(t.revisionField, revision)
+	for _, field := range t.defaultedFields {
+		if !message.Has(field) {
+			message.Set(field, revision)
+		}
+	}
+	return message.Interface().(T), nil
+}
+
+// Read returns a record that is at least as new as the mirror, or nil if there is none.
+func (t *DiskTable[T]) Read(ctx context.Context, key string) (T, error) {
+	response, err := t.store.client.Get(ctx, t.prefix+key, clientv3.WithSerializable())
+	if err != nil || len(response.Kvs) == 0 {
+		var zero T
+		return zero, convertError(err)
+	}
+	return t.decodeRecord(response.Kvs[0])
+}
+
+// Scan visits, in key order, the records at revision whose keys start with keyPrefix.
+func (t *DiskTable[T]) Scan(ctx context.Context, keyPrefix string, revision int64, visit func(key string, record T) error) error {
+	return t.store.scanPrefix(ctx, t.prefix+keyPrefix, revision, func(pair *mvccpb.KeyValue) error {
+		record, err := t.decodeRecord(pair)
+		if err != nil {
+			return err
+		}
+		return visit(string(pair.Key[len(t.prefix):]), record)
+	})
+}
+
+// Expect makes txn conditional on the record's last write having storeRevision. Zero expects no record.
+func (t *DiskTable[T]) Expect(txn *Transaction, key string, storeRevision int64) {
+	txn.conditions = append(txn.conditions, clientv3.Compare(clientv3.ModRevision(t.prefix+key), "=", storeRevision))
+}
+
+// Put adds a write to txn. A transaction may write each key once.
+func (t *DiskTable[T]) Put(txn *Transaction, key string, record T) {
+	value, err := proto.Marshal(record)
+	if err != nil {
+		txn.err = fmt.Errorf("encode record %q: %w", t.prefix+key, err)
+	}
+	txn.writes = append(txn.writes, clientv3.OpPut(t.prefix+key, string(value)))
+}
+
+// Delete adds a deletion to txn.
+func (t *DiskTable[T]) Delete(txn *Transaction, key string) {
+	txn.writes = append(txn.writes, clientv3.OpDelete(t.prefix+key))
+}
+
+// Table is a DiskTable that is mirrored in memory. Its records are shared: clone one before changing it.
+type Table[T Record] struct {
+	*DiskTable[T]
+	// records is guarded by Store.mutex, and observers by Store.applyMutex.
+	records   map[string]T
+	observers []func(key string, previous, current T)
+}
+
+func newTable[T Record](s *Store, name string, defaultedFields ...protoreflect.Name) *Table[T] {
+	table := &Table[T]{DiskTable: newDiskTable[T](s, name, defaultedFields...), records: map[string]T{}}
+	s.mirrored[name] = table
+	return table
+}
+
+// Get returns nil if there is no record.
+func (t *Table[T]) Get(key string) T {
+	t.store.mutex.RLock()
+	defer t.store.mutex.RUnlock()
+	return t.records[key]
+}
+
+// List returns all records in no particular order.
+func (t *Table[T]) List() []T {
+	t.store.mutex.RLock()
+	defer t.store.mutex.RUnlock()
+	return slices.AppendSeq(make([]T, 0, len(t.records)), maps.Values(t.records))
+}
+
+// ListKeys returns all keys in no particular order.
+func (t *Table[T]) ListKeys() []string {
+	t.store.mutex.RLock()
+	defer t.store.mutex.RUnlock()
+	return slices.Collect(maps.Keys(t.records))
+}
+
+// Observe calls observer for each existing record, and then for each change in
+// store order. previous is nil for a creation and current is nil for a deletion.
+// observer must not block, and must not call View or Observe.
+func (t *Table[T]) Observe(observer func(key string, previous, current T)) {
+	t.store.View(func(int64) {
+		t.observers = append(t.observers, observer)
+		var zero T
+		for key, record := range t.records {
+			observer(key, zero, record)
+		}
+	})
+}
+
+func (t *Table[T]) prepareChange(key string, pair *mvccpb.KeyValue) (change, error) {
+	var previous, current T
+	if pair != nil {
+		var err error
+		if current, err = t.decodeRecord(pair); err != nil {
+			return change{}, err
+		}
+	}
+	return change{
+		writeLocked: func() {
+			previous = t.records[key]
+			if pair == nil {
+				delete(t.records, key)
+			} else {
+				t.records[key] = current
+			}
+		},
+		notify: func() {
+			if previous.GetStoreRevision() == current.GetStoreRevision() {
+				return // A reload of the mirror found the record unchanged.
+			}
+			for _, observer := range t.observers {
+				observer(key, previous, current)
+			}
+		},
+	}, nil
+}

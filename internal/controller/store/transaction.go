@@ -1,0 +1,80 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const maxConflictDelay = 100 * time.Millisecond
+
+var (
+	// ErrConflict means that a condition did not hold and nothing was written.
+	ErrConflict = errors.New("a record changed concurrently")
+	// ErrUnavailable leaves the outcome of a write unknown.
+	ErrUnavailable = errors.New("no majority of the controllers is reachable")
+	// ErrFull means that the store has reached its size limit.
+	ErrFull = errors.New("the controllers' store is full")
+)
+
+// Transaction is a set of conditions and writes that take effect atomically.
+type Transaction struct {
+	store      *Store
+	conditions []clientv3.Cmp
+	writes     []clientv3.Op
+	err        error
+}
+
+// Begin returns an empty transaction.
+func (s *Store) Begin() *Transaction {
+	return &Transaction{store: s}
+}
+
+// Commit returns the store revision of the writes. After nil and after
+// ErrConflict, the mirror has reached the returned revision.
+func (t *Transaction) Commit(ctx context.Context) (int64, error) {
+	if t.err != nil {
+		return 0, t.err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := t.store.client.Txn(ctx).If(t.conditions...).Then(t.writes...).Commit()
+	if err != nil {
+		return 0, convertError(err)
+	}
+	revision := response.Header.Revision
+	if err := t.store.WaitForRevision(ctx, revision); err != nil || response.Succeeded {
+		return revision, err
+	}
+	return revision, ErrConflict
+}
+
+// Update commits the transaction that build fills in, and repeats both after a conflict.
+func (s *Store) Update(ctx context.Context, build func(*Transaction) error) (int64, error) {
+	for delay := time.Millisecond; ; delay = min(2*delay, maxConflictDelay) {
+		txn := s.Begin()
+		if err := build(txn); err != nil {
+			return 0, err
+		}
+		if revision, err := txn.Commit(ctx); !errors.Is(err, ErrConflict) {
+			return revision, err
+		}
+		time.Sleep(rand.N(delay))
+	}
+}
+
+func convertError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, rpctypes.ErrNoSpace):
+		return ErrFull
+	default:
+		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+}
