@@ -156,6 +156,7 @@ func (a *Acquire) decode(payload []byte) (ok bool) {
 
 func (l *Leased) encode(output []byte) []byte {
 	output = binary.AppendUvarint(appendFlags(output, l.IsSuperseded, l.IsRestoring), uint64(l.Revision))
+	output = binary.AppendUvarint(output, uint64(l.WakeDuration))
 	return appendStrings(appendStrings(output, l.Instance), l.Holders...)
 }
 
@@ -163,6 +164,7 @@ func (l *Leased) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
 	reader.readFlags(&l.IsSuperseded, &l.IsRestoring)
 	l.Revision = naming.Revision(reader.readUint())
+	l.WakeDuration = time.Duration(reader.readUint())
 	l.Instance = reader.readString(l.Instance)
 	l.Holders = reader.readStrings(l.Holders)
 	return !reader.isMalformed

@@ -61,6 +61,8 @@ type Leased struct {
 	IsSuperseded bool     // the client connection must close after the response
 	IsRestoring  bool     // the request waits for a restore
 	Holders      []string // names of other hosts that admit requests for the service
+	// WakeDuration is how long the request waited for a restore, or zero if it did not.
+	WakeDuration time.Duration
 }
 
 // Retry tells a router what to do after a Rejection.
