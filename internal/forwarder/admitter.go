@@ -71,7 +71,8 @@ const (
 	OutcomeCompleted Outcome = iota
 	// OutcomeRejected follows a Decision with a Rejection.
 	OutcomeRejected
-	// OutcomeCanceled means that the router reset the stream.
+	// OutcomeCanceled means that the router reset the stream, or that the request
+	// went unsent through no fault of the instance.
 	OutcomeCanceled
 	// OutcomeSessionLost means that the owning session ended.
 	OutcomeSessionLost

@@ -1,5 +1,10 @@
 package forwarder
 
+import (
+	"sync"
+	"sync/atomic"
+)
+
 // Protocol is what an app speaks on its port: the service setting `protocol`.
 type Protocol uint8
 
@@ -14,12 +19,24 @@ type Instance interface {
 	Connect() (fd int, err error)
 	Restored() <-chan struct{}
 	Exited() <-chan struct{}
+	IsCrashing() bool
 }
 
-// Endpoint holds the connections to one instance.
+// Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
 	instance Instance
 	protocol Protocol
+	reuse    reusePolicy
+	h2c      h2cPool
+
+	// Counts of HTTP/1.1 connections, over all loops.
+	openCount      atomic.Int32
+	keptAliveCount atomic.Int32 // open, and have completed an exchange
+	provenCapacity atomic.Int32 // the highest keptAliveCount so far
+
+	mutex    sync.Mutex
+	pools    []*idlePool // one for each loop that has used the endpoint
+	isClosed bool
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
@@ -29,4 +46,42 @@ func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.
-func (e *Endpoint) Close() {}
+func (e *Endpoint) Close() {
+	e.mutex.Lock()
+	pools := e.pools
+	e.pools, e.isClosed = nil, true
+	e.mutex.Unlock()
+	for _, pool := range pools {
+		pool.worker.loop.Post(pool.close)
+	}
+	if e.protocol == ProtocolH2C {
+		go e.h2c.close()
+	}
+}
+
+func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.isClosed {
+		e.pools = append(e.pools, pool)
+	}
+	return !e.isClosed
+}
+
+// shedIdleConnections closes one idle connection on each loop.
+func (e *Endpoint) shedIdleConnections() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, pool := range e.pools {
+		pool.worker.loop.Post(pool.closeOldest)
+	}
+}
+
+func isSignaled(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

@@ -40,6 +40,9 @@ func (c *Conn) Buffered() int {
 // HasSent reports whether the kernel has accepted any byte. If not, the peer cannot have received one.
 func (c *Conn) HasSent() bool { return c.has(flagHasSent) }
 
+// ClearSent makes HasSent consider only later bytes.
+func (c *Conn) ClearSent() { c.flags &^= flagHasSent }
+
 // CloseWrite closes the sending side once the output has drained.
 func (c *Conn) CloseWrite() {
 	if c.IsClosed() {

@@ -207,5 +207,10 @@ func (h *ResponseHead) decode(payload []byte) (ok bool) {
 	h.Status = int(reader.readUint())
 	h.BodyLength = int64(reader.readUint()) - 1
 	h.Text = reader.rest
+	return h.IsValid()
+}
+
+// IsValid reports whether the peer accepts h. An invalid head ends the session.
+func (h *ResponseHead) IsValid() bool {
 	return len(h.Text) > 0 && 100 <= h.Status && h.Status <= 999 && h.BodyLength >= UnknownLength
 }
