@@ -1,0 +1,76 @@
+// Package placement assigns shards to hosts. Plan is a pure, deterministic
+// function from the current placement to its next step. The caller stores the
+// result and calls it again whenever a host or a shard has changed.
+package placement
+
+import "slices"
+
+// ReplicaCount is the number of replicas of a shard, if there are enough hosts.
+const ReplicaCount = 3
+
+// Condition is how usable a host is. Lower values are better.
+type Condition uint8
+
+const (
+	// Available hosts take any duty.
+	Available Condition = iota
+	// Recovering hosts failed recently. They take duties for repair, but not for balance.
+	Recovering
+	// Suspect hosts keep their duties and become a replica of no further shard.
+	Suspect
+	// Draining hosts hand over their duties, and stay replicas until their successors have caught up.
+	Draining
+	// Fenced hosts are replaced at once, but may have open requests.
+	Fenced
+	// Dead hosts have no open requests. They stay replicas only if no other host can.
+	Dead
+	// Removed hosts are dropped from every shard.
+	Removed
+)
+
+// Host is the input for one host.
+type Host struct {
+	Name      string
+	Machine   string
+	Zone      string
+	Condition Condition
+}
+
+// Shard is the placement of one shard. A shard without replicas is not placed yet.
+type Shard struct {
+	Index    uint32
+	Replicas []string
+	// Home and Standby are distinct replicas. Standby is empty if no other replica is alive.
+	Home    string
+	Standby string
+	// Joining lists the replicas that have not caught up. The caller removes each once it has.
+	Joining []string
+	// Leaving, unless empty, is the replica to drop once Joining is empty.
+	Leaving string
+	// Holders lists the hosts outside Replicas that may have grants or open
+	// requests. Plan adds dropped replicas, and removes only hosts that are
+	// Dead, Removed or replicas again.
+	Holders []string
+}
+
+// Plan returns the shards whose placement should change now. It does not modify
+// its arguments. A host that a shard names but hosts lacks counts as Fenced.
+func Plan(hosts []Host, shards []Shard) []Shard {
+	p := newPlanner(hosts, shards)
+	for index := range p.shards {
+		p.repairShard(&p.shards[index])
+	}
+	// Balancing follows all repairs, so that it compares the final loads.
+	for index := range p.shards {
+		if shard := &p.shards[index]; !shard.isChanged && shard.isSettled() {
+			p.balanceShard(shard)
+		}
+	}
+	var changed []Shard
+	for index := range p.shards {
+		if shard := &p.shards[index]; shard.isChanged || slices.ContainsFunc(shards[index].Holders, p.isDead) {
+			changed = append(changed, p.exportShard(shard, shards[index]))
+		}
+	}
+	return changed
+}

@@ -1,0 +1,130 @@
+package placement
+
+import "slices"
+
+// fitness ranks a replica for a duty. Lower values are better.
+type fitness int
+
+const (
+	fitCaughtUp fitness = iota
+	fitJoining
+	fitSuspect
+	fitDraining
+	unfit
+)
+
+func (r replica) computeFitness() fitness {
+	switch {
+	case r.condition >= Fenced:
+		return unfit
+	case r.condition == Draining:
+		return fitDraining
+	case r.condition == Suspect:
+		return fitSuspect
+	case r.isJoining:
+		return fitJoining
+	}
+	return fitCaughtUp
+}
+
+// repairShard restores the replica count, the home and the standby of s, and
+// completes a move whose new replica has caught up. Repair is not rate-limited.
+func (p *planner) repairShard(s *shard) {
+	if s.leaving != nil && s.countStaying() < ReplicaCount {
+		p.setLeaving(s, nil)
+	}
+	// The first replicas have no other replica to catch up with.
+	isPlaced := len(s.replicas) > 0
+	for s.countStaying() < ReplicaCount {
+		host, _ := p.candidates.findBest(s, nil)
+		if host == nil {
+			break
+		}
+		p.addReplica(s, host, isPlaced)
+	}
+	p.dropReplicas(s)
+	s.repairHome()
+	s.repairStandby()
+}
+
+func (p *planner) dropReplicas(s *shard) {
+	isCatchingUp := slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isJoining && s.isStaying(r) })
+	for {
+		worstIndex := -1
+		for index, r := range s.replicas {
+			if !s.isStaying(r) && (worstIndex < 0 || r.condition > s.replicas[worstIndex].condition) {
+				worstIndex = index
+			}
+		}
+		if worstIndex < 0 {
+			return
+		}
+		worst := s.replicas[worstIndex]
+		isNeededAsSource := isCatchingUp && worst.condition <= Draining && !worst.isJoining
+		if worst.condition != Removed && (len(s.replicas) <= ReplicaCount || isNeededAsSource) {
+			return
+		}
+		if worst.host == s.leaving {
+			p.setLeaving(s, nil)
+		}
+		p.candidates.addLoad(worst.host, -1)
+		s.replicas, s.isChanged = slices.Delete(s.replicas, worstIndex, worstIndex+1), true
+	}
+}
+
+// computeDutyFitness returns the fitness of the replica that has duty, and
+// false if no replica has it.
+func (s *shard) computeDutyFitness(duty int) (fitness, bool) {
+	for _, r := range s.replicas {
+		if r.host == s.duties[duty] {
+			return r.computeFitness(), true
+		}
+	}
+	return unfit, false
+}
+
+// findFittest returns the fittest replica other than excluded, and among equals
+// the one that has duty least often.
+func (s *shard) findFittest(duty int, excluded *host) (best *host, bestFitness fitness) {
+	bestFitness = unfit
+	for _, r := range s.replicas {
+		fit := r.computeFitness()
+		if r.host != excluded && (best == nil || fit < bestFitness || (fit == bestFitness && r.dutyCounts[duty] < best.dutyCounts[duty])) {
+			best, bestFitness = r.host, fit
+		}
+	}
+	return best, bestFitness
+}
+
+func (s *shard) repairHome() {
+	current, isReplica := s.computeDutyFitness(homeDuty)
+	if current <= fitSuspect {
+		return
+	}
+	best, bestFitness := s.findFittest(homeDuty, nil)
+	if isReplica && bestFitness >= current {
+		return
+	}
+	// After a failure the standby already runs the shard's instances.
+	hasFailed := s.duties[homeDuty] != nil && s.duties[homeDuty].condition >= Fenced
+	if standbyFitness, found := s.computeDutyFitness(standbyDuty); hasFailed && found && standbyFitness == bestFitness {
+		best = s.duties[standbyDuty]
+	}
+	s.assignDuty(homeDuty, best)
+}
+
+func (s *shard) repairStandby() {
+	if s.duties[standbyDuty] == s.duties[homeDuty] {
+		s.assignDuty(standbyDuty, nil)
+	}
+	current, _ := s.computeDutyFitness(standbyDuty)
+	if current == fitCaughtUp || current == fitSuspect {
+		return
+	}
+	switch best, bestFitness := s.findFittest(standbyDuty, s.duties[homeDuty]); {
+	case bestFitness == unfit:
+		s.assignDuty(standbyDuty, nil)
+	case bestFitness < current:
+		s.assignDuty(standbyDuty, best)
+	}
+}
