@@ -1,0 +1,81 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/appconfig"
+)
+
+const (
+	bootConcurrency   = 32
+	deployConcurrency = 256
+)
+
+// Deployer deploys the services of a workload.
+type Deployer struct {
+	API *client.Client
+	// ArtifactDigest names an uploaded directory that contains ./testapp. If it
+	// is empty, DeployVersion keeps the artifact that the service has.
+	ArtifactDigest string
+}
+
+// DeployAll deploys every service of groups. Services with the same VERSION
+// variable and heap size have the same image.
+func (d *Deployer) DeployAll(ctx context.Context, groups []workload.Group) error {
+	for _, group := range groups {
+		if err := d.deployRange(ctx, &group, 0, group.Images, bootConcurrency); err != nil {
+			return err
+		}
+		if err := d.deployRange(ctx, &group, group.Images, group.Count, deployConcurrency); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Deployer) deployRange(ctx context.Context, group *workload.Group, firstIndex, endIndex, concurrency int) error {
+	deploys, deployContext := errgroup.WithContext(ctx)
+	deploys.SetLimit(concurrency)
+	for index := firstIndex; index < endIndex && deployContext.Err() == nil; index++ {
+		deploys.Go(func() error {
+			_, err := d.DeployVersion(deployContext, group, index, "image-"+strconv.Itoa(index%group.Images))
+			return err
+		})
+	}
+	if err := deploys.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// DeployVersion deploys the service at index of group with the variable VERSION, and returns the revision.
+func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, index int, version string) (string, error) {
+	request := &cirrusv1.DeployRequest{
+		Service:        group.FormatService(index),
+		ArtifactDigest: d.ArtifactDigest,
+		Command:        []string{"./testapp"},
+		Env:            map[string]string{"VERSION": version, "HEAP_MB": strconv.Itoa(group.HeapMegabytes)},
+	}
+	for flag, value := range group.Settings {
+		optionIndex := slices.IndexFunc(appconfig.Options, func(option appconfig.Option) bool { return option.Flag == flag })
+		if optionIndex < 0 {
+			return "", fmt.Errorf("group %q: setting %q is not a deploy flag", group.Name, flag)
+		}
+		if err := appconfig.Options[optionIndex].Apply(request, []string{value}); err != nil {
+			return "", fmt.Errorf("group %q: setting %s: %w", group.Name, flag, err)
+		}
+	}
+	result, err := d.API.DeployRevision(ctx, request, nil)
+	if err != nil {
+		return "", fmt.Errorf("deploy %s: %w", request.GetService(), err)
+	}
+	return result.GetRevision(), nil
+}

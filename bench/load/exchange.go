@@ -1,0 +1,223 @@
+package load
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/payload"
+	"cirrus.example/cirrus/bench/workload"
+)
+
+const (
+	connectTimeout = 10 * time.Second
+	// A slow reader takes slowReadBytes every slowReadInterval, which is 100 KB/s.
+	slowReadBytes    = 2000
+	slowReadInterval = 20 * time.Millisecond
+	// abortWindow extends an operation's expected duration, so that some aborts fall inside a wake.
+	abortWindow = 5 * time.Millisecond
+)
+
+var errPlatform = errors.New("platform error")
+
+// exchange is one request or stream in progress.
+type exchange struct {
+	workload.Operation
+	generator  *Generator
+	record     *history.Record
+	connection *connection
+	isReusable bool
+}
+
+func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
+	duration := time.Duration(e.MessageCount-1) * e.MessageInterval
+	if e.Traffic.Kind == workload.KindRequest {
+		ctx, duration = context.Background(), e.AppDelay
+		if e.ReadsSlowly {
+			duration += time.Duration(e.ResponseBytes/slowReadBytes) * slowReadInterval
+		}
+	}
+	if err := e.connect(); err != nil {
+		return history.ConnectFailed, err
+	}
+	_ = e.connection.SetDeadline(time.Now().Add(2*duration + cmp.Or(e.generator.Timeout, defaultTimeout)))
+	if e.AbortPosition > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(e.AbortPosition*float64(duration+abortWindow)))
+		defer cancel()
+	}
+	cancelAbort := context.AfterFunc(ctx, func() { e.connection.Close() })
+	var err error
+	switch e.Traffic.Kind {
+	case workload.KindWebSocket:
+		err = e.runWebSocket(ctx)
+	case workload.KindEvents:
+		err = e.runEvents()
+	default:
+		err = e.runRequest()
+	}
+	wasAborted := !cancelAbort()
+	if e.isReusable && !wasAborted && !e.UsesNewConnection {
+		e.generator.pool.put(e.record.Service, e.connection)
+	} else {
+		e.connection.Close()
+	}
+	switch {
+	case err == nil:
+		return history.Complete, nil
+	case errors.Is(err, errPlatform):
+		return history.PlatformError, nil
+	case errors.Is(err, payload.ErrMismatch):
+		return history.Wrong, err
+	case wasAborted:
+		return history.Aborted, nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return history.TimedOut, err
+	default:
+		return history.Broken, err
+	}
+}
+
+func (e *exchange) connect() error {
+	if e.Traffic.Kind == workload.KindRequest && !e.UsesNewConnection {
+		e.connection = e.generator.pool.take(e.record.Service)
+	}
+	if e.connection == nil {
+		routers := e.generator.Routers
+		e.record.Router = routers[int(e.generator.dialCount.Add(1))%len(routers)]
+		socket, err := (&net.Dialer{Timeout: connectTimeout}).Dial("tcp", e.record.Router)
+		if err != nil {
+			return err
+		}
+		e.connection = &connection{Conn: socket, reader: bufio.NewReader(socket), id: e.record.ID, router: e.record.Router, connectTime: e.record.StartTime}
+	}
+	e.record.Router, e.record.Connection, e.record.ConnectTime = e.connection.router, e.connection.id, e.connection.connectTime
+	return nil
+}
+
+func (e *exchange) getHost() string { return e.record.Service + "." + e.generator.Domain }
+
+func (e *exchange) sendRequest(target string, bodySize int64) (*http.Response, error) {
+	var err error
+	if bodySize == 0 {
+		_, err = fmt.Fprintf(e.connection, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", target, e.getHost())
+	} else {
+		writer := bufio.NewWriter(struct{ io.Writer }{e.connection})
+		fmt.Fprintf(writer, "POST %s&upload=%d HTTP/1.1\r\nHost: %s\r\nContent-Length: %[2]d\r\n\r\n", target, bodySize, e.getHost())
+		_, _ = payload.NewBody(e.record.ID, bodySize).WriteTo(writer)
+		err = writer.Flush()
+	}
+	// A refusal can be readable although the upload failed.
+	response, readError := http.ReadResponse(e.connection.reader, nil)
+	if readError != nil {
+		return nil, errors.Join(err, readError)
+	}
+	return response, e.recordResponse(response, http.StatusOK)
+}
+
+func (e *exchange) recordResponse(response *http.Response, expectedStatus int) error {
+	record, header := e.record, response.Header
+	record.FirstByteTime, record.Status = time.Now().UnixNano(), response.StatusCode
+	record.Revision, record.Instance, record.AppVersion = header.Get("Cirrus-Revision"), header.Get("Cirrus-Instance"), header.Get("App-Version")
+	record.ErrorCode, record.Delivery, record.RetryAfter = header.Get("Cirrus-Error"), header.Get("Cirrus-Delivery"), header.Get("Retry-After")
+	record.IsWake = header.Get("Cirrus-Wake") == "true"
+	if text := header.Get("App-Delay"); text != "" {
+		nanoseconds, _ := strconv.ParseInt(text, 10, 64)
+		record.AppDelay = time.Duration(nanoseconds)
+	}
+	if record.ErrorCode != "" {
+		return errPlatform
+	}
+	if response.StatusCode != expectedStatus {
+		return fmt.Errorf("%w: status %d", payload.ErrMismatch, response.StatusCode)
+	}
+	return nil
+}
+
+func (e *exchange) runRequest() error {
+	var target strings.Builder
+	fmt.Fprintf(&target, "/work?id=%s&size=%d", e.record.ID, e.ResponseBytes)
+	if e.AppDelay > 0 {
+		fmt.Fprintf(&target, "&delay=%dus", e.AppDelay.Microseconds())
+	}
+	response, err := e.sendRequest(target.String(), e.RequestBytes)
+	if err != nil {
+		return err
+	}
+	err = payload.Verify(e.limitReadRate(response.Body), e.record.ID, e.ResponseBytes)
+	e.isReusable = err == nil && !response.Close
+	return err
+}
+
+func (e *exchange) runEvents() error {
+	response, err := e.sendRequest(fmt.Sprintf("/events?id=%s&count=%d&interval=%dus", e.record.ID, e.MessageCount, e.MessageInterval.Microseconds()), 0)
+	if err != nil {
+		return err
+	}
+	body := e.limitReadRate(response.Body)
+	for index := range e.MessageCount {
+		if err := payload.ReadEvent(body, e.record.ID, index); errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: clean end after %d of %d events", payload.ErrMismatch, index, e.MessageCount)
+		} else if err != nil {
+			return err
+		}
+		e.countMessage()
+	}
+	return payload.Verify(body, e.record.ID, 0)
+}
+
+func (e *exchange) runWebSocket(ctx context.Context) error {
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return e.connection.Conn, nil }}
+	socket, response, err := websocket.Dial(context.Background(), "http://"+e.getHost()+"/websocket?id="+e.record.ID, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
+	if response != nil {
+		err = cmp.Or(e.recordResponse(response, http.StatusSwitchingProtocols), err)
+	}
+	if err != nil {
+		return err
+	}
+	defer func() { _ = socket.CloseNow() }()
+	for index := range e.MessageCount {
+		if index > 0 {
+			select {
+			case <-time.After(e.MessageInterval):
+			case <-ctx.Done():
+			}
+		}
+		if err := payload.ExchangeMessage(context.Background(), socket, e.record.ID, index); err != nil {
+			return err
+		}
+		e.countMessage()
+	}
+	return socket.Close(websocket.StatusNormalClosure, "")
+}
+
+func (e *exchange) countMessage() {
+	e.record.MessageCount++
+	e.generator.MessageCount.Add(1)
+}
+
+func (e *exchange) limitReadRate(reader io.Reader) io.Reader {
+	if e.ReadsSlowly {
+		return slowReader{reader}
+	}
+	return reader
+}
+
+type slowReader struct{ io.Reader }
+
+func (r slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(slowReadInterval)
+	return r.Reader.Read(buffer[:min(len(buffer), slowReadBytes)])
+}

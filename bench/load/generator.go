@@ -1,0 +1,107 @@
+// Package load runs a workload's schedule in open loop against routers and verifies every response.
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+)
+
+const (
+	defaultTimeout = time.Minute
+	maxSleep       = 100 * time.Millisecond
+)
+
+// Generator sends one part of a workload.
+type Generator struct {
+	Workload *workload.Workload
+	// Routers holds plain-HTTP addresses. New connections use them in turn.
+	Routers []string
+	Domain  string
+	// Deployer runs the deploy operations. If it is nil, they are skipped.
+	Deployer *Deployer
+	// The generator runs the operations whose index modulo PartCount is PartIndex. Zero means one part.
+	PartIndex, PartCount int
+	// Timeout bounds an operation beyond its scheduled duration. Zero means one minute.
+	Timeout time.Duration
+
+	// MessageCount counts the stream messages that have been verified so far.
+	MessageCount atomic.Int64
+
+	dialCount atomic.Int64
+	pool      connectionPool
+}
+
+// Run starts each operation at start plus its offset, however slow the earlier
+// ones are. When the schedule or ctx ends, it aborts open streams, waits for
+// open requests and returns one record per operation.
+func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record {
+	// Go's timers round up to a millisecond on an idle process, which would be counted as latency.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
+	g.dialCount.Store(int64(g.PartIndex))
+
+	streamContext, abortStreams := context.WithCancel(ctx)
+	var operations sync.WaitGroup
+	var records []*history.Record
+	idPrefix := strconv.FormatInt(start.UnixMilli(), 36) + "-"
+	for operation := range g.Workload.GenerateSchedule() {
+		if operation.Index%cmp.Or(g.PartCount, 1) != g.PartIndex || (operation.Traffic.Kind == workload.KindDeploy && g.Deployer == nil) {
+			continue
+		}
+		record := &history.Record{
+			ID:            idPrefix + strconv.Itoa(operation.Index),
+			Traffic:       operation.Traffic.Name,
+			Kind:          operation.Traffic.Kind,
+			Service:       operation.Group.FormatService(operation.ServiceIndex),
+			IsWarmup:      operation.Offset < g.Workload.Warmup.Duration,
+			ScheduledTime: start.Add(operation.Offset).UnixNano(),
+		}
+		if !sleepUntil(ctx, start.Add(operation.Offset)) {
+			break
+		}
+		records = append(records, record)
+		operations.Go(func() { g.runOperation(streamContext, operation, record) })
+	}
+	sleepUntil(ctx, start.Add(g.Workload.GetEnd()))
+	abortStreams()
+	operations.Wait()
+	g.pool.closeIdle(0)
+	return records
+}
+
+func sleepUntil(ctx context.Context, deadline time.Time) bool {
+	for remaining := time.Until(deadline); remaining > 0 && ctx.Err() == nil; remaining = time.Until(deadline) {
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(min(remaining, maxSleep)))), nil)
+	}
+	return ctx.Err() == nil
+}
+
+func (g *Generator) runOperation(streamContext context.Context, operation workload.Operation, record *history.Record) {
+	record.StartTime = time.Now().UnixNano()
+	var err error
+	if operation.Traffic.Kind == workload.KindDeploy {
+		record.AppVersion = record.ID
+		record.Outcome = history.Complete
+		if record.Revision, err = g.Deployer.DeployVersion(context.WithoutCancel(streamContext), operation.Group, operation.ServiceIndex, record.ID); err != nil {
+			record.Outcome = history.Broken
+		}
+	} else {
+		record.Outcome, err = (&exchange{generator: g, Operation: operation, record: record}).run(streamContext)
+	}
+	record.EndTime = time.Now().UnixNano()
+	if err != nil {
+		record.Error = fmt.Sprint(err)
+	}
+}

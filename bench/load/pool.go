@@ -1,0 +1,74 @@
+package load
+
+import (
+	"bufio"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxIdleTime is below every server's keep-alive timeout, so a request never races a server's close.
+const maxIdleTime = 15 * time.Second
+
+// connection is a client connection. net/http's own pool is not used, because it replays requests.
+type connection struct {
+	net.Conn
+	reader      *bufio.Reader
+	id          string
+	router      string
+	connectTime int64
+	idleSince   time.Time
+}
+
+// connectionPool holds idle connections by service. The zero value is ready for use.
+type connectionPool struct {
+	mutex     sync.Mutex
+	idle      map[string][]*connection
+	lastSweep time.Time
+}
+
+func (p *connectionPool) take(service string) *connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stack := p.idle[service]
+	if len(stack) == 0 || time.Since(stack[len(stack)-1].idleSince) > maxIdleTime {
+		return nil
+	}
+	p.idle[service] = stack[:len(stack)-1]
+	return stack[len(stack)-1]
+}
+
+func (p *connectionPool) put(service string, idle *connection) {
+	now := time.Now()
+	idle.idleSince = now
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.idle == nil {
+		p.idle = map[string][]*connection{}
+	}
+	p.idle[service] = append(p.idle[service], idle)
+	if now.Sub(p.lastSweep) > time.Second {
+		p.lastSweep = now
+		go p.closeIdle(maxIdleTime)
+	}
+}
+
+func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
+	var expired []*connection
+	cutoff := time.Now().Add(-minIdleTime)
+	p.mutex.Lock()
+	for service, stack := range p.idle {
+		p.idle[service] = slices.DeleteFunc(stack, func(idle *connection) bool {
+			isExpired := !idle.idleSince.After(cutoff)
+			if isExpired {
+				expired = append(expired, idle)
+			}
+			return isExpired
+		})
+	}
+	p.mutex.Unlock()
+	for _, idle := range expired {
+		idle.Close()
+	}
+}

@@ -1,0 +1,90 @@
+package workload
+
+import (
+	"iter"
+	"math/rand/v2"
+	"time"
+)
+
+// Operation is one scheduled request, stream or deploy.
+type Operation struct {
+	// Index counts the operations of the whole workload in order of Offset.
+	Index        int
+	Offset       time.Duration
+	Traffic      *Traffic
+	Group        *Group
+	ServiceIndex int
+
+	RequestBytes, ResponseBytes int64
+	AppDelay                    time.Duration
+	MessageCount                int
+	MessageInterval             time.Duration
+	UsesNewConnection           bool
+	ReadsSlowly                 bool
+	// AbortPosition, if positive, is the fraction of the operation's expected duration after which the client disconnects.
+	AbortPosition float64
+}
+
+// GenerateSchedule yields the operations in order of Offset. It depends only on w.
+func (w *Workload) GenerateSchedule() iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		type source struct {
+			pull      func() (Operation, bool)
+			operation Operation
+			isOpen    bool
+		}
+		sources := make([]source, len(w.Traffic))
+		for index := range sources {
+			pull, stop := iter.Pull(w.generateTraffic(index))
+			defer stop()
+			operation, isOpen := pull()
+			sources[index] = source{pull, operation, isOpen}
+		}
+		for operationIndex := 0; ; operationIndex++ {
+			var earliest *source
+			for index := range sources {
+				if candidate := &sources[index]; candidate.isOpen && (earliest == nil || candidate.operation.Offset < earliest.operation.Offset) {
+					earliest = candidate
+				}
+			}
+			if earliest == nil {
+				return
+			}
+			earliest.operation.Index = operationIndex
+			if !yield(earliest.operation) {
+				return
+			}
+			earliest.operation, earliest.isOpen = earliest.pull()
+		}
+	}
+}
+
+func (w *Workload) generateTraffic(index int) iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		traffic := &w.Traffic[index]
+		group := w.findGroup(traffic.Group)
+		random := rand.New(rand.NewPCG(w.Seed, uint64(index)))
+		pickService := traffic.Popularity.newPicker(group.Count, random)
+		for offset := range traffic.Arrival.generateOffsets(random) {
+			operation := Operation{
+				Offset:            offset,
+				Traffic:           traffic,
+				Group:             group,
+				ServiceIndex:      pickService(),
+				RequestBytes:      int64(traffic.RequestBytes.sample(random)),
+				ResponseBytes:     int64(traffic.ResponseBytes.sample(random)),
+				AppDelay:          traffic.AppDelayMillis.sampleMillis(random),
+				MessageCount:      max(1, int(traffic.MessageCount.sample(random))),
+				MessageInterval:   traffic.MessageIntervalMillis.sampleMillis(random),
+				UsesNewConnection: random.Float64() < traffic.NewConnectionFraction,
+				ReadsSlowly:       random.Float64() < traffic.SlowReaderFraction,
+			}
+			if random.Float64() < traffic.AbortFraction {
+				operation.AbortPosition = 1 - random.Float64()
+			}
+			if offset >= w.GetEnd() || !yield(operation) {
+				return
+			}
+		}
+	}
+}

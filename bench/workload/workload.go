@@ -1,0 +1,149 @@
+// Package workload parses workload files and expands them into a seeded schedule of operations.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/internal/naming"
+)
+
+const formatVersion = 1
+
+// Workload is the content of a workload file. bench/README.md documents each field.
+type Workload struct {
+	Version     int    `json:"version"`
+	Description string `json:"description"`
+	Seed        uint64 `json:"seed"`
+	// Warmup precedes Duration. Its operations are verified, but not timed.
+	Warmup   Duration  `json:"warmup"`
+	Duration Duration  `json:"duration"`
+	Groups   []Group   `json:"groups"`
+	Traffic  []Traffic `json:"traffic"`
+}
+
+// Group is a set of services that run the test app.
+type Group struct {
+	Name  string `json:"name"`
+	Count int    `json:"count"`
+	// Images is the number of distinct snapshots that the services share.
+	Images        int `json:"images"`
+	HeapMegabytes int `json:"heap_mb"`
+	// Settings maps deploy flags, without their leading hyphens, to values.
+	Settings map[string]string `json:"settings"`
+}
+
+// FormatService returns the name of the service at index.
+func (g *Group) FormatService(index int) string { return g.Name + "-" + strconv.Itoa(index) }
+
+// Kind is what an operation does.
+type Kind string
+
+// The kinds.
+const (
+	KindRequest   Kind = "request"
+	KindEvents    Kind = "events"
+	KindWebSocket Kind = "websocket"
+	KindDeploy    Kind = "deploy"
+)
+
+// Traffic is one source of operations.
+type Traffic struct {
+	Name       string     `json:"name"`
+	Kind       Kind       `json:"kind"`
+	Group      string     `json:"group"`
+	Arrival    Arrival    `json:"arrival"`
+	Popularity Popularity `json:"popularity"`
+	// NewConnectionFraction of the requests do not use a pooled connection. Streams never do.
+	NewConnectionFraction float64      `json:"new_connection_fraction"`
+	SlowReaderFraction    float64      `json:"slow_reader_fraction"`
+	AbortFraction         float64      `json:"abort_fraction"`
+	RequestBytes          Distribution `json:"request_bytes"`
+	ResponseBytes         Distribution `json:"response_bytes"`
+	AppDelayMillis        Distribution `json:"app_delay_ms"`
+	MessageCount          Distribution `json:"messages"`
+	MessageIntervalMillis Distribution `json:"message_interval_ms"`
+}
+
+// Duration is a time.Duration that JSON writes as text, such as "1.5s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err == nil && d.Duration < 0 {
+		err = fmt.Errorf("duration %q is negative", text)
+	}
+	return err
+}
+
+// Load reads and validates the workload file at path.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	workload := &Workload{}
+	if err = decodeStrictly(data, workload); err == nil {
+		err = workload.validate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return workload, nil
+}
+
+func decodeStrictly(data []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(target)
+}
+
+// GetEnd returns the offset at which the schedule ends.
+func (w *Workload) GetEnd() time.Duration { return w.Warmup.Duration + w.Duration.Duration }
+
+func (w *Workload) findGroup(name string) *Group {
+	if index := slices.IndexFunc(w.Groups, func(group Group) bool { return group.Name == name }); index >= 0 {
+		return &w.Groups[index]
+	}
+	return nil
+}
+
+func (w *Workload) validate() error {
+	if w.Version != formatVersion {
+		return fmt.Errorf("version is %d, expected %d", w.Version, formatVersion)
+	}
+	if w.Duration.Duration == 0 {
+		return errors.New("duration is missing")
+	}
+	for _, group := range w.Groups {
+		if err := naming.ValidateName("group name", group.Name); err != nil {
+			return err
+		}
+		if group.Images < 1 || group.Images > group.Count {
+			return fmt.Errorf("group %q: images %d must be between 1 and count %d", group.Name, group.Images, group.Count)
+		}
+	}
+	for _, traffic := range w.Traffic {
+		err := errors.Join(traffic.Arrival.validate(), traffic.Popularity.validate(), checkChoice("kind", traffic.Kind, KindRequest, KindEvents, KindWebSocket, KindDeploy))
+		if w.findGroup(traffic.Group) == nil {
+			err = fmt.Errorf("group %q is not defined", traffic.Group)
+		}
+		if err != nil {
+			return fmt.Errorf("traffic %q: %w", traffic.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkChoice[T ~string](parameter string, value T, choices ...T) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("%s %q must be one of %q", parameter, value, choices)
+	}
+	return nil
+}
