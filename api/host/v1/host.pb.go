@@ -884,11 +884,9 @@ type Instance struct {
 	ServiceKey string                 `protobuf:"bytes,2,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
 	Revision   uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// "restoring", "ready" or "stopping".
-	State      string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	LeaseCount uint32                 `protobuf:"varint,5,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
-	StartTime  *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	// Measured only when the request names services.
-	MemoryBytes   uint64 `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	LeaseCount    uint32                 `protobuf:"varint,5,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,13 +961,6 @@ func (x *Instance) GetStartTime() *timestamppb.Timestamp {
 		return x.StartTime
 	}
 	return nil
-}
-
-func (x *Instance) GetMemoryBytes() uint64 {
-	if x != nil {
-		return x.MemoryBytes
-	}
-	return 0
 }
 
 type ReadLogsRequest struct {
@@ -1166,376 +1157,17 @@ func (x *LogEntry) GetText() string {
 	return ""
 }
 
-type GetUsageRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty means every service of `project` that has run on this host.
-	ServiceKeys []string `protobuf:"bytes,1,rep,name=service_keys,json=serviceKeys,proto3" json:"service_keys,omitempty"`
-	// Empty means every project.
-	Project       string `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetUsageRequest) Reset() {
-	*x = GetUsageRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetUsageRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetUsageRequest) ProtoMessage() {}
-
-func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
-func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *GetUsageRequest) GetServiceKeys() []string {
-	if x != nil {
-		return x.ServiceKeys
-	}
-	return nil
-}
-
-func (x *GetUsageRequest) GetProject() string {
-	if x != nil {
-		return x.Project
-	}
-	return ""
-}
-
-type GetUsageResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Usages        []*Usage               `protobuf:"bytes,1,rep,name=usages,proto3" json:"usages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetUsageResponse) Reset() {
-	*x = GetUsageResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetUsageResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetUsageResponse) ProtoMessage() {}
-
-func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
-func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *GetUsageResponse) GetUsages() []*Usage {
-	if x != nil {
-		return x.Usages
-	}
-	return nil
-}
-
-// Usage is a service's total on one host, running instances included.
-type Usage struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ServiceKey      string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
-	InstanceSeconds float64                `protobuf:"fixed64,2,opt,name=instance_seconds,json=instanceSeconds,proto3" json:"instance_seconds,omitempty"`
-	RequestCount    uint64                 `protobuf:"varint,3,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	RestoreCount    uint64                 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *Usage) Reset() {
-	*x = Usage{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Usage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Usage) ProtoMessage() {}
-
-func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
-func (*Usage) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *Usage) GetServiceKey() string {
-	if x != nil {
-		return x.ServiceKey
-	}
-	return ""
-}
-
-func (x *Usage) GetInstanceSeconds() float64 {
-	if x != nil {
-		return x.InstanceSeconds
-	}
-	return 0
-}
-
-func (x *Usage) GetRequestCount() uint64 {
-	if x != nil {
-		return x.RequestCount
-	}
-	return 0
-}
-
-func (x *Usage) GetRestoreCount() uint64 {
-	if x != nil {
-		return x.RestoreCount
-	}
-	return 0
-}
-
-type GetStatisticsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetStatisticsRequest) Reset() {
-	*x = GetStatisticsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStatisticsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStatisticsRequest) ProtoMessage() {}
-
-func (x *GetStatisticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStatisticsRequest.ProtoReflect.Descriptor instead.
-func (*GetStatisticsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
-}
-
-type GetStatisticsResponse struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	ServiceCount         uint32                 `protobuf:"varint,1,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
-	InstanceCount        uint32                 `protobuf:"varint,2,opt,name=instance_count,json=instanceCount,proto3" json:"instance_count,omitempty"`
-	LeaseCount           uint32                 `protobuf:"varint,3,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
-	MemoryTotalBytes     uint64                 `protobuf:"varint,4,opt,name=memory_total_bytes,json=memoryTotalBytes,proto3" json:"memory_total_bytes,omitempty"`
-	MemoryAvailableBytes uint64                 `protobuf:"varint,5,opt,name=memory_available_bytes,json=memoryAvailableBytes,proto3" json:"memory_available_bytes,omitempty"`
-	// Time from the decision to restore until the instance is ready, since the
-	// host process started. Every host has the same bounds.
-	WakeLatency        []*HistogramBucket `protobuf:"bytes,6,rep,name=wake_latency,json=wakeLatency,proto3" json:"wake_latency,omitempty"`
-	CompatibilityClass string             `protobuf:"bytes,7,opt,name=compatibility_class,json=compatibilityClass,proto3" json:"compatibility_class,omitempty"`
-	Draining           bool               `protobuf:"varint,8,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
-}
-
-func (x *GetStatisticsResponse) Reset() {
-	*x = GetStatisticsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStatisticsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStatisticsResponse) ProtoMessage() {}
-
-func (x *GetStatisticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStatisticsResponse.ProtoReflect.Descriptor instead.
-func (*GetStatisticsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *GetStatisticsResponse) GetServiceCount() uint32 {
-	if x != nil {
-		return x.ServiceCount
-	}
-	return 0
-}
-
-func (x *GetStatisticsResponse) GetInstanceCount() uint32 {
-	if x != nil {
-		return x.InstanceCount
-	}
-	return 0
-}
-
-func (x *GetStatisticsResponse) GetLeaseCount() uint32 {
-	if x != nil {
-		return x.LeaseCount
-	}
-	return 0
-}
-
-func (x *GetStatisticsResponse) GetMemoryTotalBytes() uint64 {
-	if x != nil {
-		return x.MemoryTotalBytes
-	}
-	return 0
-}
-
-func (x *GetStatisticsResponse) GetMemoryAvailableBytes() uint64 {
-	if x != nil {
-		return x.MemoryAvailableBytes
-	}
-	return 0
-}
-
-func (x *GetStatisticsResponse) GetWakeLatency() []*HistogramBucket {
-	if x != nil {
-		return x.WakeLatency
-	}
-	return nil
-}
-
-func (x *GetStatisticsResponse) GetCompatibilityClass() string {
-	if x != nil {
-		return x.CompatibilityClass
-	}
-	return ""
-}
-
-func (x *GetStatisticsResponse) GetDraining() bool {
-	if x != nil {
-		return x.Draining
-	}
-	return false
-}
-
-type HistogramBucket struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Infinite for the last bucket.
-	UpperBoundSeconds float64 `protobuf:"fixed64,1,opt,name=upper_bound_seconds,json=upperBoundSeconds,proto3" json:"upper_bound_seconds,omitempty"`
-	// Not cumulative.
-	Count         uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistogramBucket) Reset() {
-	*x = HistogramBucket{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistogramBucket) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistogramBucket) ProtoMessage() {}
-
-func (x *HistogramBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistogramBucket.ProtoReflect.Descriptor instead.
-func (*HistogramBucket) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *HistogramBucket) GetUpperBoundSeconds() float64 {
-	if x != nil {
-		return x.UpperBoundSeconds
-	}
-	return 0
-}
-
-func (x *HistogramBucket) GetCount() uint64 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
 type DeliverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each element is one serialized protocol message.
-	Messages      [][]byte `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The result of home.MarshalMessages.
+	Batch         []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1179,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,12 +1192,12 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
-func (x *DeliverRequest) GetMessages() [][]byte {
+func (x *DeliverRequest) GetBatch() []byte {
 	if x != nil {
-		return x.Messages
+		return x.Batch
 	}
 	return nil
 }
@@ -1578,7 +1210,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1222,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1235,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 type FetchSnapshotRequest struct {
@@ -1616,7 +1248,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1260,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1273,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1667,7 +1299,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1311,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1324,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1775,7 +1407,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x14ListInstancesRequest\x12!\n" +
 	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"O\n" +
 	"\x15ListInstancesResponse\x126\n" +
-	"\tinstances\x18\x01 \x03(\v2\x18.cirrus.host.v1.InstanceR\tinstances\"\xec\x01\n" +
+	"\tinstances\x18\x01 \x03(\v2\x18.cirrus.host.v1.InstanceR\tinstances\"\xc9\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vservice_key\x18\x02 \x01(\tR\n" +
@@ -1785,8 +1417,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\rR\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
-	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\"\xa4\x01\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xa4\x01\n" +
 	"\x0fReadLogsRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12&\n" +
@@ -1801,40 +1432,15 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\x12\x12\n" +
-	"\x04text\x18\x04 \x01(\tR\x04text\"N\n" +
-	"\x0fGetUsageRequest\x12!\n" +
-	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\x12\x18\n" +
-	"\aproject\x18\x02 \x01(\tR\aproject\"A\n" +
-	"\x10GetUsageResponse\x12-\n" +
-	"\x06usages\x18\x01 \x03(\v2\x15.cirrus.host.v1.UsageR\x06usages\"\x9d\x01\n" +
-	"\x05Usage\x12\x1f\n" +
-	"\vservice_key\x18\x01 \x01(\tR\n" +
-	"serviceKey\x12)\n" +
-	"\x10instance_seconds\x18\x02 \x01(\x01R\x0finstanceSeconds\x12#\n" +
-	"\rrequest_count\x18\x03 \x01(\x04R\frequestCount\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\"\x16\n" +
-	"\x14GetStatisticsRequest\"\xf9\x02\n" +
-	"\x15GetStatisticsResponse\x12#\n" +
-	"\rservice_count\x18\x01 \x01(\rR\fserviceCount\x12%\n" +
-	"\x0einstance_count\x18\x02 \x01(\rR\rinstanceCount\x12\x1f\n" +
-	"\vlease_count\x18\x03 \x01(\rR\n" +
-	"leaseCount\x12,\n" +
-	"\x12memory_total_bytes\x18\x04 \x01(\x04R\x10memoryTotalBytes\x124\n" +
-	"\x16memory_available_bytes\x18\x05 \x01(\x04R\x14memoryAvailableBytes\x12B\n" +
-	"\fwake_latency\x18\x06 \x03(\v2\x1f.cirrus.host.v1.HistogramBucketR\vwakeLatency\x12/\n" +
-	"\x13compatibility_class\x18\a \x01(\tR\x12compatibilityClass\x12\x1a\n" +
-	"\bdraining\x18\b \x01(\bR\bdraining\"W\n" +
-	"\x0fHistogramBucket\x12.\n" +
-	"\x13upper_bound_seconds\x18\x01 \x01(\x01R\x11upperBoundSeconds\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\",\n" +
-	"\x0eDeliverRequest\x12\x1a\n" +
-	"\bmessages\x18\x01 \x03(\fR\bmessages\"\x11\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\"&\n" +
+	"\x0eDeliverRequest\x12\x14\n" +
+	"\x05batch\x18\x01 \x01(\fR\x05batch\"\x11\n" +
 	"\x0fDeliverResponse\"j\n" +
 	"\x14FetchSnapshotRequest\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\"+\n" +
 	"\x15FetchSnapshotResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xde\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x04\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
 	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12V\n" +
@@ -1842,9 +1448,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"ListLeases\x12!.cirrus.host.v1.ListLeasesRequest\x1a\".cirrus.host.v1.ListLeasesResponse\x12\\\n" +
 	"\rListInstances\x12$.cirrus.host.v1.ListInstancesRequest\x1a%.cirrus.host.v1.ListInstancesResponse\x12O\n" +
-	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x01\x12M\n" +
-	"\bGetUsage\x12\x1f.cirrus.host.v1.GetUsageRequest\x1a .cirrus.host.v1.GetUsageResponse\x12\\\n" +
-	"\rGetStatistics\x12$.cirrus.host.v1.GetStatisticsRequest\x1a%.cirrus.host.v1.GetStatisticsResponse2\xb9\x01\n" +
+	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xb9\x01\n" +
 	"\vPeerService\x12J\n" +
 	"\aDeliver\x12\x1e.cirrus.host.v1.DeliverRequest\x1a\x1f.cirrus.host.v1.DeliverResponse\x12^\n" +
 	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01B*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
@@ -1861,7 +1465,7 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*Peer)(nil),                      // 1: cirrus.host.v1.Peer
@@ -1881,65 +1485,53 @@ var file_host_v1_host_proto_goTypes = []any{
 	(*ReadLogsRequest)(nil),           // 15: cirrus.host.v1.ReadLogsRequest
 	(*ReadLogsResponse)(nil),          // 16: cirrus.host.v1.ReadLogsResponse
 	(*LogEntry)(nil),                  // 17: cirrus.host.v1.LogEntry
-	(*GetUsageRequest)(nil),           // 18: cirrus.host.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),          // 19: cirrus.host.v1.GetUsageResponse
-	(*Usage)(nil),                     // 20: cirrus.host.v1.Usage
-	(*GetStatisticsRequest)(nil),      // 21: cirrus.host.v1.GetStatisticsRequest
-	(*GetStatisticsResponse)(nil),     // 22: cirrus.host.v1.GetStatisticsResponse
-	(*HistogramBucket)(nil),           // 23: cirrus.host.v1.HistogramBucket
-	(*DeliverRequest)(nil),            // 24: cirrus.host.v1.DeliverRequest
-	(*DeliverResponse)(nil),           // 25: cirrus.host.v1.DeliverResponse
-	(*FetchSnapshotRequest)(nil),      // 26: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 27: cirrus.host.v1.FetchSnapshotResponse
-	nil,                               // 28: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 29: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
+	(*DeliverRequest)(nil),            // 18: cirrus.host.v1.DeliverRequest
+	(*DeliverResponse)(nil),           // 19: cirrus.host.v1.DeliverResponse
+	(*FetchSnapshotRequest)(nil),      // 20: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 21: cirrus.host.v1.FetchSnapshotResponse
+	nil,                               // 22: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 23: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	28, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	29, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	30, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	22, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	23, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	24, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
 	0,  // 3: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	1,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	4,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	0,  // 6: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	1,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	11, // 8: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	31, // 9: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	31, // 10: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	25, // 9: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	25, // 10: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
 	14, // 11: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	31, // 12: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	31, // 13: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	25, // 12: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	25, // 13: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
 	17, // 14: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	31, // 15: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	20, // 16: cirrus.host.v1.GetUsageResponse.usages:type_name -> cirrus.host.v1.Usage
-	23, // 17: cirrus.host.v1.GetStatisticsResponse.wake_latency:type_name -> cirrus.host.v1.HistogramBucket
-	2,  // 18: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	5,  // 19: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	7,  // 20: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	9,  // 21: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	12, // 22: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	15, // 23: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	18, // 24: cirrus.host.v1.HostService.GetUsage:input_type -> cirrus.host.v1.GetUsageRequest
-	21, // 25: cirrus.host.v1.HostService.GetStatistics:input_type -> cirrus.host.v1.GetStatisticsRequest
-	24, // 26: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
-	26, // 27: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	3,  // 28: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	6,  // 29: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	8,  // 30: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	10, // 31: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	13, // 32: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	16, // 33: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	19, // 34: cirrus.host.v1.HostService.GetUsage:output_type -> cirrus.host.v1.GetUsageResponse
-	22, // 35: cirrus.host.v1.HostService.GetStatistics:output_type -> cirrus.host.v1.GetStatisticsResponse
-	25, // 36: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
-	27, // 37: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 15: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	2,  // 16: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	5,  // 17: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	7,  // 18: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	9,  // 19: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	12, // 20: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	15, // 21: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	18, // 22: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
+	20, // 23: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	3,  // 24: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	6,  // 25: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	8,  // 26: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	10, // 27: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	13, // 28: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	16, // 29: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	19, // 30: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
+	21, // 31: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }
@@ -1953,7 +1545,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -26,9 +26,6 @@ const temporaryName = ".temporary"
 
 const maxKeyLength = 200
 
-// ErrNotFound means that the cache has no directory for a key.
-var ErrNotFound = errors.New("not stored on this host")
-
 // Cache is a set of directories under one root. It is safe for concurrent use.
 type Cache struct {
 	root  string
@@ -79,11 +76,6 @@ func (h Handle) Touch() error {
 	return os.Chtimes(h.Path, time.Time{}, time.Now())
 }
 
-// Get returns the directory of key, or ErrNotFound. It never waits for a fill.
-func (c *Cache) Get(key string) (Handle, error) {
-	return c.GetOrFill(context.Background(), key, nil)
-}
-
 // GetOrFill returns the directory of key. If it is missing, fill writes and
 // fsyncs its contents in an empty directory. Concurrent callers share one fill
 // and its error. The end of ctx ends only this caller's wait.
@@ -103,9 +95,6 @@ func (c *Cache) GetOrFill(ctx context.Context, key string, fill func(directory s
 }
 
 func (c *Cache) waitForFill(ctx context.Context, path string, fill func(string) error) error {
-	if fill == nil {
-		return ErrNotFound
-	}
 	select {
 	case result := <-c.fills.DoChan(path, func() (any, error) { return nil, c.create(path, fill) }):
 		return result.Err
@@ -121,7 +110,7 @@ func (c *Cache) create(path string, fill func(string) error) error {
 	temporary := c.newTemporaryPath()
 	defer os.RemoveAll(temporary)
 	// Instances run as other users, so the mode must not depend on the umask. The root is private.
-	if err := errors.Join(os.Mkdir(temporary, 0o755), os.Chmod(temporary, 0o755)); err != nil {
+	if err := errors.Join(os.MkdirAll(temporary, 0o700), os.Chmod(temporary, 0o755)); err != nil {
 		return err
 	}
 	if err := fill(temporary); err != nil {

@@ -32,6 +32,8 @@ const (
 type Store struct {
 	directory string
 
+	// flushMutex makes Flush wait for the output that an earlier call has taken.
+	flushMutex sync.Mutex
 	// fileMutex is held while files are read or changed, and is taken before mutex.
 	fileMutex sync.Mutex
 
@@ -77,6 +79,8 @@ func (s *Store) appendEncoded(serviceKey string, encoded []byte) {
 
 // Flush writes all buffered output to its files. Output that the disk refuses is dropped.
 func (s *Store) Flush() {
+	s.flushMutex.Lock()
+	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
 	s.isFlushScheduled = false
 	serviceKeys := slices.Collect(maps.Keys(s.unwritten))

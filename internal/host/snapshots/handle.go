@@ -20,7 +20,10 @@ const maxUnusedDecryptedCount = 1024
 
 // Handle is a counted reference to a verified snapshot.
 type Handle struct {
-	Snapshot  driver.Snapshot
+	Snapshot driver.Snapshot
+	// Secrets holds the values of the app's secrets, for the redaction of its output.
+	Secrets []string
+
 	store     *Store
 	key       string
 	version   fileVersion
@@ -117,7 +120,9 @@ func (h *Handle) verify() (err error) {
 			return err
 		}
 		path = h.decrypted.Name()
-		err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.key)
+		if err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.key); err == nil {
+			h.Secrets, err = removeSecrets(h.decrypted)
+		}
 	}
 	if err == nil {
 		h.Snapshot, err = h.store.config.Verifier.OpenSnapshot(path)
@@ -126,15 +131,6 @@ func (h *Handle) verify() (err error) {
 		h.decrypted.Close()
 	}
 	return err
-}
-
-// createMemoryFile returns a file that is on no disk and whose name is a path to it.
-func createMemoryFile() (*os.File, error) {
-	fd, err := unix.MemfdCreate("cirrus-snapshot", unix.MFD_CLOEXEC)
-	if err != nil {
-		return nil, fmt.Errorf("memfd_create: %w", err)
-	}
-	return os.NewFile(uintptr(fd), fmt.Sprintf("/proc/self/fd/%d", fd)), nil
 }
 
 // Size returns the size of the stored file in bytes.

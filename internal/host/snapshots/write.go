@@ -14,11 +14,11 @@ import (
 
 const transferBlockSize = 256 << 10
 
-// Create durably stores the snapshot that build writes to outputPath. With
-// hasSecrets, outputPath is in memory and only its encryption reaches the disk.
-func (s *Store) Create(key string, hasSecrets bool, build func(outputPath string) error) error {
+// Create durably stores the snapshot that build writes to outputPath. If the
+// app has secrets, outputPath is in memory and only its encryption reaches the disk.
+func (s *Store) Create(key string, secrets []string, build func(outputPath string) error) error {
 	return s.writeFile(key, func(file *os.File) error {
-		if !hasSecrets {
+		if len(secrets) == 0 {
 			return build(file.Name())
 		}
 		plain, err := createMemoryFile()
@@ -27,6 +27,9 @@ func (s *Store) Create(key string, hasSecrets bool, build func(outputPath string
 		}
 		defer plain.Close()
 		if err := build(plain.Name()); err != nil {
+			return err
+		}
+		if err := appendSecrets(plain, secrets); err != nil {
 			return err
 		}
 		return s.config.DataKey.SealFile(file, plain, key)

@@ -51,11 +51,6 @@ const (
 	HostServiceListInstancesProcedure = "/cirrus.host.v1.HostService/ListInstances"
 	// HostServiceReadLogsProcedure is the fully-qualified name of the HostService's ReadLogs RPC.
 	HostServiceReadLogsProcedure = "/cirrus.host.v1.HostService/ReadLogs"
-	// HostServiceGetUsageProcedure is the fully-qualified name of the HostService's GetUsage RPC.
-	HostServiceGetUsageProcedure = "/cirrus.host.v1.HostService/GetUsage"
-	// HostServiceGetStatisticsProcedure is the fully-qualified name of the HostService's GetStatistics
-	// RPC.
-	HostServiceGetStatisticsProcedure = "/cirrus.host.v1.HostService/GetStatistics"
 	// PeerServiceDeliverProcedure is the fully-qualified name of the PeerService's Deliver RPC.
 	PeerServiceDeliverProcedure = "/cirrus.host.v1.PeerService/Deliver"
 	// PeerServiceFetchSnapshotProcedure is the fully-qualified name of the PeerService's FetchSnapshot
@@ -81,8 +76,6 @@ type HostServiceClient interface {
 	// ReadLogs sends the stored output of a service without waking it. The first
 	// message is sent at once, even when it has no entries.
 	ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest]) (*connect.ServerStreamForClient[v1.ReadLogsResponse], error)
-	GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error)
-	GetStatistics(context.Context, *connect.Request[v1.GetStatisticsRequest]) (*connect.Response[v1.GetStatisticsResponse], error)
 }
 
 // NewHostServiceClient constructs a client for the cirrus.host.v1.HostService service. By default,
@@ -132,18 +125,6 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("ReadLogs")),
 			connect.WithClientOptions(opts...),
 		),
-		getUsage: connect.NewClient[v1.GetUsageRequest, v1.GetUsageResponse](
-			httpClient,
-			baseURL+HostServiceGetUsageProcedure,
-			connect.WithSchema(hostServiceMethods.ByName("GetUsage")),
-			connect.WithClientOptions(opts...),
-		),
-		getStatistics: connect.NewClient[v1.GetStatisticsRequest, v1.GetStatisticsResponse](
-			httpClient,
-			baseURL+HostServiceGetStatisticsProcedure,
-			connect.WithSchema(hostServiceMethods.ByName("GetStatistics")),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -155,8 +136,6 @@ type hostServiceClient struct {
 	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listInstances     *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
 	readLogs          *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
-	getUsage          *connect.Client[v1.GetUsageRequest, v1.GetUsageResponse]
-	getStatistics     *connect.Client[v1.GetStatisticsRequest, v1.GetStatisticsResponse]
 }
 
 // BuildSnapshot calls cirrus.host.v1.HostService.BuildSnapshot.
@@ -189,16 +168,6 @@ func (c *hostServiceClient) ReadLogs(ctx context.Context, req *connect.Request[v
 	return c.readLogs.CallServerStream(ctx, req)
 }
 
-// GetUsage calls cirrus.host.v1.HostService.GetUsage.
-func (c *hostServiceClient) GetUsage(ctx context.Context, req *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error) {
-	return c.getUsage.CallUnary(ctx, req)
-}
-
-// GetStatistics calls cirrus.host.v1.HostService.GetStatistics.
-func (c *hostServiceClient) GetStatistics(ctx context.Context, req *connect.Request[v1.GetStatisticsRequest]) (*connect.Response[v1.GetStatisticsResponse], error) {
-	return c.getStatistics.CallUnary(ctx, req)
-}
-
 // HostServiceHandler is an implementation of the cirrus.host.v1.HostService service.
 type HostServiceHandler interface {
 	// BuildSnapshot makes the snapshot of a BootSpec durable on this host. When
@@ -217,8 +186,6 @@ type HostServiceHandler interface {
 	// ReadLogs sends the stored output of a service without waking it. The first
 	// message is sent at once, even when it has no entries.
 	ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error
-	GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error)
-	GetStatistics(context.Context, *connect.Request[v1.GetStatisticsRequest]) (*connect.Response[v1.GetStatisticsResponse], error)
 }
 
 // NewHostServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -264,18 +231,6 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(hostServiceMethods.ByName("ReadLogs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	hostServiceGetUsageHandler := connect.NewUnaryHandler(
-		HostServiceGetUsageProcedure,
-		svc.GetUsage,
-		connect.WithSchema(hostServiceMethods.ByName("GetUsage")),
-		connect.WithHandlerOptions(opts...),
-	)
-	hostServiceGetStatisticsHandler := connect.NewUnaryHandler(
-		HostServiceGetStatisticsProcedure,
-		svc.GetStatistics,
-		connect.WithSchema(hostServiceMethods.ByName("GetStatistics")),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/cirrus.host.v1.HostService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case HostServiceBuildSnapshotProcedure:
@@ -290,10 +245,6 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceListInstancesHandler.ServeHTTP(w, r)
 		case HostServiceReadLogsProcedure:
 			hostServiceReadLogsHandler.ServeHTTP(w, r)
-		case HostServiceGetUsageProcedure:
-			hostServiceGetUsageHandler.ServeHTTP(w, r)
-		case HostServiceGetStatisticsProcedure:
-			hostServiceGetStatisticsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -325,14 +276,6 @@ func (UnimplementedHostServiceHandler) ListInstances(context.Context, *connect.R
 
 func (UnimplementedHostServiceHandler) ReadLogs(context.Context, *connect.Request[v1.ReadLogsRequest], *connect.ServerStream[v1.ReadLogsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ReadLogs is not implemented"))
-}
-
-func (UnimplementedHostServiceHandler) GetUsage(context.Context, *connect.Request[v1.GetUsageRequest]) (*connect.Response[v1.GetUsageResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.GetUsage is not implemented"))
-}
-
-func (UnimplementedHostServiceHandler) GetStatistics(context.Context, *connect.Request[v1.GetStatisticsRequest]) (*connect.Response[v1.GetStatisticsResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.GetStatistics is not implemented"))
 }
 
 // PeerServiceClient is a client for the cirrus.host.v1.PeerService service.

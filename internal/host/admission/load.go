@@ -1,0 +1,71 @@
+package admission
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"cirrus.example/cirrus/internal/gate"
+)
+
+const (
+	loadInterval = 250 * time.Millisecond
+	// The gap between the two CPU utilizations keeps the load level from oscillating.
+	busyUtilization   = 0.85
+	normalUtilization = 0.70
+)
+
+// monitorLoad reports the machine's memory and CPU to the core, so that it
+// spills or refuses before either runs out. It ends when the host has no instance.
+func (s *Shell) monitorLoad() {
+	var cpu cpuMonitor
+	for ticks, isRunning := time.Tick(loadInterval), true; isRunning; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticks:
+		}
+		load := gate.LoadNormal
+		if cpu.sampleIsBusy() {
+			load = gate.LoadBusy
+		}
+		if s.config.Driver.ReadMemory().HeadroomBytes <= 0 {
+			s.config.FreeMemory()
+			load = gate.LoadFull
+		}
+		now := s.lockCore()
+		if isRunning = len(s.instances) > 0 || load == gate.LoadFull; !isRunning {
+			s.isMonitoringLoad, load = false, gate.LoadNormal
+		}
+		s.core.SetLoad(load, now)
+		s.unlockCore(now)
+	}
+}
+
+type cpuMonitor struct {
+	idleSeconds, totalSeconds float64
+	isBusy                    bool
+}
+
+// sampleIsBusy judges the interval since the previous call.
+func (m *cpuMonitor) sampleIsBusy() bool {
+	var statistics procfs.Stat
+	fileSystem, err := procfs.NewDefaultFS()
+	if err == nil {
+		statistics, err = fileSystem.Stat()
+	}
+	if err != nil {
+		slog.Debug("cannot read CPU times", "error", err)
+		return m.isBusy
+	}
+	times := statistics.CPUTotal
+	idle := times.Idle + times.Iowait
+	total := idle + times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ + times.Steal
+	if m.totalSeconds > 0 && total > m.totalSeconds {
+		utilization := 1 - (idle-m.idleSeconds)/(total-m.totalSeconds)
+		m.isBusy = utilization > busyUtilization || m.isBusy && utilization > normalUtilization
+	}
+	m.idleSeconds, m.totalSeconds = idle, total
+	return m.isBusy
+}

@@ -1,0 +1,43 @@
+package admission
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cirrus.example/cirrus/internal/gate"
+)
+
+// metrics has no label for a service, so its size is constant.
+type metrics struct {
+	rejections      *prometheus.CounterVec
+	restores        *prometheus.CounterVec
+	restoreDuration prometheus.Histogram
+	crashes         prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) metrics {
+	factory := promauto.With(registerer)
+	addGauge := func(name, help string, getValue func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("cirrus_host_services", "Services in this host's shards.", func() int { return getTotals().ServiceCount })
+	addGauge("cirrus_host_instances", "Instances in any state.", func() int { return getTotals().InstanceCount })
+	addGauge("cirrus_host_leases", "Open requests and streams.", func() int { return getTotals().LeaseCount })
+	addGauge("cirrus_host_waiting_requests", "Requests that wait for a slot or an instance.", func() int { return getTotals().WaiterCount })
+	return metrics{
+		rejections: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cirrus_host_rejections_total", Help: "Requests that this host did not admit. A router may have tried another host.",
+		}, []string{"code"}),
+		restores: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cirrus_host_restores_total", Help: "Restores that have ended.",
+		}, []string{"result"}),
+		restoreDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "cirrus_host_restore_duration_seconds",
+			Help:    "Time from the start of a restore until the instance is ready.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}),
+		crashes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cirrus_host_instance_crashes_total", Help: "Instances that exited without being stopped.",
+		}),
+	}
+}

@@ -1,0 +1,151 @@
+// Package admission is the I/O shell around hostcore.Core. It serializes the
+// calls to the core under one mutex, keeps its one timer, and executes its
+// actions: it answers waiting requests, restores and stops instances, and
+// passes messages on. Nothing that runs under the mutex waits for I/O.
+package admission
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/forwarder"
+	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/usage"
+	"cirrus.example/cirrus/internal/hostcore"
+)
+
+// processTagSize is the number of random characters that make instance names differ across restarts.
+const processTagSize = 6
+
+// Config holds the dependencies of a Shell.
+type Config struct {
+	Core        hostcore.Config
+	Driver      driver.Driver
+	Provisioner *provision.Provisioner
+	Catalog     *catalog.Catalog
+	Logs        *logs.Store
+	Usage       *usage.Meter
+	// ReadClock returns the time on the clock of the admission deadline.
+	ReadClock func() time.Duration
+	// SendMessage and UpdateHolders run under the mutex and must not block.
+	SendMessage   func(home.Envelope)
+	UpdateHolders func(home.HolderUpdate)
+	// FreeMemory is called when no further instance fits.
+	FreeMemory func()
+	Metrics    prometheus.Registerer // optional
+}
+
+// Shell is safe for concurrent use.
+type Shell struct {
+	config         Config
+	ctx            context.Context
+	cancel         context.CancelFunc
+	instancePrefix string
+	metrics        metrics
+	goroutines     sync.WaitGroup
+
+	mutex     sync.Mutex
+	core      *hostcore.Core
+	output    hostcore.Output
+	timer     *time.Timer
+	nextTick  time.Duration // when timer fires; zero after it has fired
+	waiters   map[gate.LeaseID]forwarder.Waiter
+	instances map[gate.InstanceID]*instance
+	// routerIndexes numbers the routers, so that a lease can name its owner in the core.
+	routerIndexes    map[string]uint64
+	isMonitoringLoad bool
+}
+
+// New returns a shell that admits nothing until its core has records and an admission deadline.
+func New(config Config) (*Shell, error) {
+	core, err := hostcore.New(config.Core)
+	if err != nil {
+		return nil, err
+	}
+	s := &Shell{
+		config:         config,
+		instancePrefix: config.Core.Name + "-" + strings.ToLower(rand.Text()[:processTagSize]) + "-",
+		core:           core,
+		waiters:        map[gate.LeaseID]forwarder.Waiter{},
+		instances:      map[gate.InstanceID]*instance{},
+		routerIndexes:  map[string]uint64{},
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.timer = time.AfterFunc(time.Hour, s.runTick)
+	s.metrics = newMetrics(config.Metrics, s.GetTotals)
+	return s, nil
+}
+
+// Close kills every instance and waits until they have exited.
+func (s *Shell) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.core.SetAdmissionDeadline(0)
+	s.timer.Stop()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+// CallCore runs call with exclusive access to the core, and then executes the core's actions.
+func (s *Shell) CallCore(call func(core *hostcore.Core, now time.Duration)) {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	call(s.core, now)
+}
+
+// lockCore reads the clock under the mutex. A process that is paused while it
+// waits for the mutex must not admit with the time from before the pause.
+func (s *Shell) lockCore() (now time.Duration) {
+	s.mutex.Lock()
+	return s.config.ReadClock()
+}
+
+func (s *Shell) unlockCore(now time.Duration) {
+	if s.core.HasOutput() || s.nextTick == 0 {
+		s.executeOutputLocked(now)
+	}
+	s.mutex.Unlock()
+}
+
+func (s *Shell) runTick() {
+	s.CallCore(func(core *hostcore.Core, now time.Duration) {
+		s.nextTick = 0
+		core.Tick(now)
+	})
+}
+
+func (s *Shell) executeOutputLocked(now time.Duration) {
+	s.core.TakeOutput(&s.output, now)
+	if s.ctx.Err() != nil {
+		return
+	}
+	for index := range s.output.Decisions {
+		s.deliverDecisionLocked(&s.output.Decisions[index])
+	}
+	for _, action := range s.output.Restores {
+		s.startInstanceLocked(action)
+	}
+	for _, action := range s.output.Stops {
+		s.stopInstanceLocked(action)
+	}
+	for _, envelope := range s.output.Messages {
+		s.config.SendMessage(envelope)
+	}
+	for _, update := range s.output.HolderUpdates {
+		s.config.UpdateHolders(update)
+	}
+	if s.output.NextTick != s.nextTick {
+		s.nextTick = s.output.NextTick
+		s.timer.Reset(s.nextTick - now)
+	}
+}

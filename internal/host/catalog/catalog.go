@@ -1,0 +1,192 @@
+// Package catalog is a host's table of what it needs to restore each revision
+// of its shards' services. It is in memory only: a host that restarts loads it
+// from a controller, so an old disk can never supply an old record.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+	"unique"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+// Settings is the part of a revision that many revisions and services share.
+type Settings struct {
+	SnapshotKey    string
+	ArtifactDigest string
+	MemoryBytes    int64
+	Deadline       time.Duration
+	Protocol       clusterv1.AppProtocol
+}
+
+// Revision is one retained revision of a service.
+type Revision struct {
+	Number     naming.Revision
+	Settings   unique.Handle[Settings]
+	HasTraffic bool
+}
+
+type shard struct {
+	record   *clusterv1.ShardRecord
+	services map[string][]Revision // the slices are immutable
+}
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	hostName string
+
+	mutex      sync.RWMutex
+	shardCount uint32
+	shards     map[uint32]*shard
+}
+
+// New returns the empty catalog of the named host.
+func New(hostName string) *Catalog {
+	return &Catalog{hostName: hostName, shards: map[uint32]*shard{}}
+}
+
+// Apply merges an update. It returns the services whose files this host must
+// now have: the changed ones in its replicated shards, and all of a shard of
+// which it has become a replica.
+func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if update.Cluster != nil {
+		c.shardCount = update.Cluster.ShardCount
+	}
+	for _, record := range update.Shards {
+		entry := c.shards[record.Index]
+		if entry == nil {
+			entry = &shard{services: map[string][]Revision{}}
+			c.shards[record.Index] = entry
+		}
+		if !c.IsReplica(entry.record) && c.IsReplica(record) {
+			replicatedKeys = slices.AppendSeq(replicatedKeys, maps.Keys(entry.services))
+		}
+		entry.record = record
+	}
+	for _, record := range update.Services {
+		entry := c.findShardLocked(record.Key)
+		switch {
+		case entry.record == nil:
+		case record.Deleted:
+			delete(entry.services, record.Key)
+		default:
+			entry.services[record.Key] = convertRevisions(record)
+			if c.IsReplica(entry.record) {
+				replicatedKeys = append(replicatedKeys, record.Key)
+			}
+		}
+	}
+	for _, index := range update.DroppedShards {
+		delete(c.shards, index)
+	}
+	return replicatedKeys
+}
+
+func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
+	revisions := make([]Revision, len(record.Revisions))
+	for index, revision := range record.Revisions {
+		revisions[index] = Revision{
+			Number: naming.Revision(revision.Revision),
+			Settings: unique.Make(Settings{
+				SnapshotKey:    revision.SnapshotKey,
+				ArtifactDigest: revision.ArtifactDigest,
+				MemoryBytes:    revision.MemoryBytes,
+				Deadline:       time.Duration(revision.DeadlineNanos),
+				Protocol:       revision.Protocol,
+			}),
+			HasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
+				return target.Revision == revision.Revision
+			}),
+		}
+	}
+	return revisions
+}
+
+// IsReplica reports whether record, which may be nil, lists this host as a replica.
+func (c *Catalog) IsReplica(record *clusterv1.ShardRecord) bool {
+	return slices.Contains(record.GetReplicas(), c.hostName)
+}
+
+// IsHome reports whether record, which may be nil, names this host as the home.
+func (c *Catalog) IsHome(record *clusterv1.ShardRecord) bool {
+	return record.GetHome() == c.hostName
+}
+
+// findShardLocked returns the zero shard if the service is out of scope.
+func (c *Catalog) findShardLocked(serviceKey string) shard {
+	if c.shardCount > 0 {
+		if entry := c.shards[naming.ComputeShard(serviceKey, c.shardCount)]; entry != nil {
+			return *entry
+		}
+	}
+	return shard{}
+}
+
+// FindService returns the revisions of a service and its shard. Either can be nil.
+func (c *Catalog) FindService(serviceKey string) ([]Revision, *clusterv1.ShardRecord) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.findShardLocked(serviceKey)
+	return entry.services[serviceKey], entry.record
+}
+
+// FindRevision returns the settings of one revision.
+func (c *Catalog) FindRevision(serviceKey string, number naming.Revision) (settings Settings, isFound bool) {
+	revisions, _ := c.FindService(serviceKey)
+	for _, revision := range revisions {
+		if revision.Number == number {
+			return revision.Settings.Value(), true
+		}
+	}
+	return Settings{}, false
+}
+
+// CountHomeServices returns the number of services whose home is this host.
+func (c *Catalog) CountHomeServices() (count int) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, entry := range c.shards {
+		if c.IsHome(entry.record) {
+			count += len(entry.services)
+		}
+	}
+	return count
+}
+
+// ListJoiningShards returns, by shard index, the services of each shard that
+// waits for this host to confirm that it has their files.
+func (c *Catalog) ListJoiningShards() map[uint32][]string {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	joining := map[uint32][]string{}
+	for index, entry := range c.shards {
+		if slices.Contains(entry.record.Joining, c.hostName) {
+			joining[index] = slices.Collect(maps.Keys(entry.services))
+		}
+	}
+	return joining
+}
+
+// VisitRevisions calls visit, which must not use the catalog, for every
+// revision. It locks one shard at a time, so that it delays no restore for long.
+func (c *Catalog) VisitRevisions(visit func(serviceKey string, settings Settings)) {
+	c.mutex.RLock()
+	entries := slices.Collect(maps.Values(c.shards))
+	c.mutex.RUnlock()
+	for _, entry := range entries {
+		c.mutex.RLock()
+		for serviceKey, revisions := range entry.services {
+			for _, revision := range revisions {
+				visit(serviceKey, revision.Settings.Value())
+			}
+		}
+		c.mutex.RUnlock()
+	}
+}

@@ -1,0 +1,112 @@
+// Package peers connects a host to the other hosts: it sends them escrow
+// messages and downloads their snapshots.
+package peers
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+const (
+	deliverTimeout = 2 * time.Second
+	// maxQueuedMessages bounds what waits for one silent host. The protocol retransmits.
+	maxQueuedMessages = 1 << 16
+)
+
+var errUnknownHost = errors.New("the feed has no address for the host")
+
+// Network is safe for concurrent use. It has a goroutine for a peer only while
+// messages wait for that peer, and its connections close when idle.
+type Network struct {
+	ctx         context.Context
+	identity    *pki.Identity
+	findAddress func(hostName string) string
+
+	mutex       sync.Mutex
+	httpClients map[string]*http.Client
+	// queues has an entry exactly while a goroutine sends to that host.
+	queues map[string][]home.Message
+}
+
+// NewNetwork returns a network that sends until ctx ends. findAddress returns
+// the cluster address of a host, or "".
+func NewNetwork(ctx context.Context, identity *pki.Identity, findAddress func(hostName string) string) *Network {
+	return &Network{
+		ctx:         ctx,
+		identity:    identity,
+		findAddress: findAddress,
+		httpClients: map[string]*http.Client{},
+		queues:      map[string][]home.Message{},
+	}
+}
+
+func (n *Network) newClient(peer *hostv1.Peer) hostv1connect.PeerServiceClient {
+	n.mutex.Lock()
+	httpClient := n.httpClients[peer.Name]
+	if httpClient == nil {
+		httpClient = node.NewRPCClient(n.identity, pki.RoleHost, peer.Name)
+		n.httpClients[peer.Name] = httpClient
+	}
+	n.mutex.Unlock()
+	return hostv1connect.NewPeerServiceClient(httpClient, node.FormatRPCURL(peer.ClusterAddress), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// Send queues a message for one attempt at delivery. It does not block.
+func (n *Network) Send(envelope home.Envelope) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	queue, isSending := n.queues[envelope.To]
+	if len(queue) == maxQueuedMessages {
+		queue = queue[1:] // Messages carry absolute values, so the oldest matters least.
+	}
+	n.queues[envelope.To] = append(queue, envelope.Message)
+	if !isSending {
+		go n.sendQueued(envelope.To)
+	}
+}
+
+// sendQueued keeps one call in flight, which batches what arrives meanwhile.
+func (n *Network) sendQueued(hostName string) {
+	for messages := n.takeQueue(hostName); messages != nil; messages = n.takeQueue(hostName) {
+		if err := n.deliver(hostName, messages); err != nil {
+			slog.Debug("dropped escrow messages", "host", hostName, "count", len(messages), "error", err)
+		}
+	}
+}
+
+func (n *Network) takeQueue(hostName string) []home.Message {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	messages := n.queues[hostName]
+	if n.queues[hostName] = nil; messages == nil {
+		delete(n.queues, hostName)
+	}
+	return messages
+}
+
+func (n *Network) deliver(hostName string, messages []home.Message) error {
+	peer := &hostv1.Peer{Name: hostName, ClusterAddress: n.findAddress(hostName)}
+	if peer.ClusterAddress == "" {
+		return errUnknownHost
+	}
+	batch, err := home.MarshalMessages(messages)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, deliverTimeout)
+	defer cancel()
+	_, err = n.newClient(peer).Deliver(ctx, connect.NewRequest(&hostv1.DeliverRequest{Batch: batch}))
+	return err
+}

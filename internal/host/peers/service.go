@@ -1,0 +1,55 @@
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/node"
+)
+
+// Service implements hostv1connect.PeerServiceHandler.
+type Service struct {
+	Snapshots          *snapshots.Store
+	CompatibilityClass string
+	// Receive gets the messages of the authenticated host sender.
+	Receive func(sender string, messages []home.Message)
+}
+
+// Deliver passes escrow messages to Receive.
+func (s *Service) Deliver(ctx context.Context, request *connect.Request[hostv1.DeliverRequest]) (*connect.Response[hostv1.DeliverResponse], error) {
+	messages, err := home.UnmarshalMessages(request.Msg.Batch)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	s.Receive(node.GetCaller(ctx).Name, messages)
+	return connect.NewResponse(&hostv1.DeliverResponse{}), nil
+}
+
+// FetchSnapshot sends the export of a stored snapshot.
+func (s *Service) FetchSnapshot(_ context.Context, request *connect.Request[hostv1.FetchSnapshotRequest], stream *connect.ServerStream[hostv1.FetchSnapshotResponse]) error {
+	if class := request.Msg.CompatibilityClass; class != s.CompatibilityClass {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("compatibility_class %q differs from this host's %q", class, s.CompatibilityClass))
+	}
+	err := s.Snapshots.Export(request.Msg.SnapshotKey, streamWriter{stream})
+	if errors.Is(err, snapshots.ErrNotFound) {
+		return connect.NewError(connect.CodeNotFound, err)
+	}
+	return err
+}
+
+type streamWriter struct {
+	stream *connect.ServerStream[hostv1.FetchSnapshotResponse]
+}
+
+func (w streamWriter) Write(data []byte) (int, error) {
+	if err := w.stream.Send(&hostv1.FetchSnapshotResponse{Data: data}); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}

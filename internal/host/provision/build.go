@@ -1,0 +1,92 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+func (p *Provisioner) buildSnapshot(request Request) (err error) {
+	spec := request.Spec
+	if spec == nil {
+		if spec, err = p.config.Controllers.GetBootSpec(p.ctx, request.ServiceKey, uint64(request.Revision)); err != nil {
+			return fmt.Errorf("no host supplied snapshot %s, and a rebuild needs its boot settings: %w", request.SnapshotKey, err)
+		}
+	}
+	environment, secrets, err := p.decryptEnvironment(spec)
+	if err != nil {
+		return err
+	}
+	// The build has its own handle, because the callers that wait for it may leave.
+	artifact, err := p.acquireArtifact(p.ctx, request)
+	if err != nil {
+		return err
+	}
+	defer artifact.Release()
+	if err := p.buildSlots.Acquire(p.ctx, request.ServiceKey); err != nil {
+		return err
+	}
+	defer p.buildSlots.Release()
+
+	redactor := logs.NewRedactor(secrets)
+	output := p.config.Logs.NewWriter(request.ServiceKey, request.Revision, logs.BootSource, redactor)
+	defer output.Close()
+	err = p.config.Snapshots.Create(request.SnapshotKey, secrets, func(outputPath string) error {
+		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
+			ArtifactDirectory: artifact.Path,
+			OutputPath:        outputPath,
+			Command:           spec.Command,
+			Environment:       environment,
+			Limits:            driver.Limits{MemoryBytes: int64(spec.MemoryBytes), CPUMillicores: int(spec.CpuMillicores)},
+			ReadinessPath:     spec.ReadinessPath,
+			WarmupPaths:       spec.WarmupPaths,
+			AfterRestorePath:  spec.AfterRestorePath,
+			BootTimeout:       spec.BootTimeout.AsDuration(),
+			Log:               output.WriteChunk,
+		})
+	})
+	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
+		if IsDiskFull(err) {
+			return buildError.Cause // Another host can succeed.
+		}
+		sanitizeText := func(text string) string { return strings.ToValidUTF8(redactor.Redact(text), "\uFFFD") }
+		return &driver.BuildError{Cause: errors.New(sanitizeText(buildError.Cause.Error())), Output: sanitizeText(buildError.Output)}
+	}
+	if err == nil {
+		p.obtainedCounter.WithLabelValues("build").Inc()
+	}
+	return err
+}
+
+// decryptEnvironment returns all KEY=VALUE entries in sorted order, and the secrets' values.
+func (p *Provisioner) decryptEnvironment(spec *hostv1.BootSpec) (environment, secrets []string, err error) {
+	values := map[string]string{}
+	maps.Copy(values, spec.Environment)
+	for name, sealed := range spec.SealedSecrets {
+		value, err := p.config.DataKey.Open(sealed, seal.FormatSecretContext(spec.Project, name))
+		if err != nil {
+			return nil, nil, err
+		}
+		values[name] = string(value)
+		secrets = append(secrets, string(value))
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		environment = append(environment, name+"="+values[name])
+	}
+	return environment, secrets, nil
+}
+
+// OmitAppOutput returns err without a tenant's output, which belongs only in the service's own log.
+func OmitAppOutput(err error) error {
+	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
+		return buildError.Cause
+	}
+	return err
+}

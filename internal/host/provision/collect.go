@@ -1,0 +1,57 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"cirrus.example/cirrus/internal/host/catalog"
+)
+
+const (
+	logRetention = 7 * 24 * time.Hour
+	// maxCollectInterval applies while no record and no file changes.
+	maxCollectInterval = time.Hour
+)
+
+func (p *Provisioner) runCollector(ctx context.Context) {
+	var lastPass time.Time
+	for ticks := time.Tick(p.config.GarbageDelay / 2); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticks:
+			if p.mayHaveGarbage.Swap(false) || now.Sub(lastPass) >= maxCollectInterval {
+				lastPass = now
+				if err := p.collectGarbage(now); err != nil {
+					slog.Warn("cannot delete unreferenced files", "error", err)
+				}
+			}
+		}
+	}
+}
+
+func (p *Provisioner) collectGarbage(now time.Time) error {
+	snapshotKeys, artifactKeys := map[string]bool{}, map[string]bool{}
+	p.config.Catalog.VisitRevisions(func(serviceKey string, settings catalog.Settings) {
+		snapshotKeys[settings.SnapshotKey] = true
+		artifactKeys[formatArtifactKey(serviceKey, settings.ArtifactDigest)] = true
+	})
+	isGarbage := func(isReferenced bool, lastUse time.Time) bool {
+		if isReferenced {
+			return false
+		}
+		if now.Sub(lastUse) < p.config.GarbageDelay {
+			p.mayHaveGarbage.Store(true)
+			return false
+		}
+		return true
+	}
+	return errors.Join(
+		p.config.Snapshots.Collect(func(key string, lastUse time.Time) bool { return isGarbage(snapshotKeys[key], lastUse) }),
+		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool { return isGarbage(artifactKeys[key], lastUse) }),
+		// The log of a service outside the catalog stays: the service may have spilled to this host.
+		p.config.Logs.Collect(func(_ string, modified time.Time) bool { return now.Sub(modified) > logRetention }),
+	)
+}

@@ -1,0 +1,49 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+const joinRetryInterval = 5 * time.Second
+
+// Run deletes garbage, and calls confirmReplica for each shard that this host is
+// joining once it has the shard's files, until ctx ends. Start it only after the
+// catalog has been loaded, since everything is garbage to an empty catalog.
+func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes ...uint32)) {
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	collector.Go(func() { p.runCollector(ctx) })
+	for {
+		var retry <-chan time.Time
+		for index, serviceKeys := range p.config.Catalog.ListJoiningShards() {
+			if p.prepareShard(serviceKeys) {
+				confirmReplica(index)
+			} else {
+				retry = time.After(joinRetryInterval)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.catalogChanged:
+		case <-retry:
+		}
+	}
+}
+
+// prepareShard ignores an app that no longer boots. No other host could supply
+// its snapshot either, so waiting would only block the shard's move.
+func (p *Provisioner) prepareShard(serviceKeys []string) (isComplete bool) {
+	for _, serviceKey := range serviceKeys {
+		err := p.prefetchService(serviceKey)
+		if _, isAppFailure := errors.AsType[*driver.BuildError](err); err != nil && !isAppFailure {
+			return false
+		}
+	}
+	return true
+}

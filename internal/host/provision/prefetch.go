@@ -1,0 +1,122 @@
+package provision
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	prefetchWorkerCount = 2
+	minPrefetchBackoff  = 2 * time.Second
+	maxPrefetchBackoff  = 10 * time.Minute
+)
+
+// prefetchQueue holds the services whose files are not yet known to be present
+// and verified. It has no memory and no goroutine while it is empty.
+type prefetchQueue struct {
+	mutex sync.Mutex
+	// byPriority holds the services homed here, and then the others.
+	byPriority  [2][]string
+	workerCount int
+	retries     map[string]*prefetchRetry
+}
+
+type prefetchRetry struct {
+	timer   *time.Timer
+	backoff time.Duration
+}
+
+// HandleCatalogChange takes the result of Catalog.Apply. In the background it
+// obtains and verifies the files of the revisions that have traffic, so that no
+// wake waits for that.
+func (p *Provisioner) HandleCatalogChange(replicatedKeys []string) {
+	p.mayHaveGarbage.Store(true)
+	p.enqueuePrefetch(replicatedKeys...)
+	select {
+	case p.catalogChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
+	queue := &p.prefetchQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, serviceKey := range serviceKeys {
+		priority := 1
+		if _, shard := p.config.Catalog.FindService(serviceKey); p.config.Catalog.IsHome(shard) {
+			priority = 0
+		}
+		queue.byPriority[priority] = append(queue.byPriority[priority], serviceKey)
+		if queue.workerCount < prefetchWorkerCount {
+			queue.workerCount++
+			go p.runPrefetchWorker()
+		}
+	}
+}
+
+// takeNext returns "" when the queue is empty, and the calling worker must then end.
+func (q *prefetchQueue) takeNext() string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for priority, serviceKeys := range q.byPriority {
+		if len(serviceKeys) > 0 {
+			q.byPriority[priority] = serviceKeys[1:]
+			return serviceKeys[0]
+		}
+		q.byPriority[priority] = nil
+	}
+	q.workerCount--
+	return ""
+}
+
+func (p *Provisioner) runPrefetchWorker() {
+	for serviceKey := p.prefetchQueue.takeNext(); serviceKey != ""; serviceKey = p.prefetchQueue.takeNext() {
+		if p.ctx.Err() == nil {
+			p.scheduleRetry(serviceKey, p.prefetchService(serviceKey))
+		}
+	}
+}
+
+func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
+	revisions, shard := p.config.Catalog.FindService(serviceKey)
+	for _, revision := range revisions {
+		if !revision.HasTraffic || !p.config.Catalog.IsReplica(shard) {
+			continue
+		}
+		settings := revision.Settings.Value()
+		files, err := p.Acquire(p.ctx, Request{
+			ServiceKey: serviceKey, Revision: revision.Number, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
+		})
+		if err != nil {
+			lastError = err
+			continue
+		}
+		files.Release()
+	}
+	return lastError
+}
+
+// scheduleRetry keeps one timer for a service whose prefetch failed, and none after a success.
+func (p *Provisioner) scheduleRetry(serviceKey string, err error) {
+	queue := &p.prefetchQueue
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	backoff := minPrefetchBackoff
+	if previous := queue.retries[serviceKey]; previous != nil {
+		previous.timer.Stop()
+		backoff = min(2*previous.backoff, maxPrefetchBackoff)
+		delete(queue.retries, serviceKey)
+	}
+	if err == nil || p.ctx.Err() != nil {
+		return
+	}
+	slog.Warn("cannot prepare the snapshot of a service", "service", serviceKey, "retry_after", backoff, "error", OmitAppOutput(err))
+	if queue.retries == nil {
+		queue.retries = map[string]*prefetchRetry{}
+	}
+	timer := time.AfterFunc(backoff/2+rand.N(backoff), func() { p.enqueuePrefetch(serviceKey) })
+	queue.retries[serviceKey] = &prefetchRetry{timer: timer, backoff: backoff}
+}

@@ -1,0 +1,219 @@
+// Package provision puts the files that a restore needs on this host and
+// removes those that nothing needs. An artifact comes from a controller. A
+// snapshot comes from the local store, else from another host, else from a boot.
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/dircache"
+	"cirrus.example/cirrus/internal/host/fairqueue"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+// minBuildSlotCount keeps a few apps that never listen from delaying all deploys on a small machine.
+const minBuildSlotCount = 8
+
+// Controllers is the part of clusterclient.Client that provisioning uses.
+type Controllers interface {
+	FetchArtifact(ctx context.Context, project, digest, directory string) error
+	GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*hostv1.BootSpec, error)
+}
+
+// Peers is the part of peers.Network that provisioning uses.
+type Peers interface {
+	DownloadSnapshot(ctx context.Context, peer *hostv1.Peer, request *hostv1.FetchSnapshotRequest, consume func(io.Reader) error) error
+}
+
+// Config holds the dependencies of a Provisioner.
+type Config struct {
+	HostName    string
+	Driver      driver.Driver
+	DataKey     *seal.Key
+	Snapshots   *snapshots.Store
+	Artifacts   *dircache.Cache
+	Logs        *logs.Store
+	Catalog     *catalog.Catalog
+	Controllers Controllers
+	Peers       Peers
+	// FindNode returns the record of a node, or nil.
+	FindNode func(name string) *clusterv1.NodeRecord
+	// GarbageDelay is how long files that no record refers to are kept after a
+	// deploy asked for them. It covers the time until that deploy commits.
+	GarbageDelay time.Duration
+	Metrics      prometheus.Registerer // optional
+}
+
+// Provisioner is safe for concurrent use.
+type Provisioner struct {
+	config Config
+	// ctx bounds downloads and builds, which outlive the callers that wait for them.
+	ctx             context.Context
+	snapshotFlights singleflight.Group
+	buildSlots      *fairqueue.Queue
+	prefetchQueue   prefetchQueue
+	catalogChanged  chan struct{}
+	mayHaveGarbage  atomic.Bool
+	obtainedCounter *prometheus.CounterVec
+}
+
+// Request names the files of one revision.
+type Request struct {
+	ServiceKey     string
+	Revision       naming.Revision
+	SnapshotKey    string
+	ArtifactDigest string
+	// Spec and Sources are set for a deploy, whose revision has no record yet.
+	Spec    *hostv1.BootSpec
+	Sources []*hostv1.Peer
+}
+
+// Files holds a verified snapshot and its artifact until Release.
+type Files struct {
+	Snapshot *snapshots.Handle
+	Artifact dircache.Handle
+	// HasBooted means that the caller waited for a build of the snapshot.
+	HasBooted bool
+}
+
+// Release lets the files be collected.
+func (f Files) Release() {
+	f.Snapshot.Release()
+	f.Artifact.Release()
+}
+
+// New returns a provisioner whose background work ends with ctx.
+func New(ctx context.Context, config Config) *Provisioner {
+	return &Provisioner{
+		config:         config,
+		ctx:            ctx,
+		catalogChanged: make(chan struct{}, 1),
+		buildSlots:     fairqueue.New(max(minBuildSlotCount, runtime.NumCPU())),
+		obtainedCounter: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "cirrus_host_snapshots_obtained_total",
+			Help: "Snapshots that this host lacked, by how it obtained them.",
+		}, []string{"method"}),
+	}
+}
+
+// Acquire returns the files of a revision. When they are present and verified
+// it makes two stat calls and contacts no other node. A failure of the app is a
+// *driver.BuildError.
+func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files, err error) {
+	if files.Artifact, err = p.acquireArtifact(ctx, request); err != nil {
+		return Files{}, err
+	}
+	files.Snapshot, err = p.config.Snapshots.Acquire(ctx, request.SnapshotKey)
+	if errors.Is(err, snapshots.ErrNotFound) {
+		if files.HasBooted, err = p.waitForSnapshot(ctx, request); err == nil {
+			files.Snapshot, err = p.config.Snapshots.Acquire(ctx, request.SnapshotKey)
+		}
+	}
+	if err != nil {
+		files.Artifact.Release()
+		return Files{}, err
+	}
+	return files, nil
+}
+
+func (p *Provisioner) waitForSnapshot(ctx context.Context, request Request) (hasBooted bool, err error) {
+	flight := p.snapshotFlights.DoChan(request.SnapshotKey, func() (any, error) {
+		defer p.mayHaveGarbage.Store(true)
+		isStored, err := p.downloadSnapshot(request)
+		if isStored || err != nil {
+			return false, p.explainDiskFull(err)
+		}
+		return true, p.explainDiskFull(p.buildSnapshot(request))
+	})
+	select {
+	case result := <-flight:
+		return result.Val.(bool), result.Err
+	case <-ctx.Done():
+		return false, context.Cause(ctx)
+	}
+}
+
+// downloadSnapshot tries each source until one supplies a file that verifies.
+// It returns an error only if a build could not succeed either.
+func (p *Provisioner) downloadSnapshot(request Request) (isStored bool, err error) {
+	key := request.SnapshotKey
+	if p.verifySnapshot(key) == nil {
+		return true, nil // Another flight ended between the caller's check and this one's start.
+	}
+	fetchRequest := &hostv1.FetchSnapshotRequest{SnapshotKey: key, CompatibilityClass: p.config.Driver.CompatibilityClass()}
+	for _, source := range p.listSources(request) {
+		if source.Name == p.config.HostName {
+			continue
+		}
+		err := p.config.Peers.DownloadSnapshot(p.ctx, source, fetchRequest, func(input io.Reader) error {
+			return p.config.Snapshots.Import(key, input)
+		})
+		if err == nil {
+			err = p.verifySnapshot(key)
+		}
+		if err == nil {
+			p.obtainedCounter.WithLabelValues("download").Inc()
+			return true, nil
+		}
+		if IsDiskFull(err) {
+			return false, err
+		}
+		slog.Debug("cannot download a snapshot", "snapshot", key, "source", source.Name, "error", err)
+	}
+	return false, nil
+}
+
+func (p *Provisioner) verifySnapshot(key string) error {
+	handle, err := p.config.Snapshots.Acquire(p.ctx, key)
+	if err == nil {
+		handle.Release()
+	}
+	return err
+}
+
+func (p *Provisioner) listSources(request Request) []*hostv1.Peer {
+	if request.Spec != nil {
+		return request.Sources
+	}
+	var sources []*hostv1.Peer
+	_, shard := p.config.Catalog.FindService(request.ServiceKey)
+	for _, names := range [][]string{shard.GetReplicas(), shard.GetHolders()} {
+		for _, name := range names {
+			if record := p.config.FindNode(name); record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE {
+				sources = append(sources, &hostv1.Peer{Name: name, ClusterAddress: record.ClusterAddress})
+			}
+		}
+	}
+	return sources
+}
+
+func (p *Provisioner) explainDiskFull(err error) error {
+	if IsDiskFull(err) {
+		return fmt.Errorf("the disk of host %s is full: %w", p.config.HostName, err)
+	}
+	return err
+}
+
+// IsDiskFull reports whether err was caused by a lack of disk space.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
