@@ -23,6 +23,226 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type JoinRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Must match the token's scope.
+	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	// PKIX, in DER.
+	PublicKey     []byte `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinRequest) Reset() {
+	*x = JoinRequest{}
+	mi := &file_cirrus_v1_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinRequest) ProtoMessage() {}
+
+func (x *JoinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
+func (*JoinRequest) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *JoinRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *JoinRequest) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *JoinRequest) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+type JoinResponse struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	CertificatePem          []byte                 `protobuf:"bytes,1,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
+	AuthorityCertificatePem []byte                 `protobuf:"bytes,2,opt,name=authority_certificate_pem,json=authorityCertificatePem,proto3" json:"authority_certificate_pem,omitempty"`
+	// The addresses of the controllers' cluster listeners.
+	Controllers []string `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	// For a controller only.
+	AuthorityKeyPem []byte `protobuf:"bytes,4,opt,name=authority_key_pem,json=authorityKeyPem,proto3" json:"authority_key_pem,omitempty"`
+	AdminToken      string `protobuf:"bytes,5,opt,name=admin_token,json=adminToken,proto3" json:"admin_token,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *JoinResponse) Reset() {
+	*x = JoinResponse{}
+	mi := &file_cirrus_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinResponse) ProtoMessage() {}
+
+func (x *JoinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
+func (*JoinResponse) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *JoinResponse) GetCertificatePem() []byte {
+	if x != nil {
+		return x.CertificatePem
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetAuthorityCertificatePem() []byte {
+	if x != nil {
+		return x.AuthorityCertificatePem
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetAuthorityKeyPem() []byte {
+	if x != nil {
+		return x.AuthorityKeyPem
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetAdminToken() string {
+	if x != nil {
+		return x.AdminToken
+	}
+	return ""
+}
+
+type CreateBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateBackupRequest) Reset() {
+	*x = CreateBackupRequest{}
+	mi := &file_cirrus_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateBackupRequest) ProtoMessage() {}
+
+func (x *CreateBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateBackupRequest.ProtoReflect.Descriptor instead.
+func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+type BackupChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupChunk) Reset() {
+	*x = BackupChunk{}
+	mi := &file_cirrus_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupChunk) ProtoMessage() {}
+
+func (x *BackupChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
+func (*BackupChunk) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackupChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -45,7 +265,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[0]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -57,7 +277,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[0]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -70,7 +290,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{0}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Node) GetName() string {
@@ -158,7 +378,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[1]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +390,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[1]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +403,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type ListNodesResponse struct {
@@ -198,7 +418,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[2]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +430,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[2]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +443,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListNodesResponse) GetNodes() []*Node {
@@ -258,7 +478,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[3]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +490,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[3]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +503,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainNodeRequest) GetName() string {
@@ -308,7 +528,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[4]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +540,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[4]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +553,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type RemoveNodeRequest struct {
@@ -345,7 +565,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[5]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +577,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[5]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +590,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -388,7 +608,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[6]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -400,7 +620,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[6]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -413,7 +633,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 // Zero means unlimited. In a request, an unset field keeps its earlier value.
@@ -433,7 +653,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[7]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +665,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[7]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +678,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Quota) GetMaxServices() int32 {
@@ -508,7 +728,7 @@ type Project struct {
 
 func (x *Project) Reset() {
 	*x = Project{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[8]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +740,7 @@ func (x *Project) String() string {
 func (*Project) ProtoMessage() {}
 
 func (x *Project) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[8]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +753,7 @@ func (x *Project) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Project.ProtoReflect.Descriptor instead.
 func (*Project) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Project) GetName() string {
@@ -574,7 +794,7 @@ type SetProjectRequest struct {
 
 func (x *SetProjectRequest) Reset() {
 	*x = SetProjectRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[9]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +806,7 @@ func (x *SetProjectRequest) String() string {
 func (*SetProjectRequest) ProtoMessage() {}
 
 func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[9]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +819,7 @@ func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProjectRequest.ProtoReflect.Descriptor instead.
 func (*SetProjectRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetProjectRequest) GetName() string {
@@ -624,7 +844,7 @@ type ListProjectsRequest struct {
 
 func (x *ListProjectsRequest) Reset() {
 	*x = ListProjectsRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[10]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -636,7 +856,7 @@ func (x *ListProjectsRequest) String() string {
 func (*ListProjectsRequest) ProtoMessage() {}
 
 func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[10]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -649,7 +869,7 @@ func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListProjectsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListProjectsResponse struct {
@@ -661,7 +881,7 @@ type ListProjectsResponse struct {
 
 func (x *ListProjectsResponse) Reset() {
 	*x = ListProjectsResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[11]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +893,7 @@ func (x *ListProjectsResponse) String() string {
 func (*ListProjectsResponse) ProtoMessage() {}
 
 func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[11]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +906,7 @@ func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListProjectsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListProjectsResponse) GetProjects() []*Project {
@@ -705,7 +925,7 @@ type DeleteProjectRequest struct {
 
 func (x *DeleteProjectRequest) Reset() {
 	*x = DeleteProjectRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[12]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +937,7 @@ func (x *DeleteProjectRequest) String() string {
 func (*DeleteProjectRequest) ProtoMessage() {}
 
 func (x *DeleteProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[12]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +950,7 @@ func (x *DeleteProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteProjectRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteProjectRequest) GetName() string {
@@ -748,7 +968,7 @@ type DeleteProjectResponse struct {
 
 func (x *DeleteProjectResponse) Reset() {
 	*x = DeleteProjectResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +980,7 @@ func (x *DeleteProjectResponse) String() string {
 func (*DeleteProjectResponse) ProtoMessage() {}
 
 func (x *DeleteProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +993,7 @@ func (x *DeleteProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteProjectResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 type Token struct {
@@ -790,7 +1010,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +1022,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +1035,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Token) GetId() string {
@@ -875,7 +1095,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1107,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1120,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CreateTokenRequest) GetProject() string {
@@ -942,7 +1162,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1174,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1187,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -994,7 +1214,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1226,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1239,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTokensRequest) GetProject() string {
@@ -1038,7 +1258,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1270,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1283,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1082,7 +1302,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1314,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1327,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1125,7 +1345,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1357,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,14 +1370,29 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 var File_cirrus_v1_admin_proto protoreflect.FileDescriptor
 
 const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15cirrus/v1/admin.proto\x12\tcirrus.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb4\x02\n" +
+	"\x15cirrus/v1/admin.proto\x12\tcirrus.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"T\n" +
+	"\vJoinRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x03 \x01(\fR\tpublicKey\"\xe2\x01\n" +
+	"\fJoinResponse\x12'\n" +
+	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\x12:\n" +
+	"\x19authority_certificate_pem\x18\x02 \x01(\fR\x17authorityCertificatePem\x12 \n" +
+	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x12*\n" +
+	"\x11authority_key_pem\x18\x04 \x01(\fR\x0fauthorityKeyPem\x12\x1f\n" +
+	"\vadmin_token\x18\x05 \x01(\tR\n" +
+	"adminToken\"\x15\n" +
+	"\x13CreateBackupRequest\"!\n" +
+	"\vBackupChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -1233,7 +1468,7 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x10.cirrus.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xb5\x05\n" +
+	"\x13RevokeTokenResponse2\xff\x05\n" +
 	"\fAdminService\x12F\n" +
 	"\tListNodes\x12\x1b.cirrus.v1.ListNodesRequest\x1a\x1c.cirrus.v1.ListNodesResponse\x12F\n" +
 	"\tDrainNode\x12\x1b.cirrus.v1.DrainNodeRequest\x1a\x1c.cirrus.v1.DrainNodeResponse\x12I\n" +
@@ -1246,7 +1481,10 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\vCreateToken\x12\x1d.cirrus.v1.CreateTokenRequest\x1a\x1e.cirrus.v1.CreateTokenResponse\x12I\n" +
 	"\n" +
 	"ListTokens\x12\x1c.cirrus.v1.ListTokensRequest\x1a\x1d.cirrus.v1.ListTokensResponse\x12L\n" +
-	"\vRevokeToken\x12\x1d.cirrus.v1.RevokeTokenRequest\x1a\x1e.cirrus.v1.RevokeTokenResponseB.Z,cirrus.example/cirrus/api/cirrus/v1;cirrusv1b\x06proto3"
+	"\vRevokeToken\x12\x1d.cirrus.v1.RevokeTokenRequest\x1a\x1e.cirrus.v1.RevokeTokenResponse\x12H\n" +
+	"\fCreateBackup\x12\x1e.cirrus.v1.CreateBackupRequest\x1a\x16.cirrus.v1.BackupChunk0\x012F\n" +
+	"\vJoinService\x127\n" +
+	"\x04Join\x12\x16.cirrus.v1.JoinRequest\x1a\x17.cirrus.v1.JoinResponseB.Z,cirrus.example/cirrus/api/cirrus/v1;cirrusv1b\x06proto3"
 
 var (
 	file_cirrus_v1_admin_proto_rawDescOnce sync.Once
@@ -1260,62 +1498,70 @@ func file_cirrus_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_admin_proto_rawDescData
 }
 
-var file_cirrus_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cirrus_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cirrus_v1_admin_proto_goTypes = []any{
-	(*Node)(nil),                  // 0: cirrus.v1.Node
-	(*ListNodesRequest)(nil),      // 1: cirrus.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),     // 2: cirrus.v1.ListNodesResponse
-	(*DrainNodeRequest)(nil),      // 3: cirrus.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),     // 4: cirrus.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),     // 5: cirrus.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 6: cirrus.v1.RemoveNodeResponse
-	(*Quota)(nil),                 // 7: cirrus.v1.Quota
-	(*Project)(nil),               // 8: cirrus.v1.Project
-	(*SetProjectRequest)(nil),     // 9: cirrus.v1.SetProjectRequest
-	(*ListProjectsRequest)(nil),   // 10: cirrus.v1.ListProjectsRequest
-	(*ListProjectsResponse)(nil),  // 11: cirrus.v1.ListProjectsResponse
-	(*DeleteProjectRequest)(nil),  // 12: cirrus.v1.DeleteProjectRequest
-	(*DeleteProjectResponse)(nil), // 13: cirrus.v1.DeleteProjectResponse
-	(*Token)(nil),                 // 14: cirrus.v1.Token
-	(*CreateTokenRequest)(nil),    // 15: cirrus.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 16: cirrus.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 17: cirrus.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 18: cirrus.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 19: cirrus.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 20: cirrus.v1.RevokeTokenResponse
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*JoinRequest)(nil),           // 0: cirrus.v1.JoinRequest
+	(*JoinResponse)(nil),          // 1: cirrus.v1.JoinResponse
+	(*CreateBackupRequest)(nil),   // 2: cirrus.v1.CreateBackupRequest
+	(*BackupChunk)(nil),           // 3: cirrus.v1.BackupChunk
+	(*Node)(nil),                  // 4: cirrus.v1.Node
+	(*ListNodesRequest)(nil),      // 5: cirrus.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),     // 6: cirrus.v1.ListNodesResponse
+	(*DrainNodeRequest)(nil),      // 7: cirrus.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),     // 8: cirrus.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),     // 9: cirrus.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 10: cirrus.v1.RemoveNodeResponse
+	(*Quota)(nil),                 // 11: cirrus.v1.Quota
+	(*Project)(nil),               // 12: cirrus.v1.Project
+	(*SetProjectRequest)(nil),     // 13: cirrus.v1.SetProjectRequest
+	(*ListProjectsRequest)(nil),   // 14: cirrus.v1.ListProjectsRequest
+	(*ListProjectsResponse)(nil),  // 15: cirrus.v1.ListProjectsResponse
+	(*DeleteProjectRequest)(nil),  // 16: cirrus.v1.DeleteProjectRequest
+	(*DeleteProjectResponse)(nil), // 17: cirrus.v1.DeleteProjectResponse
+	(*Token)(nil),                 // 18: cirrus.v1.Token
+	(*CreateTokenRequest)(nil),    // 19: cirrus.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 20: cirrus.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 21: cirrus.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 22: cirrus.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 23: cirrus.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 24: cirrus.v1.RevokeTokenResponse
+	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_cirrus_v1_admin_proto_depIdxs = []int32{
-	0,  // 0: cirrus.v1.ListNodesResponse.nodes:type_name -> cirrus.v1.Node
-	7,  // 1: cirrus.v1.Project.quota:type_name -> cirrus.v1.Quota
-	7,  // 2: cirrus.v1.SetProjectRequest.quota:type_name -> cirrus.v1.Quota
-	8,  // 3: cirrus.v1.ListProjectsResponse.projects:type_name -> cirrus.v1.Project
-	21, // 4: cirrus.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	21, // 5: cirrus.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	22, // 6: cirrus.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	14, // 7: cirrus.v1.CreateTokenResponse.token:type_name -> cirrus.v1.Token
-	14, // 8: cirrus.v1.ListTokensResponse.tokens:type_name -> cirrus.v1.Token
-	1,  // 9: cirrus.v1.AdminService.ListNodes:input_type -> cirrus.v1.ListNodesRequest
-	3,  // 10: cirrus.v1.AdminService.DrainNode:input_type -> cirrus.v1.DrainNodeRequest
-	5,  // 11: cirrus.v1.AdminService.RemoveNode:input_type -> cirrus.v1.RemoveNodeRequest
-	9,  // 12: cirrus.v1.AdminService.SetProject:input_type -> cirrus.v1.SetProjectRequest
-	10, // 13: cirrus.v1.AdminService.ListProjects:input_type -> cirrus.v1.ListProjectsRequest
-	12, // 14: cirrus.v1.AdminService.DeleteProject:input_type -> cirrus.v1.DeleteProjectRequest
-	15, // 15: cirrus.v1.AdminService.CreateToken:input_type -> cirrus.v1.CreateTokenRequest
-	17, // 16: cirrus.v1.AdminService.ListTokens:input_type -> cirrus.v1.ListTokensRequest
-	19, // 17: cirrus.v1.AdminService.RevokeToken:input_type -> cirrus.v1.RevokeTokenRequest
-	2,  // 18: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
-	4,  // 19: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
-	6,  // 20: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
-	8,  // 21: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
-	11, // 22: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
-	13, // 23: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
-	16, // 24: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
-	18, // 25: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
-	20, // 26: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
+	4,  // 0: cirrus.v1.ListNodesResponse.nodes:type_name -> cirrus.v1.Node
+	11, // 1: cirrus.v1.Project.quota:type_name -> cirrus.v1.Quota
+	11, // 2: cirrus.v1.SetProjectRequest.quota:type_name -> cirrus.v1.Quota
+	12, // 3: cirrus.v1.ListProjectsResponse.projects:type_name -> cirrus.v1.Project
+	25, // 4: cirrus.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	25, // 5: cirrus.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	26, // 6: cirrus.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	18, // 7: cirrus.v1.CreateTokenResponse.token:type_name -> cirrus.v1.Token
+	18, // 8: cirrus.v1.ListTokensResponse.tokens:type_name -> cirrus.v1.Token
+	5,  // 9: cirrus.v1.AdminService.ListNodes:input_type -> cirrus.v1.ListNodesRequest
+	7,  // 10: cirrus.v1.AdminService.DrainNode:input_type -> cirrus.v1.DrainNodeRequest
+	9,  // 11: cirrus.v1.AdminService.RemoveNode:input_type -> cirrus.v1.RemoveNodeRequest
+	13, // 12: cirrus.v1.AdminService.SetProject:input_type -> cirrus.v1.SetProjectRequest
+	14, // 13: cirrus.v1.AdminService.ListProjects:input_type -> cirrus.v1.ListProjectsRequest
+	16, // 14: cirrus.v1.AdminService.DeleteProject:input_type -> cirrus.v1.DeleteProjectRequest
+	19, // 15: cirrus.v1.AdminService.CreateToken:input_type -> cirrus.v1.CreateTokenRequest
+	21, // 16: cirrus.v1.AdminService.ListTokens:input_type -> cirrus.v1.ListTokensRequest
+	23, // 17: cirrus.v1.AdminService.RevokeToken:input_type -> cirrus.v1.RevokeTokenRequest
+	2,  // 18: cirrus.v1.AdminService.CreateBackup:input_type -> cirrus.v1.CreateBackupRequest
+	0,  // 19: cirrus.v1.JoinService.Join:input_type -> cirrus.v1.JoinRequest
+	6,  // 20: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
+	8,  // 21: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
+	10, // 22: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
+	12, // 23: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
+	15, // 24: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
+	17, // 25: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
+	20, // 26: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
+	22, // 27: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
+	24, // 28: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
+	3,  // 29: cirrus.v1.AdminService.CreateBackup:output_type -> cirrus.v1.BackupChunk
+	1,  // 30: cirrus.v1.JoinService.Join:output_type -> cirrus.v1.JoinResponse
+	20, // [20:31] is the sub-list for method output_type
+	9,  // [9:20] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -1326,16 +1572,16 @@ func file_cirrus_v1_admin_proto_init() {
 	if File_cirrus_v1_admin_proto != nil {
 		return
 	}
-	file_cirrus_v1_admin_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cirrus_v1_admin_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_admin_proto_rawDesc), len(file_cirrus_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_cirrus_v1_admin_proto_goTypes,
 		DependencyIndexes: file_cirrus_v1_admin_proto_depIdxs,

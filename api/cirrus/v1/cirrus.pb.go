@@ -813,7 +813,8 @@ type RollbackRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
-	// Empty selects the revision before the one that has the most traffic.
+	// Empty selects the oldest revision of a traffic split, or else the revision
+	// that served before the current one.
 	Revision       string `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	unknownFields  protoimpl.UnknownFields

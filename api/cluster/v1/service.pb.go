@@ -91,8 +91,10 @@ type ServiceRecord struct {
 	LastRevision uint64 `protobuf:"varint,10,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
 	// Store revision of the first deploy. A delete keeps it.
 	CreateRevision int64 `protobuf:"varint,11,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Retained revisions that once had the most traffic. A rollback selects the last one.
+	RollbackStack []uint64 `protobuf:"varint,12,rep,packed,name=rollback_stack,json=rollbackStack,proto3" json:"rollback_stack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -200,6 +202,13 @@ func (x *ServiceRecord) GetCreateRevision() int64 {
 		return x.CreateRevision
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetRollbackStack() []uint64 {
+	if x != nil {
+		return x.RollbackStack
+	}
+	return nil
 }
 
 type TrafficTarget struct {
@@ -655,7 +664,7 @@ var File_cluster_v1_service_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\xc7\x03\n" +
+	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\xee\x03\n" +
 	"\rServiceRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1e\n" +
@@ -671,7 +680,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"capVersion\x12#\n" +
 	"\rlast_revision\x18\n" +
 	" \x01(\x04R\flastRevision\x12'\n" +
-	"\x0fcreate_revision\x18\v \x01(\x03R\x0ecreateRevision\"E\n" +
+	"\x0fcreate_revision\x18\v \x01(\x03R\x0ecreateRevision\x12%\n" +
+	"\x0erollback_stack\x18\f \x03(\x04R\rrollbackStack\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\"\xc4\x03\n" +

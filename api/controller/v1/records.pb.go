@@ -234,8 +234,14 @@ type ArtifactRecord struct {
 	Durable bool `protobuf:"varint,2,opt,name=durable,proto3" json:"durable,omitempty"`
 	// Non-zero while the collector waits to delete the record.
 	UnreferencedSinceUnixMillis int64 `protobuf:"varint,3,opt,name=unreferenced_since_unix_millis,json=unreferencedSinceUnixMillis,proto3" json:"unreferenced_since_unix_millis,omitempty"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// Random, so that a record that is deleted and created again has other objects in S3.
+	StorageId string `protobuf:"bytes,4,opt,name=storage_id,json=storageId,proto3" json:"storage_id,omitempty"`
+	// Uncompressed. Set with durable.
+	SizeBytes int64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// True if the durable copy is in S3 and not on the controllers' disks.
+	InBucket      bool `protobuf:"varint,6,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArtifactRecord) Reset() {
@@ -287,6 +293,27 @@ func (x *ArtifactRecord) GetUnreferencedSinceUnixMillis() int64 {
 		return x.UnreferencedSinceUnixMillis
 	}
 	return 0
+}
+
+func (x *ArtifactRecord) GetStorageId() string {
+	if x != nil {
+		return x.StorageId
+	}
+	return ""
+}
+
+func (x *ArtifactRecord) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ArtifactRecord) GetInBucket() bool {
+	if x != nil {
+		return x.InBucket
+	}
+	return false
 }
 
 // Key: the project's name.
@@ -688,11 +715,16 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\tOperation\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\x96\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xf1\x01\n" +
 	"\x0eArtifactRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x18\n" +
 	"\adurable\x18\x02 \x01(\bR\adurable\x12C\n" +
-	"\x1eunreferenced_since_unix_millis\x18\x03 \x01(\x03R\x1bunreferencedSinceUnixMillis\"\x8e\x01\n" +
+	"\x1eunreferenced_since_unix_millis\x18\x03 \x01(\x03R\x1bunreferencedSinceUnixMillis\x12\x1d\n" +
+	"\n" +
+	"storage_id\x18\x04 \x01(\tR\tstorageId\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12\x1b\n" +
+	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\x8e\x01\n" +
 	"\rProjectRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +

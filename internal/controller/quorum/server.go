@@ -10,10 +10,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"cirrus.example/cirrus/internal/atomicfile"
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
@@ -58,6 +61,10 @@ func newEtcdConfig(dataDir, name, storeAddress string) *embed.Config {
 }
 
 func startServer(config *embed.Config) (*Server, error) {
+	// etcd does not fsync the directories that it creates above its log.
+	if err := atomicfile.MkdirAll(datadir.ToSnapDir(config.Dir), 0o700); err != nil {
+		return nil, err
+	}
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start the store in %s: %w", config.Dir, err)
@@ -91,6 +98,21 @@ func (s *Server) waitUntilReady(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+func (s *Server) isReady() bool {
+	select {
+	case <-s.etcd.Server.ReadyNotify():
+		return true
+	default:
+		return false
+	}
+}
+
+// confirmQuorum returns nil once the member has applied everything that was committed before the call.
+func (s *Server) confirmQuorum(ctx context.Context) error {
+	_, err := s.etcd.Server.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+	return err
 }
 
 // IsLeader reports whether this member believes that it is the Raft leader.

@@ -8,6 +8,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -160,6 +161,16 @@ func FormatShardKey(index uint32) string {
 // FormatSpecKey returns the key of a revision in the table Specs.
 func FormatSpecKey(serviceKey string, revision uint64) string {
 	return serviceKey + "/" + strconv.FormatUint(revision, 10)
+}
+
+// FormatArtifactKey returns the key of an artifact in the table Artifacts.
+func FormatArtifactKey(project, digest string) string {
+	return project + "/" + digest
+}
+
+// ListShardHosts returns the hosts that may admit requests for the services of shard, which may be nil.
+func ListShardHosts(shard *clusterv1.ShardRecord) []string {
+	return slices.Concat(shard.GetReplicas(), shard.GetHolders())
 }
 
 // FindShard returns the shard of a service, or nil if the shard is not placed.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"connectrpc.com/connect"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -68,13 +69,14 @@ func (s *Store) Update(ctx context.Context, build func(*Transaction) error) (int
 	}
 }
 
+// convertError attaches a Connect code, so that RPC handlers can return the result unchanged.
 func convertError(err error) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, rpctypes.ErrNoSpace):
-		return ErrFull
+		return connect.NewError(connect.CodeResourceExhausted, ErrFull)
 	default:
-		return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("%w: %w", ErrUnavailable, err))
 	}
 }

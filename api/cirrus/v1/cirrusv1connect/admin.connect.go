@@ -23,6 +23,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// AdminServiceName is the fully-qualified name of the AdminService service.
 	AdminServiceName = "cirrus.v1.AdminService"
+	// JoinServiceName is the fully-qualified name of the JoinService service.
+	JoinServiceName = "cirrus.v1.JoinService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -55,6 +57,11 @@ const (
 	// AdminServiceRevokeTokenProcedure is the fully-qualified name of the AdminService's RevokeToken
 	// RPC.
 	AdminServiceRevokeTokenProcedure = "/cirrus.v1.AdminService/RevokeToken"
+	// AdminServiceCreateBackupProcedure is the fully-qualified name of the AdminService's CreateBackup
+	// RPC.
+	AdminServiceCreateBackupProcedure = "/cirrus.v1.AdminService/CreateBackup"
+	// JoinServiceJoinProcedure is the fully-qualified name of the JoinService's Join RPC.
+	JoinServiceJoinProcedure = "/cirrus.v1.JoinService/Join"
 )
 
 // AdminServiceClient is a client for the cirrus.v1.AdminService service.
@@ -72,6 +79,8 @@ type AdminServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// Streams an archive of the records, the artifacts and the cluster's keys.
+	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 }
 
 // NewAdminServiceClient constructs a client for the cirrus.v1.AdminService service. By default, it
@@ -139,6 +148,12 @@ func NewAdminServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 			connect.WithClientOptions(opts...),
 		),
+		createBackup: connect.NewClient[v1.CreateBackupRequest, v1.BackupChunk](
+			httpClient,
+			baseURL+AdminServiceCreateBackupProcedure,
+			connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -153,6 +168,7 @@ type adminServiceClient struct {
 	createToken   *connect.Client[v1.CreateTokenRequest, v1.CreateTokenResponse]
 	listTokens    *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	revokeToken   *connect.Client[v1.RevokeTokenRequest, v1.RevokeTokenResponse]
+	createBackup  *connect.Client[v1.CreateBackupRequest, v1.BackupChunk]
 }
 
 // ListNodes calls cirrus.v1.AdminService.ListNodes.
@@ -236,6 +252,11 @@ func (c *adminServiceClient) RevokeToken(ctx context.Context, req *v1.RevokeToke
 	return nil, err
 }
 
+// CreateBackup calls cirrus.v1.AdminService.CreateBackup.
+func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error) {
+	return c.createBackup.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // AdminServiceHandler is an implementation of the cirrus.v1.AdminService service.
 type AdminServiceHandler interface {
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
@@ -251,6 +272,8 @@ type AdminServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
+	// Streams an archive of the records, the artifacts and the cluster's keys.
+	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 }
 
 // NewAdminServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -314,6 +337,12 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(adminServiceMethods.ByName("RevokeToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminServiceCreateBackupHandler := connect.NewServerStreamHandlerSimple(
+		AdminServiceCreateBackupProcedure,
+		svc.CreateBackup,
+		connect.WithSchema(adminServiceMethods.ByName("CreateBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cirrus.v1.AdminService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminServiceListNodesProcedure:
@@ -334,6 +363,8 @@ func NewAdminServiceHandler(svc AdminServiceHandler, opts ...connect.HandlerOpti
 			adminServiceListTokensHandler.ServeHTTP(w, r)
 		case AdminServiceRevokeTokenProcedure:
 			adminServiceRevokeTokenHandler.ServeHTTP(w, r)
+		case AdminServiceCreateBackupProcedure:
+			adminServiceCreateBackupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -377,4 +408,82 @@ func (UnimplementedAdminServiceHandler) ListTokens(context.Context, *v1.ListToke
 
 func (UnimplementedAdminServiceHandler) RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.RevokeToken is not implemented"))
+}
+
+func (UnimplementedAdminServiceHandler) CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.BackupChunk]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.AdminService.CreateBackup is not implemented"))
+}
+
+// JoinServiceClient is a client for the cirrus.v1.JoinService service.
+type JoinServiceClient interface {
+	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
+}
+
+// NewJoinServiceClient constructs a client for the cirrus.v1.JoinService service. By default, it
+// uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewJoinServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) JoinServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	joinServiceMethods := v1.File_cirrus_v1_admin_proto.Services().ByName("JoinService").Methods()
+	return &joinServiceClient{
+		join: connect.NewClient[v1.JoinRequest, v1.JoinResponse](
+			httpClient,
+			baseURL+JoinServiceJoinProcedure,
+			connect.WithSchema(joinServiceMethods.ByName("Join")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// joinServiceClient implements JoinServiceClient.
+type joinServiceClient struct {
+	join *connect.Client[v1.JoinRequest, v1.JoinResponse]
+}
+
+// Join calls cirrus.v1.JoinService.Join.
+func (c *joinServiceClient) Join(ctx context.Context, req *v1.JoinRequest) (*v1.JoinResponse, error) {
+	response, err := c.join.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// JoinServiceHandler is an implementation of the cirrus.v1.JoinService service.
+type JoinServiceHandler interface {
+	Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error)
+}
+
+// NewJoinServiceHandler builds an HTTP handler from the service implementation. It returns the path
+// on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewJoinServiceHandler(svc JoinServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	joinServiceMethods := v1.File_cirrus_v1_admin_proto.Services().ByName("JoinService").Methods()
+	joinServiceJoinHandler := connect.NewUnaryHandlerSimple(
+		JoinServiceJoinProcedure,
+		svc.Join,
+		connect.WithSchema(joinServiceMethods.ByName("Join")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/cirrus.v1.JoinService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case JoinServiceJoinProcedure:
+			joinServiceJoinHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedJoinServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedJoinServiceHandler struct{}
+
+func (UnimplementedJoinServiceHandler) Join(context.Context, *v1.JoinRequest) (*v1.JoinResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.JoinService.Join is not implemented"))
 }

@@ -41,6 +41,9 @@ const (
 	// ClusterServiceGetStoreRevisionProcedure is the fully-qualified name of the ClusterService's
 	// GetStoreRevision RPC.
 	ClusterServiceGetStoreRevisionProcedure = "/cirrus.cluster.v1.ClusterService/GetStoreRevision"
+	// ClusterServiceRenewCertificateProcedure is the fully-qualified name of the ClusterService's
+	// RenewCertificate RPC.
+	ClusterServiceRenewCertificateProcedure = "/cirrus.cluster.v1.ClusterService/RenewCertificate"
 	// ClusterServiceUpdateHoldersProcedure is the fully-qualified name of the ClusterService's
 	// UpdateHolders RPC.
 	ClusterServiceUpdateHoldersProcedure = "/cirrus.cluster.v1.ClusterService/UpdateHolders"
@@ -84,6 +87,8 @@ type ClusterServiceClient interface {
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
+	// Signs a new key for the caller's role and name.
+	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
 	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
 	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
@@ -124,6 +129,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceGetStoreRevisionProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetStoreRevision")),
+			connect.WithClientOptions(opts...),
+		),
+		renewCertificate: connect.NewClient[v1.RenewCertificateRequest, v1.RenewCertificateResponse](
+			httpClient,
+			baseURL+ClusterServiceRenewCertificateProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("RenewCertificate")),
 			connect.WithClientOptions(opts...),
 		),
 		updateHolders: connect.NewClient[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse](
@@ -193,6 +204,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 type clusterServiceClient struct {
 	watchFeed        *connect.Client[v1.WatchFeedRequest, v1.FeedUpdate]
 	getStoreRevision *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
+	renewCertificate *connect.Client[v1.RenewCertificateRequest, v1.RenewCertificateResponse]
 	updateHolders    *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
 	getBootSpec      *connect.Client[v1.GetBootSpecRequest, v1.BootSpec]
 	getDataKey       *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
@@ -213,6 +225,11 @@ func (c *clusterServiceClient) WatchFeed(ctx context.Context, req *connect.Reque
 // GetStoreRevision calls cirrus.cluster.v1.ClusterService.GetStoreRevision.
 func (c *clusterServiceClient) GetStoreRevision(ctx context.Context, req *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error) {
 	return c.getStoreRevision.CallUnary(ctx, req)
+}
+
+// RenewCertificate calls cirrus.cluster.v1.ClusterService.RenewCertificate.
+func (c *clusterServiceClient) RenewCertificate(ctx context.Context, req *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error) {
+	return c.renewCertificate.CallUnary(ctx, req)
 }
 
 // UpdateHolders calls cirrus.cluster.v1.ClusterService.UpdateHolders.
@@ -275,6 +292,8 @@ type ClusterServiceHandler interface {
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
+	// Signs a new key for the caller's role and name.
+	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
 	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
 	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
@@ -311,6 +330,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceGetStoreRevisionProcedure,
 		svc.GetStoreRevision,
 		connect.WithSchema(clusterServiceMethods.ByName("GetStoreRevision")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceRenewCertificateHandler := connect.NewUnaryHandler(
+		ClusterServiceRenewCertificateProcedure,
+		svc.RenewCertificate,
+		connect.WithSchema(clusterServiceMethods.ByName("RenewCertificate")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceUpdateHoldersHandler := connect.NewUnaryHandler(
@@ -379,6 +404,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceWatchFeedHandler.ServeHTTP(w, r)
 		case ClusterServiceGetStoreRevisionProcedure:
 			clusterServiceGetStoreRevisionHandler.ServeHTTP(w, r)
+		case ClusterServiceRenewCertificateProcedure:
+			clusterServiceRenewCertificateHandler.ServeHTTP(w, r)
 		case ClusterServiceUpdateHoldersProcedure:
 			clusterServiceUpdateHoldersHandler.ServeHTTP(w, r)
 		case ClusterServiceGetBootSpecProcedure:
@@ -414,6 +441,10 @@ func (UnimplementedClusterServiceHandler) WatchFeed(context.Context, *connect.Re
 
 func (UnimplementedClusterServiceHandler) GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.GetStoreRevision is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.RenewCertificate is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error) {

@@ -1,0 +1,150 @@
+// Package feed fans the store's changes out to hosts and routers. The work for one
+// change is proportional to the number of nodes that receive it.
+package feed
+
+import (
+	"maps"
+	"slices"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// Hub routes records to the streams that this controller serves.
+type Hub struct {
+	store      *store.Store
+	shardCount uint32
+	openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord
+
+	// The remaining fields are accessed only by observers and inside store.View.
+	hosts   map[string]*subscriber
+	routers map[string]*subscriber
+	// shards advances with each observed change, whereas the store's table advances by batches.
+	shards          map[uint32]*clusterv1.ShardRecord
+	shardsByHost    map[string]map[uint32]struct{}
+	servicesByShard map[uint32]map[string]*clusterv1.ServiceRecord
+	domains         map[string]*clusterv1.DomainRecord
+}
+
+// NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
+func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord) *Hub {
+	h := &Hub{
+		store:           s,
+		shardCount:      s.Cluster.Get(store.SingletonKey).ShardCount,
+		openDomain:      openDomain,
+		hosts:           map[string]*subscriber{},
+		routers:         map[string]*subscriber{},
+		shards:          map[uint32]*clusterv1.ShardRecord{},
+		shardsByHost:    map[string]map[uint32]struct{}{},
+		servicesByShard: map[uint32]map[string]*clusterv1.ServiceRecord{},
+		domains:         map[string]*clusterv1.DomainRecord{},
+	}
+	s.Shards.Observe(h.observeShard)
+	s.Services.Observe(h.observeService)
+	s.Domains.Observe(h.observeDomain)
+	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
+		h.forEachSubscriber(func(target *subscriber) { enqueue(target, &target.pending.Nodes, record) })
+	})
+	s.Witnesses.Observe(func(_ string, _, record *clusterv1.WitnessRecord) {
+		h.forEachSubscriber(func(target *subscriber) {
+			target.pending.Witnesses = record
+			target.notify()
+		})
+	})
+	return h
+}
+
+func (h *Hub) forEachSubscriber(visit func(*subscriber)) {
+	for _, target := range h.hosts {
+		visit(target)
+	}
+	for _, target := range h.routers {
+		visit(target)
+	}
+}
+
+func (h *Hub) getSubscribers(role pki.Role) map[string]*subscriber {
+	if role == pki.RoleHost {
+		return h.hosts
+	}
+	return h.routers
+}
+
+func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
+	h.shards[record.Index] = record
+	for _, target := range h.routers {
+		enqueue(target, &target.pending.Shards, record)
+	}
+	previousHosts, hosts := store.ListShardHosts(previous), store.ListShardHosts(record)
+	for _, host := range previousHosts {
+		if !slices.Contains(hosts, host) {
+			delete(h.shardsByHost[host], record.Index)
+		}
+		if target := h.hosts[host]; target != nil {
+			enqueue(target, &target.pending.Shards, record)
+		}
+	}
+	for _, host := range hosts {
+		if slices.Contains(previousHosts, host) {
+			continue
+		}
+		if h.shardsByHost[host] == nil {
+			h.shardsByHost[host] = map[uint32]struct{}{}
+		}
+		h.shardsByHost[host][record.Index] = struct{}{}
+		if target := h.hosts[host]; target != nil {
+			h.appendShard(target.pending, record.Index)
+			target.notify()
+		}
+	}
+}
+
+func (h *Hub) observeService(key string, _, record *clusterv1.ServiceRecord) {
+	index := naming.ComputeShard(key, h.shardCount)
+	if h.servicesByShard[index] == nil {
+		h.servicesByShard[index] = map[string]*clusterv1.ServiceRecord{}
+	}
+	h.servicesByShard[index][key] = record
+	for _, host := range store.ListShardHosts(h.shards[index]) {
+		if target := h.hosts[host]; target != nil {
+			enqueue(target, &target.pending.Services, record)
+		}
+	}
+}
+
+func (h *Hub) observeDomain(name string, _, record *clusterv1.DomainRecord) {
+	h.domains[name] = h.openDomain(record)
+	for _, target := range h.routers {
+		enqueue(target, &target.pending.Domains, h.domains[name])
+	}
+}
+
+func (h *Hub) appendShard(update *clusterv1.FeedUpdate, index uint32) {
+	update.Shards = append(update.Shards, h.shards[index])
+	update.Services = slices.AppendSeq(update.Services, maps.Values(h.servicesByShard[index]))
+}
+
+// buildFirstUpdate needs no history of changes, because none of these records is ever deleted.
+func (h *Hub) buildFirstUpdate(caller pki.Peer, request *clusterv1.WatchFeedRequest) *clusterv1.FeedUpdate {
+	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Witnesses: h.store.Witnesses.Get(store.SingletonKey)}
+	afterRevision := request.AfterRevision
+	if request.ClusterId != update.Cluster.ClusterId {
+		afterRevision = 0
+	}
+	update.Nodes = selectNewer(h.store.Nodes.List(), afterRevision)
+	if caller.Role == pki.RoleHost {
+		for index := range h.shardsByHost[caller.Name] {
+			h.appendShard(update, index)
+		}
+		return update
+	}
+	update.Shards = selectNewer(slices.Collect(maps.Values(h.shards)), afterRevision)
+	update.Domains = selectNewer(slices.Collect(maps.Values(h.domains)), afterRevision)
+	return update
+}
+
+func selectNewer[T store.Record](records []T, afterRevision int64) []T {
+	return slices.DeleteFunc(records, func(record T) bool { return record.GetStoreRevision() <= afterRevision })
+}

@@ -1,0 +1,106 @@
+// Package hostpool calls hosts by name, and ends a call when its host is fenced or restarts.
+package hostpool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// ErrFenced means that the host admits nothing until it has loaded a store
+// revision later than this controller's.
+var ErrFenced = errors.New("the host is fenced")
+
+// Client is the API of one host.
+type Client = hostv1connect.HostServiceClient
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	identity *pki.Identity
+
+	mutex sync.RWMutex
+	// hosts has the hosts that may be admitting requests.
+	hosts map[string]*connection
+}
+
+// connection belongs to one incarnation of a host.
+type connection struct {
+	record     *clusterv1.NodeRecord
+	httpClient *http.Client
+	getClient  func() Client
+	lifetime   context.Context
+	cancel     context.CancelFunc
+}
+
+// New returns a pool that follows the node records of s.
+func New(s *store.Store, identity *pki.Identity) *Pool {
+	p := &Pool{identity: identity, hosts: map[string]*connection{}}
+	s.Nodes.Observe(p.observeNode)
+	return p
+}
+
+func (p *Pool) observeNode(name string, _, record *clusterv1.NodeRecord) {
+	mayAdmit := record.GetRole() == clusterv1.NodeRole_NODE_ROLE_HOST &&
+		(record.State == clusterv1.NodeState_NODE_STATE_ACTIVE || record.State == clusterv1.NodeState_NODE_STATE_SUSPECT)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if host := p.hosts[name]; host != nil {
+		if mayAdmit && host.record.Incarnation == record.Incarnation && host.record.ClusterAddress == record.ClusterAddress {
+			host.record = record
+			return
+		}
+		host.cancel()
+		go host.httpClient.CloseIdleConnections() // Closing TLS writes to the socket, and observers must not block.
+		delete(p.hosts, name)
+	}
+	if !mayAdmit {
+		return
+	}
+	host := &connection{record: record, httpClient: node.NewRPCClient(p.identity, pki.RoleHost, name)}
+	host.getClient = sync.OnceValue(func() Client {
+		return hostv1connect.NewHostServiceClient(host.httpClient, node.FormatRPCURL(record.ClusterAddress), connect.WithAcceptCompression("gzip", nil, nil))
+	})
+	host.lifetime, host.cancel = context.WithCancel(context.Background())
+	p.hosts[name] = host
+}
+
+// Call runs call with the client of the named host, or returns ErrFenced.
+func (p *Pool) Call(ctx context.Context, name string, call func(context.Context, Client) error) error {
+	p.mutex.RLock()
+	host := p.hosts[name]
+	p.mutex.RUnlock()
+	err := ErrFenced
+	if host != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(host.lifetime, cancel)()
+		if err = call(ctx, host.getClient()); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("host %s: %w", name, err)
+}
+
+// SelectActive returns those of names that are neither suspect nor fenced, in the same order.
+func (p *Pool) SelectActive(names []string) []*hostv1.Peer {
+	p.mutex.RLock()
+	defer p.mutex.RUnlock()
+	var peers []*hostv1.Peer
+	for _, name := range names {
+		if host := p.hosts[name]; host != nil && host.record.State == clusterv1.NodeState_NODE_STATE_ACTIVE {
+			peers = append(peers, &hostv1.Peer{Name: name, ClusterAddress: host.record.ClusterAddress})
+		}
+	}
+	return peers
+}
