@@ -6,7 +6,7 @@ const maxGainedDutiesPerPlan = 64
 // balanceShard makes at most one move in a settled shard. Each move strictly
 // reduces the shared failure domains or the spread of a load, so balancing ends.
 func (p *planner) balanceShard(s *shard) {
-	if s.countStaying() == ReplicaCount && p.moveReplica(s) {
+	if !p.hasSubstitutes && s.countStaying() == ReplicaCount && p.moveReplica(s) {
 		return
 	}
 	if s.moveDuty(homeDuty) {
@@ -30,7 +30,8 @@ func (p *planner) moveReplica(s *shard) bool {
 			continue
 		}
 		costGain, loadGain := s.computeCost(r.host, r.host)-cost, r.replicaCount-candidate.replicaCount
-		if costGain == 0 && !isImbalanced(r.replicaCount, candidate.replicaCount) {
+		// A host can shed load through its other shards without a takeover.
+		if costGain == 0 && (r.host == s.duties[homeDuty] || !isImbalanced(r.replicaCount, candidate.replicaCount)) {
 			continue
 		}
 		if costGain > bestCostGain || (costGain == bestCostGain && loadGain > bestLoadGain) {

@@ -34,6 +34,9 @@ type Host struct {
 	Machine   string
 	Zone      string
 	Condition Condition
+	// MayReturn marks a Draining, Fenced or Dead host that is probably only
+	// restarting. It loses its duties but stays a replica, so nothing is copied.
+	MayReturn bool
 }
 
 // Shard is the placement of one shard. A shard without replicas is not placed yet.

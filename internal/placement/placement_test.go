@@ -232,6 +232,37 @@ func TestDrainingHostStaysReplicaUntilSuccessorHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestRestartingHostHandsOverDutiesWithoutCopies(t *testing.T) {
+	c := newTestCluster(6, 3, 60)
+	c.runUntilStable(t)
+	c.hosts[0].Condition, c.hosts[0].MayReturn = Dead, true
+	c.runUntilStable(t)
+	require.Zero(t, c.addedReplicaCount)
+	for _, shard := range c.shards {
+		require.NotContains(t, []string{shard.Home, shard.Standby}, "host-0")
+	}
+}
+
+func TestClusterRestartKeepsReplicasWhereTheSnapshotsAre(t *testing.T) {
+	c := newTestCluster(20, 1, 200)
+	c.runUntilStable(t)
+	previous := slices.Clone(c.shards)
+	for index := range c.hosts {
+		c.hosts[index].Condition, c.hosts[index].MayReturn = Dead, true
+	}
+	for index := range c.hosts {
+		c.hosts[index].Condition, c.hosts[index].MayReturn = Available, false
+		c.runUntilStable(t)
+		for _, shard := range c.shards {
+			require.Equal(t, Available, c.getHost(shard.Home).Condition)
+		}
+	}
+	for index, shard := range c.shards {
+		require.Equal(t, previous[index].Replicas, shard.Replicas)
+	}
+	c.requireBalanced(t)
+}
+
 func TestOnlyHostStaysHomeWhateverItsCondition(t *testing.T) {
 	c := newTestCluster(1, 1, 4)
 	c.runUntilStable(t)
@@ -273,7 +304,9 @@ func TestRandomChangesKeepInvariantsAndConverge(t *testing.T) {
 				if random.IntN(10) == 0 {
 					c.addHost(zoneCount)
 				} else {
-					c.hosts[random.IntN(len(c.hosts))].Condition = Condition(max(0, random.IntN(12)-5))
+					host := &c.hosts[random.IntN(len(c.hosts))]
+					host.Condition = Condition(max(0, random.IntN(12)-5))
+					host.MayReturn = host.Condition >= Draining && host.Condition <= Dead && random.IntN(2) == 0
 				}
 				// Some writes fail, and only some replicas catch up.
 				for _, shard := range Plan(c.hosts, c.shards) {
@@ -288,7 +321,7 @@ func TestRandomChangesKeepInvariantsAndConverge(t *testing.T) {
 			}
 			c.runUntilStable(t)
 			for index := range c.hosts {
-				c.hosts[index].Condition = Available
+				c.hosts[index].Condition, c.hosts[index].MayReturn = Available, false
 			}
 			c.runUntilStable(t)
 			for _, shard := range c.shards {

@@ -14,12 +14,15 @@ type planner struct {
 	hostsByName map[string]*host
 	shards      []shard
 	candidates  candidateIndex
+	// hasSubstitutes suspends replica moves: temporary replicas distort the loads.
+	hasSubstitutes bool
 }
 
 type host struct {
 	name          string
 	machine, zone int
 	condition     Condition
+	mayReturn     bool
 	// replicaCount excludes the shards that the host is leaving.
 	replicaCount int
 	joiningCount int
@@ -48,7 +51,7 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	states := make([]host, len(hosts))
 	machines, zones := make(map[string]int, len(hosts)), map[string]int{}
 	for index, input := range hosts {
-		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition}
+		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition, mayReturn: input.MayReturn}
 		p.hostsByName[input.Name] = &states[index]
 	}
 	const capacity = ReplicaCount + 1
@@ -137,7 +140,9 @@ func (s *shard) assignDuty(duty int, host *host) {
 }
 
 // isStaying reports whether r is meant to remain a replica.
-func (s *shard) isStaying(r replica) bool { return r.condition <= Suspect && r.host != s.leaving }
+func (s *shard) isStaying(r replica) bool { return (r.isLive() || r.mayReturn) && r.host != s.leaving }
+
+func (r replica) isLive() bool { return r.condition <= Suspect }
 
 func (s *shard) countStaying() int {
 	count := 0
@@ -149,9 +154,9 @@ func (s *shard) countStaying() int {
 	return count
 }
 
-// isSettled reports whether no move is in progress and no replica is Suspect.
+// isSettled reports whether no move is in progress and no replica is Suspect or restarting.
 func (s *shard) isSettled() bool {
-	return s.leaving == nil && !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isJoining || r.condition == Suspect })
+	return s.leaving == nil && !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isJoining || r.condition == Suspect || r.mayReturn })
 }
 
 func (p *planner) exportShard(s *shard, previous Shard) Shard {

@@ -28,7 +28,7 @@ func (r replica) computeFitness() fitness {
 }
 
 // repairShard restores the replica count, the home and the standby of s, and
-// completes a move whose new replica has caught up. Repair is not rate-limited.
+// completes a move whose new replica has caught up.
 func (p *planner) repairShard(s *shard) {
 	if s.leaving != nil && s.countStaying() < ReplicaCount {
 		p.setLeaving(s, nil)
@@ -42,9 +42,38 @@ func (p *planner) repairShard(s *shard) {
 		}
 		p.addReplica(s, host, isPlaced)
 	}
+	if !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isLive() && r.host != s.leaving }) {
+		p.addSubstitute(s)
+	}
+	if s.leaving == nil && s.countStaying() > ReplicaCount {
+		p.markSurplus(s)
+	}
 	p.dropReplicas(s)
+	p.hasSubstitutes = p.hasSubstitutes || s.countStaying() > ReplicaCount
 	s.repairHome()
 	s.repairStandby()
+}
+
+// addSubstitute gives a live replica to a shard whose replicas are all
+// restarting. The limit keeps the first host of a restarting cluster from
+// taking every shard at once.
+func (p *planner) addSubstitute(s *shard) {
+	if s.leaving != nil && s.leaving.condition <= Suspect {
+		p.setLeaving(s, nil)
+	} else if host, _ := p.candidates.findBest(s, nil); host != nil && host.joiningCount < maxJoiningPerHost {
+		p.addReplica(s, host, true)
+	}
+}
+
+// markSurplus marks the newest live replica as leaving, unless it is the only
+// live one. A shard has a surplus when a host returns after it got a successor.
+func (p *planner) markSurplus(s *shard) {
+	for index, r := range slices.Backward(s.replicas) {
+		if r.isLive() && slices.ContainsFunc(s.replicas[:index], replica.isLive) {
+			p.setLeaving(s, r.host)
+			return
+		}
+	}
 }
 
 func (p *planner) dropReplicas(s *shard) {
