@@ -45,7 +45,7 @@ type Revision struct {
 	Weight              uint32
 	InstanceConcurrency uint32
 	IdleTimeout         time.Duration
-	// Deadline limits the duration of a lease. Zero means no limit.
+	// Deadline limits the duration of a lease.
 	Deadline time.Duration
 }
 
@@ -65,23 +65,21 @@ type Request struct {
 // Status is the kind of a Decision.
 type Status uint8
 
-// A request is Pending at most once, then Leased or Rejected, and possibly Expired after Leased.
+// A request is Pending at most once, then Leased or Rejected.
 const (
-	// Pending means that the request waits. Its next Decision arrives in Output.Decisions.
+	// Pending means that the request waits. Its next Decision arrives in
+	// Output.Decisions. Revision is set if it has a slot and waits for an instance.
 	Pending Status = iota + 1
 	// Leased means that the request may be delivered. The caller must call Release.
 	Leased
 	// Rejected is final and needs no Release.
 	Rejected
-	// Expired means that the lease passed its deadline. The caller closes the
-	// app connection and then calls Release.
-	Expired
 )
 
 // Decision is the gate's answer to a Request.
 type Decision struct {
 	Status Status
-	// Code is the reason for Rejected or Expired.
+	// Code is the reason for Rejected.
 	Code failure.Code
 	// Superseded means that the client connection must close after this request.
 	Superseded bool
@@ -94,6 +92,8 @@ type Decision struct {
 	Instance InstanceID
 	// Waited is the time since Acquire.
 	Waited time.Duration
+	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
+	Deadline time.Duration
 	// Hosts lists, for Leased, all hosts to spread the service's requests over
 	// (empty: the home alone), and for Rejected, the hosts to try next. The slice
 	// is never modified, by the gate or by the caller.

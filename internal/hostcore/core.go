@@ -6,115 +6,191 @@
 package hostcore
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/gate"
 	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/timerheap"
 )
+
+// maxTickInterval bounds Output.NextTick, so that the caller's timer arithmetic cannot overflow.
+const maxTickInterval = time.Hour
 
 // Config holds the parameters of a Core.
 type Config struct {
 	// Name is the host's node name.
-	Name string
+	Name   string
+	Gate   gate.Config
+	Escrow home.Config
 }
 
 // NewDefaultConfig returns the production parameters for the host name.
-func NewDefaultConfig(name string) Config { return Config{Name: name} }
-
-// Update is a batch of stored records. Hosts and Shards must come from one
-// ordered feed: a record of store revision V implies that every change up to V
-// in this host's scope is in this Update or an earlier one. Services may run
-// ahead of the feed. Duplicates are ignored. The Core retains the records' slices and maps.
-type Update struct {
-	// ShardCount must be set in the first Update.
-	ShardCount uint32
-	Hosts      []home.Host
-	Shards     []home.Shard
-	Services   []gate.Record
-	// DroppedShards lists the shards that no longer list this host.
-	DroppedShards []uint32
+func NewDefaultConfig(name string) Config {
+	return Config{Name: name, Gate: gate.NewDefaultConfig(), Escrow: home.NewDefaultConfig()}
 }
+
+// Update is a batch of stored records.
+type Update = home.Update
 
 // Output holds the actions that the caller must execute.
 type Output struct {
 	gate.Output
-	// Messages are sent best effort: loss, duplication and reordering are tolerated.
-	Messages []home.Envelope
-	// HolderUpdates are sent to a controller best effort. The result arrives as a shard record.
-	HolderUpdates []home.HolderUpdate
+	home.Actions
 	// NextTick is when Tick must be called next. It replaces the previous value.
 	NextTick time.Duration
 }
 
 // Core is the protocol state of one host.
-type Core struct{}
+type Core struct {
+	gate   *gate.Gate
+	escrow *home.Escrow
+	timers timerheap.Heap
+	output Output
+	// announcedTick is the NextTick that the caller's timer is set to.
+	announcedTick time.Duration
+
+	admissionDeadline time.Duration
+	isDrainStarted    bool
+}
 
 // New returns a Core that admits nothing until it has an incarnation, its own
 // host record with that incarnation, and an admission deadline.
-func New(config Config) (*Core, error) { return &Core{}, nil }
+func New(config Config) (*Core, error) {
+	if err := errors.Join(config.Gate.Validate(), config.Escrow.Validate()); err != nil {
+		return nil, err
+	}
+	// A verdict takes up to three probe rounds.
+	if config.Gate.SlotTimeout <= 3*config.Escrow.RecallTimeout {
+		return nil, fmt.Errorf("slot_timeout %v must be above 3 times recall_timeout %v", config.Gate.SlotTimeout, config.Escrow.RecallTimeout)
+	}
+	c := &Core{announcedTick: timerheap.Never}
+	c.gate = gate.New(config.Gate, &c.timers, &c.output.Output)
+	c.escrow = home.New(config.Name, config.Escrow, c.gate, &c.timers, &c.output.Actions)
+	return c, nil
+}
 
 // Apply loads records. When it returns, a deploy of those records may be acknowledged.
-func (c *Core) Apply(update Update, now time.Duration) {}
+func (c *Core) Apply(update Update, now time.Duration) {
+	c.escrow.Apply(update, now)
+	c.updateAdmission(now)
+}
 
 // SetIncarnation records a registration. A new incarnation has no grants; open leases continue.
-func (c *Core) SetIncarnation(incarnation int64, now time.Duration) {}
+func (c *Core) SetIncarnation(incarnation int64, now time.Duration) {
+	c.escrow.SetIncarnation(incarnation, now)
+	c.updateAdmission(now)
+}
 
-// SetAdmissionDeadline sets the end of the admission lease.
-func (c *Core) SetAdmissionDeadline(deadline time.Duration) {}
+// SetAdmissionDeadline sets the end of the admission lease. The lease of a new
+// incarnation must be set after SetIncarnation.
+func (c *Core) SetAdmissionDeadline(deadline time.Duration) {
+	c.admissionDeadline = deadline
+	if !c.escrow.IsMember() {
+		deadline = 0
+	}
+	c.gate.SetAdmissionDeadline(deadline)
+}
 
-// StartDrain makes the host take nothing new, return its grants and stop idle instances.
-func (c *Core) StartDrain(now time.Duration) {}
+// StartDrain makes the host take nothing new and stop its instances as they become idle.
+func (c *Core) StartDrain(now time.Duration) {
+	c.isDrainStarted = true
+	c.updateAdmission(now)
+}
+
+func (c *Core) updateAdmission(now time.Duration) {
+	c.SetAdmissionDeadline(c.admissionDeadline)
+	c.gate.SetDraining(c.isDrainStarted || c.escrow.IsDraining(), now)
+	c.escrow.Flush(now)
+}
 
 // SetLoad records the host's load level.
-func (c *Core) SetLoad(load gate.Load, now time.Duration) {}
+func (c *Core) SetLoad(load gate.Load, _ time.Duration) { c.gate.SetLoad(load) }
 
 // Acquire returns a Leased, Rejected or Pending decision.
 func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
-	return gate.Decision{Status: gate.Rejected, Code: failure.Unavailable}
+	if service := c.escrow.FindService(request.Service); service != nil {
+		return c.gate.Acquire(service, request, now)
+	}
+	// Only a host that deploys wait for can tell that a service does not exist.
+	code := failure.Unavailable
+	if c.gate.CanAdmit(now) && c.escrow.HasShard(request.Service) {
+		code = failure.ServiceNotFound
+	}
+	return gate.Decision{Status: gate.Rejected, Code: code, Session: request.Session, Stream: request.Stream}
 }
 
 // Release ends a lease or cancels a pending request.
-func (c *Core) Release(lease gate.LeaseID, outcome gate.Outcome, now time.Duration) {}
-
-// Reassign moves a lease whose instance was unreachable, and received no byte of
-// the request, to another instance. The result has the same meaning as that of Acquire.
-func (c *Core) Reassign(lease gate.LeaseID, now time.Duration) gate.Decision {
-	return gate.Decision{Status: gate.Rejected, Code: failure.Unavailable}
+func (c *Core) Release(lease gate.LeaseID, outcome gate.Outcome, now time.Duration) {
+	c.gate.Release(lease, outcome, now)
 }
 
-// CloseSession releases everything that session owns. Its app connections must be closed first.
-func (c *Core) CloseSession(session gate.SessionID, now time.Duration) {}
-
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
-func (c *Core) FinishRestore(instance gate.InstanceID, code failure.Code, now time.Duration) {}
+func (c *Core) FinishRestore(instance gate.InstanceID, code failure.Code, now time.Duration) {
+	c.gate.FinishRestore(instance, code, now)
+}
 
 // RemoveInstance reports that a restored instance has exited, whether or not it was asked to stop.
-func (c *Core) RemoveInstance(instance gate.InstanceID, now time.Duration) {}
+func (c *Core) RemoveInstance(instance gate.InstanceID, now time.Duration) {
+	c.gate.RemoveInstance(instance, now)
+}
 
 // Receive handles a message from the authenticated host sender.
-func (c *Core) Receive(sender string, message home.Message, now time.Duration) {}
+func (c *Core) Receive(sender string, message home.Message, now time.Duration) {
+	c.escrow.Receive(sender, message, now)
+	c.escrow.Flush(now)
+}
 
-// Tick runs the timers that are due.
-func (c *Core) Tick(now time.Duration) {}
+// Tick runs the timers that are due. HasOutput is true afterwards.
+func (c *Core) Tick(now time.Duration) {
+	c.timers.FireDue(now)
+	c.escrow.Flush(now)
+	c.announcedTick = timerheap.Never
+}
 
 // HasOutput reports whether TakeOutput has actions or an earlier NextTick.
-func (c *Core) HasOutput() bool { return false }
+func (c *Core) HasOutput() bool {
+	output := &c.output
+	return len(output.Decisions)+len(output.Restores)+len(output.Stops)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
+		c.escrow.NeedsFlush() || c.announcedTick == timerheap.Never || c.timers.GetNextDeadline() < c.announcedTick
+}
 
 // TakeOutput replaces the content of output with the pending actions, reusing its slices.
-func (c *Core) TakeOutput(output *Output, now time.Duration) {}
+func (c *Core) TakeOutput(output *Output, now time.Duration) {
+	c.escrow.Flush(now)
+	c.announcedTick = min(c.timers.GetNextDeadline(), now+maxTickInterval)
+	c.output.NextTick = c.announcedTick
+	*output, c.output = c.output, Output{
+		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Stops: output.Stops[:0]},
+		Actions: home.Actions{Messages: output.Messages[:0], HolderUpdates: output.HolderUpdates[:0]},
+	}
+}
 
 // IsReady reports whether the host has loaded its records and may admit.
-func (c *Core) IsReady(now time.Duration) bool { return false }
+func (c *Core) IsReady(now time.Duration) bool { return c.gate.CanAdmit(now) }
 
 // CountHomes returns the number of shards whose home is this host.
-func (c *Core) CountHomes() int { return 0 }
+func (c *Core) CountHomes() int { return c.escrow.CountHomes() }
 
 // GetTotals returns the host's counters in constant time.
-func (c *Core) GetTotals() gate.Totals { return gate.Totals{} }
+func (c *Core) GetTotals() gate.Totals {
+	totals := c.gate.GetTotals()
+	totals.ServiceCount = c.escrow.CountServices()
+	return totals
+}
+
+// GetGrantedSlots returns this host's share of the cap of the service key.
+func (c *Core) GetGrantedSlots(key string) int {
+	if service := c.escrow.FindService(key); service != nil {
+		return service.GetGrant().Slots
+	}
+	return 0
+}
 
 // ListLeases returns the leases and waiting requests of the service key.
-func (c *Core) ListLeases(key string) []gate.LeaseInfo { return nil }
+func (c *Core) ListLeases(key string) []gate.LeaseInfo { return c.gate.ListLeases(key) }
 
 // ListInstances returns the instances of the service key, or of all services if key is empty.
-func (c *Core) ListInstances(key string) []gate.InstanceInfo { return nil }
+func (c *Core) ListInstances(key string) []gate.InstanceInfo { return c.gate.ListInstances(key) }

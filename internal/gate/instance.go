@@ -1,0 +1,123 @@
+package gate
+
+import "time"
+
+const (
+	// supersededIdleTimeout bounds the idle timeout of a revision without traffic.
+	// It leaves time for the last request of each pinned connection.
+	supersededIdleTimeout = time.Second
+	// maxConsecutiveFailures is the number of failed requests in a row that retires an instance.
+	maxConsecutiveFailures = 5
+)
+
+type instance struct {
+	state  InstanceState
+	leases leaseList
+	id     InstanceID
+	pool   *pool
+
+	startedAt, readyAt, lastUsedAt time.Duration
+	requestCount                   uint64
+	consecutiveFailures            int
+	// isSlow marks a restore that has passed SlowRestoreTimeout.
+	isSlow bool
+	// isVerified means that the restore has been counted as a success or a failure.
+	isVerified bool
+	// isPreviewed means that the latest lease came through a preview host name.
+	isPreviewed bool
+}
+
+// RemoveInstance reports that a restored instance has exited. Its leases keep
+// their slots until they are released.
+func (g *Gate) RemoveInstance(id InstanceID, now time.Duration) {
+	instance := g.instances[id]
+	if instance == nil {
+		return
+	}
+	delete(g.instances, id)
+	if instance.state != Stopping {
+		if instance.requestCount == 0 {
+			instance.recordRestoreFailure(now)
+		}
+		g.setInstanceState(instance, Stopping)
+		g.updateService(instance.pool.service, now)
+	}
+}
+
+// recordOutcome retires broken instances. A restore counts as a success only when
+// a request reaches the instance, so that instances that exit at once back off too.
+func (g *Gate) recordOutcome(instance *instance, outcome Outcome, now time.Duration) {
+	switch outcome {
+	case Aborted:
+		return
+	case Completed:
+		instance.consecutiveFailures = 0
+	case Failed:
+		instance.consecutiveFailures++
+	case Unreachable:
+		instance.consecutiveFailures = maxConsecutiveFailures
+		instance.recordRestoreFailure(now)
+	}
+	if !instance.isVerified {
+		instance.isVerified = true
+		instance.pool.failureCount = 0
+	}
+	if instance.consecutiveFailures >= maxConsecutiveFailures && instance.state == Ready {
+		g.setInstanceState(instance, Retiring)
+	}
+}
+
+func (g *Gate) updateInstance(instance *instance, now time.Duration) {
+	service := instance.pool.service
+	switch instance.state {
+	case Restoring:
+		if !instance.isSlow && g.isDue(service, instance.startedAt+g.config.SlowRestoreTimeout, now) {
+			instance.isSlow = true
+			g.restoreCount--
+		}
+		if g.isDue(service, instance.startedAt+g.config.RestoreTimeout, now) {
+			instance.recordRestoreFailure(now)
+			g.stopInstance(instance)
+		}
+	case Ready, Retiring:
+		if g.isReapable(instance, now) {
+			g.stopInstance(instance)
+		}
+	}
+}
+
+// isReapable is the reaper's only rule. It runs under the same serialization as
+// Acquire, so a request either gets its lease first or finds the instance gone.
+func (g *Gate) isReapable(instance *instance, now time.Duration) bool {
+	return instance.leases.length == 0 && g.isDue(instance.pool.service, g.computeIdleDeadline(instance), now)
+}
+
+func (g *Gate) computeIdleDeadline(instance *instance) time.Duration {
+	pool := instance.pool
+	switch {
+	case g.isDraining || pool.isRemoved || instance.state == Retiring:
+		return instance.lastUsedAt
+	case pool.revision.Weight == 0 && !instance.isPreviewed:
+		return instance.lastUsedAt + min(pool.revision.IdleTimeout, supersededIdleTimeout)
+	default:
+		return instance.lastUsedAt + pool.revision.IdleTimeout
+	}
+}
+
+func (g *Gate) stopInstance(instance *instance) {
+	g.setInstanceState(instance, Stopping)
+	g.output.Stops = append(g.output.Stops, instance.buildAction())
+}
+
+func (g *Gate) setInstanceState(instance *instance, state InstanceState) {
+	if instance.state == Restoring && !instance.isSlow {
+		g.restoreCount--
+	}
+	instance.state = state
+}
+
+func (i *instance) buildAction() InstanceAction {
+	return InstanceAction{
+		Instance: i.id, Service: i.pool.service.Record.Key, Revision: i.pool.revision.Number, RequestCount: i.requestCount,
+	}
+}

@@ -1,0 +1,68 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// holderUpdateInterval is the delay before a HolderUpdate without a visible result is repeated.
+const holderUpdateInterval = 500 * time.Millisecond
+
+// addHolders asks the store to list up to hostCount further hosts. The search
+// starts at a hash of the service key, so that hot services choose different hosts.
+func (s *shard) addHolders(hostCount int, key string, now time.Duration) {
+	escrow := s.escrow
+	hostCount = min(hostCount, escrow.config.MaxSpreadHosts-len(s.links))
+	if hostCount <= 0 || now < s.nextHolderUpdateAt {
+		return
+	}
+	var names []string
+	start := int(xxhash.Sum64String(key) >> 33)
+	for i := 0; i < len(escrow.hostList) && len(names) < hostCount; i++ {
+		host := escrow.hostList[(start+i)%len(escrow.hostList)]
+		if host.isAvailable() && host.Name != escrow.name && s.findLink(host.Name) == nil {
+			names = append(names, host.Name)
+		}
+	}
+	s.sendHolderUpdate(names, nil, now)
+}
+
+// removeUnusedHolders asks the store to remove the holders that are charged no slot.
+func (s *shard) removeUnusedHolders(now time.Duration) {
+	if len(s.record.Holders) == 0 {
+		return
+	}
+	s.escrow.timers.ScheduleBy(&s.timer, now+holderUpdateInterval)
+	if now < s.nextHolderUpdateAt {
+		return
+	}
+	var names []string
+	for _, link := range s.links {
+		name := link.host.Name
+		isRetained := link.host.isAvailable() && link.removalVersion == 0 && now < link.lastUsedAt+s.escrow.config.ShrinkDelay
+		if isRetained || !link.isBounded || !slices.Contains(s.record.Holders, name) || slices.Contains(s.record.Replicas, name) {
+			continue
+		}
+		isCharged := slices.ContainsFunc(s.services, func(service *service) bool {
+			account := service.ledger.findAccount(link)
+			return account != nil && account.computeCharge(service.Record.Key) > 0
+		})
+		if !isCharged {
+			link.removalVersion = s.record.Version
+			names = append(names, name)
+		}
+	}
+	s.sendHolderUpdate(nil, names, now)
+}
+
+func (s *shard) sendHolderUpdate(added, removed []string, now time.Duration) {
+	if len(added)+len(removed) == 0 {
+		return
+	}
+	s.nextHolderUpdateAt = now + holderUpdateInterval
+	s.escrow.actions.HolderUpdates = append(s.escrow.actions.HolderUpdates, HolderUpdate{
+		Shard: s.record.Index, ShardVersion: s.record.Version, Incarnation: s.escrow.incarnation, Add: added, Remove: removed,
+	})
+}

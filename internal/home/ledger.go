@@ -1,0 +1,138 @@
+package home
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/gate"
+)
+
+// standingGrantDivisor gives the standby floor(cap/4) slots.
+const standingGrantDivisor = 4
+
+// ledger is the home's record of one service's slots. The home's own grant is
+// the budget minus the charges of the accounts.
+type ledger struct {
+	accounts []*account
+	// recoveredSlots sums the grants of capVersion recoveredVersion that hosts had
+	// when they promised this ballot. Every earlier home still charges them, so
+	// they are safe to use while other holders are unknown.
+	recoveredSlots   int
+	recoveredVersion uint64
+	// offerVersion is the cap version under which the accounts' offers were computed.
+	offerVersion uint64
+	scaler       *scaler // nil unless the service is hot or short of slots
+}
+
+func (l *ledger) recoverSlots(slots int, capVersion uint64) {
+	if capVersion > l.recoveredVersion {
+		l.recoveredSlots, l.recoveredVersion = 0, capVersion
+	}
+	if capVersion == l.recoveredVersion {
+		l.recoveredSlots += slots
+	}
+}
+
+func (l *ledger) findAccount(link *link) *account {
+	for _, account := range l.accounts {
+		if account.link == link {
+			return account
+		}
+	}
+	return nil
+}
+
+func (l *ledger) getOrCreateAccount(link *link) *account {
+	found := l.findAccount(link)
+	if found == nil {
+		found = &account{link: link}
+		l.accounts = append(l.accounts, found)
+	}
+	return found
+}
+
+// computeBudget returns the slots that this home may distribute, and whether they are the whole cap.
+func (s *service) computeBudget() (budget int, isComplete bool) {
+	for _, link := range s.shard.links {
+		wasFencedBeforeCreation := link.host.State == Fenced && link.host.Version < s.Record.CreateRevision
+		if link.isBounded || wasFencedBeforeCreation {
+			continue
+		}
+		if s.ledger.recoveredVersion != s.Record.CapVersion {
+			return 0, false
+		}
+		return min(s.ledger.recoveredSlots, s.Record.Cap), false
+	}
+	return s.Record.Cap, true
+}
+
+func (s *service) sumCharges() (total int) {
+	for _, account := range s.ledger.accounts {
+		total += account.computeCharge(s.Record.Key)
+	}
+	return total
+}
+
+// computeReserve returns the slots that the holder of account may retain unused.
+func (s *service) computeReserve(account *account, budget int) int {
+	host := account.link.host
+	switch {
+	case s.ledger.isRecalling() || !host.isAvailable():
+		return 0
+	case host.Name == s.shard.record.Standby:
+		return max(account.spreadReserve, budget/standingGrantDivisor)
+	default:
+		return account.spreadReserve
+	}
+}
+
+// balanceLedger distributes the free slots: to holders' queued requests, then to
+// the home's, then to reserves. The home's gate gets the remainder.
+func (s *service) balanceLedger(now time.Duration) {
+	ledger, shard := s.ledger, s.shard
+	budget, isComplete := s.computeBudget()
+	if standby := shard.findLink(shard.record.Standby); standby != nil && standby.isCollected && budget >= standingGrantDivisor {
+		ledger.getOrCreateAccount(standby)
+	}
+	if ledger.offerVersion != s.Record.CapVersion {
+		ledger.offerVersion = s.Record.CapVersion
+		for _, account := range ledger.accounts {
+			account.offeredSlots = 0
+		}
+	}
+
+	usage := s.GetUsage()
+	freeSlots := budget - s.sumCharges() - usage.OpenCount
+	isShort := false
+	for _, account := range ledger.accounts {
+		if account.report.QueueLength > 0 && account.link.canReceiveSlots(now) {
+			demand := account.report.OpenCount + account.report.QueueLength
+			freeSlots -= s.offerSlots(account, demand, freeSlots, now)
+			isShort = isShort || account.computeCharge(s.Record.Key) < demand
+		}
+	}
+	freeSlots -= usage.QueueLength
+	if isShort || usage.QueueLength > 0 && freeSlots < 0 {
+		s.startScaler(now).recallUntil = now + minimumRecallDuration
+	}
+	for _, account := range ledger.accounts {
+		freeSlots -= s.offerSlots(account, s.computeReserve(account, budget), freeSlots, now)
+	}
+
+	charges := s.sumCharges()
+	shard.escrow.gate.SetGrant(&s.Service, gate.Grant{
+		Slots: max(0, budget-charges), Reserve: math.MaxInt, Spread: ledger.getSpread(),
+		IsWholeCap: isComplete && charges == 0,
+		IsWatched:  freeSlots <= 0 && len(ledger.accounts) > 0,
+	}, now)
+	if isComplete && ledger.isRecalling() {
+		s.runProbeRounds(now)
+	}
+
+	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
+		s.sendGrant(account, s.computeReserve(account, budget), now)
+		account.link.lastUsedAt = now
+		return account.isSettled() && account.grant.Reserve == 0 && account.grant.Spread == nil && account.probe == probeNone
+	})
+}

@@ -1,0 +1,69 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/gate"
+)
+
+// maxRedirectHosts bounds the hints of one rejection.
+const maxRedirectHosts = 8
+
+// service is a row of the service table. It implements gate.Observer.
+type service struct {
+	gate.Service
+	shard  *shard
+	ledger *ledger // nil unless this host is the home
+
+	// appliedSequence and minimumDemand are the holder's results of the last grant and the last probe.
+	appliedSequence uint64
+	minimumDemand   int
+	hasOverflowed   bool
+	isDirty         bool
+}
+
+// NoteUsage schedules the service for the next Flush.
+func (s *service) NoteUsage() {
+	if !s.isDirty {
+		s.isDirty = true
+		s.shard.escrow.dirtyServices = append(s.shard.escrow.dirtyServices, s)
+	}
+}
+
+// NoteGrowth makes the home measure the service's load.
+func (s *service) NoteGrowth(now time.Duration) {
+	if s.ledger != nil {
+		s.startScaler(now)
+	} else {
+		s.NoteUsage()
+	}
+}
+
+// Redirect returns the other hosts that may admit the service, best first.
+// Unless the app itself may be at fault, it also makes the home avoid this host.
+func (s *service) Redirect(code failure.Code, now time.Duration) []string {
+	shard, escrow := s.shard, s.shard.escrow
+	switch {
+	case code == failure.RestoreFailed:
+	case s.ledger == nil:
+		if code == failure.NoCapacity || len(s.GetGrant().Spread) > 0 {
+			s.hasOverflowed = true
+			s.NoteUsage()
+		}
+	case code == failure.NoCapacity:
+		s.recordOverflow(&escrow.fullUntil, now)
+	}
+	var names []string
+	record := &shard.record
+	for _, name := range slices.Concat(s.GetGrant().Spread, []string{shard.homeName, record.Standby}, record.Replicas, record.Holders) {
+		host := escrow.hosts[name]
+		if name != escrow.name && host != nil && host.isAvailable() && len(names) < maxRedirectHosts && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (h *Host) isAvailable() bool { return h.State == Active && !h.Draining }
