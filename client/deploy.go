@@ -17,6 +17,8 @@ import (
 	"cirrus.example/cirrus/internal/artifact"
 )
 
+const maxUploadAttempts = 3
+
 // ProgressFunc receives a line of text for each step of a deploy. It may be nil.
 type ProgressFunc func(message string)
 
@@ -29,13 +31,18 @@ func (f ProgressFunc) report(format string, arguments ...any) {
 // DeployDirectory uploads directory and deploys it as request describes.
 // A nil error is the acknowledgement.
 func (c *Client) DeployDirectory(ctx context.Context, directory string, request *cirrusv1.DeployRequest, progress ProgressFunc) (*cirrusv1.DeployResponse, error) {
-	digest, err := c.UploadDirectory(ctx, request.GetProject(), directory, progress)
-	if err != nil {
-		return nil, err
-	}
 	request = proto.CloneOf(request)
-	request.ArtifactDigest = digest
-	return c.DeployRevision(ctx, request, progress)
+	for attempt := 1; ; attempt++ {
+		var err error
+		if request.ArtifactDigest, err = c.UploadDirectory(ctx, request.GetProject(), directory, progress); err != nil {
+			return nil, err
+		}
+		result, err := c.DeployRevision(ctx, request, progress)
+		// CodeAborted means that blobs were lost between the upload and the deploy.
+		if connect.CodeOf(err) != connect.CodeAborted || attempt == maxUploadAttempts {
+			return result, err
+		}
+	}
 }
 
 // UploadDirectory uploads the parts of directory that project does not have yet,

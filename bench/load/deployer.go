@@ -46,7 +46,7 @@ func (d *Deployer) deployRange(ctx context.Context, group *workload.Group, first
 	deploys.SetLimit(concurrency)
 	for index := firstIndex; index < endIndex && deployContext.Err() == nil; index++ {
 		deploys.Go(func() error {
-			_, err := d.DeployVersion(deployContext, group, index, "image-"+strconv.Itoa(index%group.Images))
+			_, err := d.DeployVersion(deployContext, group, index, group.FormatService(index%group.Images))
 			return err
 		})
 	}

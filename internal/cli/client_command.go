@@ -37,7 +37,7 @@ func newAPICommand(use, summary string, checkArguments cobra.PositionalArgs, run
 			return nil
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			apiClient, err := connectToCluster()
+			apiClient, err := login.Connect()
 			if err != nil {
 				return err
 			}
@@ -74,14 +74,6 @@ func newCommandGroup(use, summary string, subcommands ...*cobra.Command) *cobra.
 	group := &cobra.Command{Use: use, Short: summary, Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error { return command.Help() }}
 	group.AddCommand(subcommands...)
 	return group
-}
-
-func connectToCluster() (*client.Client, error) {
-	config, err := login.Resolve()
-	if err != nil {
-		return nil, err
-	}
-	return client.New(config)
 }
 
 // getRefusalMessage returns the controller's message in err, or "" if err is not from a call.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/internal/login"
 )
 
 func init() {
@@ -46,7 +47,7 @@ func newServicesCommand() *cobra.Command {
 }
 
 func completeServiceName(command *cobra.Command, arguments []string, prefix string) (names []string, _ cobra.ShellCompDirective) {
-	if apiClient, err := connectToCluster(); err == nil && len(arguments) == 0 {
+	if apiClient, err := login.Connect(); err == nil && len(arguments) == 0 {
 		project, _ := command.Flags().GetString("project")
 		page, _ := apiClient.ListServices(command.Context(), &cirrusv1.ListServicesRequest{Project: project, Query: prefix})
 		for _, service := range page.GetServices() {

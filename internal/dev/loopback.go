@@ -35,7 +35,7 @@ func (l *Layout) addLoopbackNodes(role pki.Role, count, defaultCount int) error 
 		l.Nodes = append(l.Nodes, NodeSpec{Name: name, Role: role, Machine: name, IP: loopbackIP})
 		for _, port := range l.Nodes[len(l.Nodes)-1].listPorts() {
 			var err error
-			if *port, err = findFreePort(); err != nil {
+			if *port, err = FindFreePort(); err != nil {
 				return err
 			}
 		}
@@ -70,7 +70,8 @@ func reservePort(port int) bool {
 	return err == nil
 }
 
-func findFreePort() (int, error) {
+// FindFreePort returns a loopback port that is free and stays reserved for this process.
+func FindFreePort() (int, error) {
 	for range maxPortAttempts {
 		port := firstPort + rand.IntN(portCount)
 		if !reservePort(port) {

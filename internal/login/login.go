@@ -22,10 +22,18 @@ type savedLogin struct {
 	client.Config
 }
 
-// Resolve returns the cluster named by the environment, else by the saved
+// Connect returns a client for the cluster named by the environment, else by the saved
 // login, else the default local cluster. A stored token is never sent to
 // the URL in the environment.
-func Resolve() (client.Config, error) {
+func Connect() (*client.Client, error) {
+	config, err := resolveConfig()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(config)
+}
+
+func resolveConfig() (client.Config, error) {
 	urls, token := os.Getenv("CIRRUS_API_URL"), os.Getenv("CIRRUS_TOKEN")
 	if urls != "" {
 		if token == "" {
