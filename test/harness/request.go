@@ -48,17 +48,22 @@ type Response struct {
 	Status int
 	Header http.Header
 	Body   string
+	// ClosesConnection is true if the response had "Connection: close".
+	ClosesConnection bool
 }
 
 // Fetch sends a GET and reads the whole response.
 func Fetch(client *http.Client, url string) (Response, error) {
-	response, err := client.Get(url)
+	return readResponse(client.Get(url))
+}
+
+func readResponse(response *http.Response, err error) (Response, error) {
 	if err != nil {
 		return Response{}, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	return Response{Status: response.StatusCode, Header: response.Header, Body: string(body)}, err
+	return Response{Status: response.StatusCode, Header: response.Header, Body: string(body), ClosesConnection: response.Close}, err
 }
 
 // Get sends a GET to service on a new connection and requires a complete response of any status.
