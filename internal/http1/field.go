@@ -14,6 +14,7 @@ const (
 	FieldDate
 	FieldExpect
 	FieldTraceparent
+	FieldMaxForwards
 	FieldForwarded
 	FieldXForwardedFor
 	FieldXForwardedHost
@@ -50,6 +51,7 @@ var knownFieldsByLength = func() (table [18][]knownField) {
 		{"date", FieldDate},
 		{"expect", FieldExpect},
 		{"traceparent", FieldTraceparent},
+		{"max-forwards", FieldMaxForwards},
 		{"forwarded", FieldForwarded},
 		{"x-forwarded-for", FieldXForwardedFor},
 		{"x-forwarded-host", FieldXForwardedHost},

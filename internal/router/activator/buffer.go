@@ -1,0 +1,112 @@
+// Package activator bounds the requests that a router holds while they wait for
+// an instance. It counts only: each request keeps its own bytes and timer.
+package activator
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Size is an amount of buffered requests.
+type Size struct {
+	Requests int64
+	Bytes    int64
+}
+
+func (s Size) add(other Size) Size { return Size{s.Requests + other.Requests, s.Bytes + other.Bytes} }
+
+func (s Size) exceeds(limit Size) bool { return s.Requests > limit.Requests || s.Bytes > limit.Bytes }
+
+// Limits bound the buffer as a whole and each service's part of it.
+type Limits struct {
+	Total      Size
+	PerService Size
+}
+
+// DefaultLimits let one service queue ten times the default max_concurrency.
+var DefaultLimits = Limits{
+	Total:      Size{Requests: 50_000, Bytes: 512 << 20},
+	PerService: Size{Requests: 10_000, Bytes: 128 << 20},
+}
+
+// Validate rejects limits that would refuse every request.
+func (l Limits) Validate() error {
+	if min(l.Total.Requests, l.Total.Bytes, l.PerService.Requests, l.PerService.Bytes) <= 0 {
+		return fmt.Errorf("buffer limits must be positive, but are %d requests and %d bytes in total, and %d requests and %d bytes per service",
+			l.Total.Requests, l.Total.Bytes, l.PerService.Requests, l.PerService.Bytes)
+	}
+	return nil
+}
+
+// Buffer accounts for waiting requests. It is safe for concurrent use.
+type Buffer struct {
+	limits Limits
+
+	mutex    sync.Mutex
+	total    Size
+	peak     Size
+	services map[string]Size // only services with a waiting request
+}
+
+// NewBuffer returns an empty buffer.
+func NewBuffer(limits Limits) *Buffer {
+	return &Buffer{limits: limits, services: map[string]Size{}}
+}
+
+// Reserve adds one request of byteCount bytes, unless it would exceed a limit.
+// Nothing is ever evicted. For fairness, a service grows only while it holds no
+// more than remains free: N flooding services get 1/(N+1) of the total each,
+// and the same share stays free for all others.
+func (b *Buffer) Reserve(service string, byteCount int64) bool {
+	request := Size{Requests: 1, Bytes: byteCount}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	held, total := b.services[service], b.total.add(request)
+	if held.add(request).exceeds(b.limits.PerService) || total.add(held).exceeds(b.limits.Total) {
+		return false
+	}
+	b.services[service], b.total = held.add(request), total
+	b.peak = Size{max(b.peak.Requests, total.Requests), max(b.peak.Bytes, total.Bytes)}
+	return true
+}
+
+// Release undoes one successful Reserve with the same arguments.
+func (b *Buffer) Release(service string, byteCount int64) {
+	request := Size{Requests: -1, Bytes: -byteCount}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.total = b.total.add(request)
+	if held := b.services[service].add(request); held.Requests > 0 {
+		b.services[service] = held
+	} else {
+		delete(b.services, service)
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (b *Buffer) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(b, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (b *Buffer) Collect(metrics chan<- prometheus.Metric) {
+	b.mutex.Lock()
+	total, peak := b.total, b.peak
+	b.mutex.Unlock()
+	for _, gauge := range []struct {
+		prefix, help string
+		size         Size
+	}{
+		{"", "Current size of the activator buffer.", total},
+		{"peak_", "Largest size of the activator buffer since the router started.", peak},
+		{"limit_", "Limit of the activator buffer.", b.limits.Total},
+		{"service_limit_", "Limit of one service's part of the activator buffer.", b.limits.PerService},
+	} {
+		for unit, value := range map[string]int64{"requests": gauge.size.Requests, "bytes": gauge.size.Bytes} {
+			description := prometheus.NewDesc("cirrus_router_buffer_"+gauge.prefix+unit, gauge.help, nil, nil)
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value))
+		}
+	}
+}
