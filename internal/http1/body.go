@@ -160,7 +160,7 @@ func (d *BodyDecoder) decodeTrailerByte(character byte) error {
 		return errLineEnding
 	}
 	if *d.trailers = append(*d.trailers, character); len(*d.trailers) > MaxTrailerSize {
-		return errTrailersTooLarge
+		return ErrTrailersTooLarge
 	}
 	return nil
 }

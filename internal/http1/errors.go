@@ -37,5 +37,7 @@ var (
 	errStartLineTooLarge = &ParseError{http.StatusRequestURITooLong, "the start line exceeds the maximum of 65536 bytes"}
 	errHeadTooLarge      = &ParseError{http.StatusRequestHeaderFieldsTooLarge, "the header section exceeds the maximum of 65536 bytes"}
 	errTooManyFields     = &ParseError{http.StatusRequestHeaderFieldsTooLarge, "the header section exceeds the maximum of 1024 fields"}
-	errTrailersTooLarge  = &ParseError{http.StatusRequestHeaderFieldsTooLarge, "the trailer section exceeds the maximum of 16384 bytes"}
 )
+
+// ErrTrailersTooLarge reports trailers above MaxTrailerSize.
+var ErrTrailersTooLarge = &ParseError{http.StatusRequestHeaderFieldsTooLarge, "the trailer section exceeds the maximum of 16384 bytes"}

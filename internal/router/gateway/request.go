@@ -132,8 +132,14 @@ func appendTrustedList(output []byte, request *http1.Request, peer *Peer, kind h
 	return output
 }
 
-// IsLastHop reports that Max-Forwards forbids forwarding request (RFC 9110, section 7.6.2).
-func IsLastHop(request *http1.Request) bool { return getMaxForwards(request) == 0 }
+// CheckMaxForwards returns a refusal if Max-Forwards forbids forwarding request
+// (RFC 9110, section 7.6.2), and else nil.
+func CheckMaxForwards(request *http1.Request) *Refusal {
+	if getMaxForwards(request) != 0 {
+		return nil
+	}
+	return new(NewInvalidRequest(http.StatusNotImplemented, "Max-Forwards is 0, and the router implements neither OPTIONS nor TRACE itself"))
+}
 
 // getMaxForwards returns a negative value if the field is absent, is invalid or does not apply.
 func getMaxForwards(request *http1.Request) int {

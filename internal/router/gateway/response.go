@@ -39,12 +39,14 @@ func appendRequestID(output []byte, id *session.RequestID) []byte {
 // Refusal is a response that the router generates in place of the app's.
 type Refusal struct {
 	failure.Description
+	// Code is failure.None for an invalid request.
+	Code failure.Code
 	// RetryDelay is rounded up to whole seconds, and to at least one, in Retry-After.
 	RetryDelay time.Duration
 }
 
 // NewRefusal returns the response for code.
-func NewRefusal(code failure.Code) Refusal { return Refusal{Description: code.Describe()} }
+func NewRefusal(code failure.Code) Refusal { return Refusal{Description: code.Describe(), Code: code} }
 
 // NewInvalidRequest returns the response to a request that the router does not forward.
 func NewInvalidRequest(status int, message string) Refusal {

@@ -1,0 +1,265 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/session"
+)
+
+const (
+	// optimisticPeriod is how long after its last lease a host counts as alive,
+	// so that request bytes accompany the ACQUIRE and save a round trip. Such a
+	// request cannot fail over. See journal/041-admission-and-failover.md.
+	optimisticPeriod = 100 * time.Millisecond
+
+	// A round tries each usable host once. The delay between rounds doubles.
+	minRoundDelay = 20 * time.Millisecond
+	maxRoundDelay = 320 * time.Millisecond
+	// silenceGracePeriod is how much longer a request stays on a silent session
+	// when leaving at once has not helped. A slow host then gets time to answer.
+	silenceGracePeriod = time.Second
+	// maxSameHostRetries bounds the broken instances that one request tries.
+	maxSameHostRetries = 3
+	// maxHostsPerRound bounds a chain of hints.
+	maxHostsPerRound = 16
+)
+
+var admissionPool = sync.Pool{New: func() any { return new(admission) }}
+
+// admission is the part of an Exchange that is needed only until the final
+// response head, so that an idle stream does not pay for it.
+//
+// Its wait is bounded by Config.FailoverTimeout while no host responds, and by
+// the host's queue and wake timeouts while one does.
+type admission struct {
+	exchange *Exchange
+	request  heldRequest
+	lease    gateway.Lease
+	timer    reactor.Timer
+
+	triedHosts      []*routing.Host // in this round
+	hints           []string
+	roundDelay      time.Duration // zero in the first round
+	sameHostRetries int
+	// refusalCode and retryDelay are the answer if no other host takes the request.
+	refusalCode failure.Code
+	retryDelay  time.Duration
+
+	reservedSize    int64 // in the activator buffer; zero while the request has a lease
+	isAwaited       bool
+	isClientPaused  bool // WriteBody returned false
+	isStreamBlocked bool // the stream's Write returned false
+}
+
+func newAdmission(exchange *Exchange, request Request) *admission {
+	a := admissionPool.Get().(*admission)
+	a.exchange, a.refusalCode, a.isAwaited = exchange, request.Refusal, request.IsAwaited
+	a.request.initialize(request, &exchange.id)
+	exchange.dispatcher.load.unansweredRequests.Add(1)
+	return a
+}
+
+func (a *admission) recycle() {
+	d := a.exchange.dispatcher
+	d.load.unansweredRequests.Add(-1)
+	d.loop.StopTimer(&a.timer)
+	a.releaseBuffer()
+	a.request.reset()
+	*a = admission{request: a.request, triedHosts: a.triedHosts[:0]}
+	admissionPool.Put(a)
+}
+
+func (a *admission) reserveBuffer() bool {
+	if size := a.request.computeMaxSize(); a.reservedSize == 0 && a.exchange.dispatcher.config.Buffer.Reserve(a.exchange.service, size) {
+		a.reservedSize = size
+	}
+	return a.reservedSize > 0
+}
+
+func (a *admission) releaseBuffer() {
+	if a.reservedSize > 0 {
+		a.exchange.dispatcher.config.Buffer.Release(a.exchange.service, a.reservedSize)
+		a.reservedSize = 0
+	}
+}
+
+// tryNextHost opens a stream to the next candidate, waits for the next round, or refuses.
+func (a *admission) tryNextHost() {
+	e := a.exchange
+	if !a.reserveBuffer() {
+		e.refuse(failure.QueueFull, 0)
+		return
+	}
+	switch host, isRedirected := a.selectHost(); {
+	case host != nil:
+		a.acquire(host, isRedirected)
+	case a.refusalCode == failure.None:
+		a.scheduleRound(0)
+	default:
+		e.refuse(a.refusalCode, a.retryDelay)
+	}
+}
+
+// selectHost returns the best usable host that this round has not tried, or nil.
+func (a *admission) selectHost() (host *routing.Host, isRedirected bool) {
+	d, service := a.exchange.dispatcher, a.exchange.service
+	if len(a.triedHosts) == 0 {
+		if host = d.selectHolder(service); host != nil {
+			return host, true
+		}
+	}
+	for _, name := range a.hints {
+		if host = d.config.Table.GetHost(name); host != nil && len(a.triedHosts) < maxHostsPerRound && a.checkCandidate(host) {
+			return host, true
+		}
+	}
+	for _, host = range d.config.Table.ListReplicas(service) {
+		if a.checkCandidate(host) {
+			return host, false
+		}
+	}
+	return nil, false
+}
+
+func (a *admission) checkCandidate(host *routing.Host) bool {
+	return !slices.Contains(a.triedHosts, host) && a.exchange.dispatcher.checkUsable(host)
+}
+
+func (a *admission) acquire(host *routing.Host, isRedirected bool) {
+	e, d := a.exchange, a.exchange.dispatcher
+	d.loop.StopTimer(&a.timer)
+	a.triedHosts = append(a.triedHosts, host)
+	replicas := d.config.Table.ListReplicas(e.service)
+	open := d.ensureSession(host)
+	isOptimistic := d.loop.Now() < open.optimisticDeadline
+	isComplete := a.request.isEnded || a.request.head.Framing == session.BodyNone || a.request.head.Framing == session.BodyUpgrade
+	message := session.Acquire{
+		Service:        e.service,
+		Revision:       e.revision,
+		IsPreview:      e.isPreview,
+		IsFailover:     len(replicas) > 0 && host != replicas[0] && !d.checkUsable(replicas[0]),
+		IsRedirected:   isRedirected,
+		MayDeferLeased: isOptimistic && isComplete && !a.isAwaited,
+		RequestID:      e.id,
+	}
+	if message.IsFailover {
+		d.counters.failovers++
+	}
+	open.addExchange(e)
+	e.stream = open.client.Open(&message, (*streamHandler)(e))
+	if isOptimistic {
+		a.sendRequest()
+	}
+}
+
+func (a *admission) sendRequest() {
+	a.exchange.isSent = true
+	a.isStreamBlocked = !a.request.writeTo(a.exchange.stream)
+}
+
+func (a *admission) handleLease(leased *session.Leased) {
+	e, d := a.exchange, a.exchange.dispatcher
+	d.loop.StopTimer(&a.timer)
+	d.updateSpread(e.service, leased.Holders)
+	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
+	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
+	a.lease = gateway.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
+	if !e.isSent {
+		a.sendRequest()
+	}
+	e.client.OnLeased()
+	a.releaseBuffer()
+	a.resumeBody()
+}
+
+func (a *admission) handleRejection(rejection *session.Rejection) {
+	e := a.exchange
+	e.isSent = false
+	e.closeStream()
+	if rejection.Code != failure.Unavailable { // which is retried in further rounds
+		a.refusalCode, a.retryDelay = rejection.Code, rejection.RetryAfter
+	}
+	if len(rejection.Holders) > 0 {
+		a.hints = rejection.Holders
+	}
+	switch retry := rejection.Retry; {
+	case a.request.isDropped:
+	case retry == session.RetryHere && a.sameHostRetries < maxSameHostRetries:
+		a.sameHostRetries++
+		a.triedHosts = a.triedHosts[:len(a.triedHosts)-1]
+		fallthrough
+	case retry == session.RetryElsewhere || retry == session.RetryAfterRefresh:
+		a.tryNextHost()
+		return
+	}
+	e.refuse(rejection.Code, rejection.RetryAfter)
+}
+
+// handleSilence fails over if the request has not been sent.
+func (e *Exchange) handleSilence() {
+	if e.isSent {
+		return
+	}
+	a := e.admission
+	if host, isRedirected := a.selectHost(); host != nil && a.roundDelay == 0 {
+		e.closeStream()
+		a.acquire(host, isRedirected)
+		return
+	}
+	a.scheduleRound(silenceGracePeriod)
+}
+
+func (a *admission) scheduleRound(minDelay time.Duration) {
+	a.roundDelay = min(max(2*a.roundDelay, minRoundDelay), maxRoundDelay)
+	a.exchange.dispatcher.loop.StartTimer(&a.timer, max(a.roundDelay, minDelay), a)
+}
+
+// OnTimer starts the next round, which sees the current shard map.
+func (a *admission) OnTimer() {
+	e, d := a.exchange, a.exchange.dispatcher
+	if e.stream != nil && !e.session.client.IsSilent() {
+		return
+	}
+	e.closeStream()
+	if d.loop.Now()+a.roundDelay > e.startTime+d.config.FailoverTimeout {
+		e.refuse(cmp.Or(a.refusalCode, failure.Unavailable), a.retryDelay)
+		return
+	}
+	a.triedHosts = a.triedHosts[:0]
+	a.tryNextHost()
+}
+
+func (a *admission) writeBody(data []byte) (mayContinue bool) {
+	e := a.exchange
+	if e.isSent && a.request.body.Len()+len(data) > maxHeldBodySize {
+		a.request.drop()
+	} else if !a.request.isDropped {
+		a.request.body.Append(data)
+	}
+	if e.isSent {
+		a.isStreamBlocked = !e.stream.Write(data)
+	}
+	a.isClientPaused = !a.acceptsBody()
+	return !a.isClientPaused
+}
+
+func (a *admission) acceptsBody() bool {
+	if hasLease := a.exchange.isSent && a.reservedSize == 0; hasLease {
+		return !a.isStreamBlocked
+	}
+	return a.request.body.Len() < pauseThreshold
+}
+
+func (a *admission) resumeBody() {
+	if a.isClientPaused && a.acceptsBody() {
+		a.isClientPaused = false
+		a.exchange.client.OnWritable()
+	}
+}

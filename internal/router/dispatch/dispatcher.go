@@ -1,0 +1,153 @@
+// Package dispatch is the admission path that every client protocol shares. An
+// Exchange holds one request in the activator buffer, finds a host that grants
+// it a lease, and relays it over a session, at most once.
+//
+// Each event loop has one Dispatcher with its own sessions, so a request runs
+// on one loop from start to end. Methods must be called on that loop unless
+// they say otherwise.
+package dispatch
+
+import (
+	"context"
+	"crypto/tls"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/accesslog"
+	"cirrus.example/cirrus/internal/router/activator"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/session"
+)
+
+const maintenanceInterval = time.Second
+
+// Config is shared by the dispatchers of one router.
+type Config struct {
+	Table  *routing.Table
+	Buffer *activator.Buffer
+	// AccessLog may be nil.
+	AccessLog *accesslog.Log
+	Hello     session.Hello
+	// GetHostTLS returns the client configuration that verifies the named host.
+	GetHostTLS func(hostName string) *tls.Config
+	// RecordLostRequest is told of each sent request that ends in the router
+	// while its host is unresponsive, and so may still run there.
+	RecordLostRequest func(hostName, service string)
+	// SessionBudget is how many sessions stay open ahead of need. Every host gets
+	// at least one, and at most one per loop.
+	SessionBudget int
+	// FailoverTimeout is how long a request waits while no host can admit it.
+	FailoverTimeout time.Duration
+	SessionTimeouts session.Timeouts
+}
+
+// Group has one Dispatcher per event loop. It is safe for concurrent use.
+type Group struct {
+	config          Config
+	dispatchers     []*Dispatcher
+	connectionCount atomic.Uint64
+}
+
+// NewGroup starts a dispatcher on each of loops. They stop with their loops.
+func NewGroup(loops []*reactor.Loop, config Config) *Group {
+	group := &Group{config: config}
+	for _, loop := range loops {
+		group.dispatchers = append(group.dispatchers, &Dispatcher{
+			group:    group,
+			config:   &group.config,
+			loop:     loop,
+			sessions: map[*hostSession]struct{}{},
+			spreads:  map[string]*spread{},
+		})
+	}
+	group.RefreshSessions()
+	return group
+}
+
+// GetDispatcher returns the dispatcher of loop.
+func (g *Group) GetDispatcher(loop *reactor.Loop) *Dispatcher { return g.dispatchers[loop.Index()] }
+
+// RefreshSessions opens and closes sessions to match the table now, and not at the next periodic check.
+func (g *Group) RefreshSessions() {
+	for _, dispatcher := range g.dispatchers {
+		dispatcher.loop.Post(dispatcher.runMaintenance)
+	}
+}
+
+// CountRequests returns, by service, the requests that hold or await a lease on the named host.
+func (g *Group) CountRequests(ctx context.Context, hostName string) (map[string]uint32, error) {
+	counts := map[string]uint32{}
+	err := g.visitDispatchers(ctx, func(dispatcher *Dispatcher) {
+		for open := range dispatcher.sessions {
+			if open.host.Name == hostName {
+				for _, exchange := range open.exchanges {
+					counts[exchange.service]++
+				}
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return counts, nil
+}
+
+// visitDispatchers runs visit on each loop in turn. It must not be called on a loop.
+func (g *Group) visitDispatchers(ctx context.Context, visit func(*Dispatcher)) error {
+	for _, dispatcher := range g.dispatchers {
+		done := make(chan struct{})
+		if !dispatcher.loop.Post(func() { visit(dispatcher); close(done) }) {
+			return reactor.ErrStopped
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Dispatcher holds one loop's sessions, hints and counters.
+type Dispatcher struct {
+	group  *Group
+	config *Config
+	loop   *reactor.Loop
+	timer  reactor.Timer
+
+	hostStates []hostState               // by routing.Host.Index
+	sessions   map[*hostSession]struct{} // includes replaced sessions that still carry streams
+	spreads    map[string]*spread        // by service
+	counters   counters
+	load       loopLoad
+	headBuffer []byte // the response head being relayed
+}
+
+// GetLoop returns the dispatcher's loop. It is safe for concurrent use.
+func (d *Dispatcher) GetLoop() *reactor.Loop { return d.loop }
+
+// Resolve returns the route of a normalized host name. It is safe for concurrent use.
+func (d *Dispatcher) Resolve(hostName string) routing.Route { return d.config.Table.Resolve(hostName) }
+
+// RecordInvalidRequest counts and logs a request that is answered without an
+// Exchange, and returns an ID for it. request is nil if it could not be parsed.
+func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *gateway.Peer, refusal *gateway.Refusal) session.RequestID {
+	id := newRequestID()
+	d.counters.recordResponse(refusal.Status)
+	d.counters.invalidRequests++
+	if d.config.AccessLog != nil {
+		entry := accesslog.NewEntry(request, peer)
+		entry.RequestID, entry.Status, entry.Outcome = id, refusal.Status, refusal.Name
+		d.config.AccessLog.Record(entry)
+	}
+	return id
+}
+
+func (d *Dispatcher) runMaintenance() {
+	d.maintainSessions()
+	d.expireSpreads()
+	d.loop.StartTimer(&d.timer, maintenanceInterval, reactor.TimerFunc(d.runMaintenance))
+}

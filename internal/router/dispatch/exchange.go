@@ -1,0 +1,229 @@
+package dispatch
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/router/accesslog"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/session"
+)
+
+// Client is the client protocol's side of an Exchange. Exactly one of
+// OnResponseEnd, OnRefused and OnAborted is the last call, unless Cancel came
+// first. Only Start and RejectBody invoke a callback before they return.
+type Client interface {
+	// OnLeased reports that the revision is chosen, for Pins.Add. It may repeat.
+	OnLeased()
+	// OnWritable reports that WriteBody may be called again after it returned false.
+	OnWritable()
+	// OnResponseHead delivers each interim head, and then the final one with the
+	// platform's fields. head is valid only during the call.
+	OnResponseHead(head *session.ResponseHead)
+	// OnResponseData must take all of data, and call Consume once it is sent.
+	OnResponseData(data []byte)
+	OnResponseEnd(trailers []byte)
+	// OnRefused reports a failure before the final head.
+	OnRefused(refusal *gateway.Refusal)
+	// OnAborted reports a failure after the final head. The client must see an error.
+	OnAborted()
+}
+
+// Request is what a client protocol knows when a request head has arrived.
+type Request struct {
+	Head  *http1.Request
+	Peer  *gateway.Peer
+	Route routing.Route
+	// Revision is Pins.Get(Route).
+	Revision naming.Revision
+	// IsAwaited means that other requests wait for this one's OnLeased.
+	IsAwaited bool
+	// Refusal, if set, is the answer: the request waited for one that got it.
+	Refusal failure.Code
+}
+
+// Exchange is one request and its response. A client protocol embeds it, and
+// may reuse it after the last callback or Cancel.
+//
+// No replay: the request goes to another host only while isSent is false, which
+// means that no stream has carried its bytes, or that each one that did was
+// rejected. A rejection guarantees that no byte reached an instance.
+type Exchange struct {
+	dispatcher *Dispatcher
+	client     Client     // nil when the exchange is not active
+	admission  *admission // nil after the final response head
+	session    *hostSession
+	stream     *session.ClientStream
+	logEntry   *accesslog.Entry // nil without an access log
+
+	id           session.RequestID
+	service      string
+	revision     naming.Revision // pinned, previewed or leased
+	startTime    time.Duration
+	sessionIndex int32
+
+	isPreview   bool
+	isSent      bool
+	shouldClose bool
+}
+
+// Begin copies the request head. The caller then passes any part of the body
+// that it already has, and calls Start.
+func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client) {
+	*e = Exchange{
+		dispatcher: dispatcher,
+		client:     client,
+		id:         newRequestID(),
+		service:    request.Route.Service,
+		revision:   request.Revision,
+		startTime:  dispatcher.loop.Now(),
+		isPreview:  request.Route.Preview != 0,
+	}
+	e.admission = newAdmission(e, request)
+	dispatcher.counters.openRequests++
+	if dispatcher.config.AccessLog != nil {
+		e.logEntry = accesslog.NewEntry(request.Head, request.Peer)
+	}
+}
+
+// Start looks for a host.
+func (e *Exchange) Start() {
+	switch {
+	case e.admission.refusalCode != failure.None:
+		e.refuse(e.admission.refusalCode, 0)
+	case !e.dispatcher.config.Table.IsLoaded():
+		e.refuse(failure.Unavailable, 0)
+	case e.service == "":
+		e.refuse(failure.ServiceNotFound, 0)
+	default:
+		e.admission.tryNextHost()
+	}
+}
+
+// WriteBody takes all of data. If it returns false, the caller must stop reading
+// from its client, after the input at hand (at most reactor.ReadSize bytes), until OnWritable.
+func (e *Exchange) WriteBody(data []byte) (mayContinue bool) {
+	e.dispatcher.counters.requestBytes += uint64(len(data))
+	if e.logEntry != nil {
+		e.logEntry.RequestBytes += int64(len(data))
+	}
+	if e.admission != nil {
+		return e.admission.writeBody(data)
+	}
+	return e.stream.Write(data)
+}
+
+// EndBody completes a request that has a body, or half-closes an upgraded connection.
+func (e *Exchange) EndBody(trailers []byte) {
+	if e.admission != nil {
+		e.admission.request.end(trailers)
+	}
+	if e.isSent {
+		e.stream.End(trailers)
+	}
+}
+
+// Consume reports that byteCount bytes of OnResponseData have left the process.
+func (e *Exchange) Consume(byteCount int) {
+	if e.stream != nil {
+		e.stream.Consume(byteCount)
+	}
+}
+
+// Cancel ends an active exchange without a callback, and releases its lease.
+func (e *Exchange) Cancel() {
+	if e.IsActive() {
+		e.dispatcher.counters.canceledRequests++
+		e.finish("client_closed")
+	}
+}
+
+// RejectBody ends an active exchange whose request body is malformed or incomplete.
+func (e *Exchange) RejectBody(refusal gateway.Refusal) {
+	e.dispatcher.counters.invalidRequests++
+	if e.admission == nil {
+		e.finish(refusal.Name).OnAborted()
+		return
+	}
+	if e.isSent {
+		refusal.Delivery = failure.DeliveryUnknown
+	}
+	e.recordStatus(refusal.Status)
+	e.finish(refusal.Name).OnRefused(&refusal)
+}
+
+// IsActive reports whether the exchange has begun and has not ended.
+func (e *Exchange) IsActive() bool { return e.client != nil }
+
+// GetID returns the request ID.
+func (e *Exchange) GetID() *session.RequestID { return &e.id }
+
+// ShouldClose reports that the client connection must close after this response,
+// so that the client's next request reaches the current revision.
+func (e *Exchange) ShouldClose() bool { return e.shouldClose }
+
+func (e *Exchange) refuse(code failure.Code, retryDelay time.Duration) {
+	// A refusal does not say whether the revision is superseded. Closing keeps a
+	// connection from staying pinned to a broken revision after a deploy fixes it.
+	if e.revision != 0 && !e.isPreview && code != failure.ConcurrencyLimit && code != failure.QueueFull {
+		e.shouldClose = true
+	}
+	refusal := gateway.NewRefusal(code)
+	refusal.RetryDelay = retryDelay
+	e.recordStatus(refusal.Status)
+	e.dispatcher.counters.recordFailure(code)
+	e.finish(refusal.Name).OnRefused(&refusal)
+}
+
+func (e *Exchange) recordStatus(status int) {
+	e.dispatcher.counters.recordResponse(status)
+	if e.logEntry != nil {
+		e.logEntry.Status = status
+	}
+}
+
+// finish releases everything and returns the client, for the last callback.
+func (e *Exchange) finish(outcome string) Client {
+	e.closeStream()
+	e.endAdmission()
+	e.dispatcher.counters.openRequests--
+	if entry := e.logEntry; entry != nil {
+		entry.RequestID, entry.Service, entry.Outcome = e.id, e.service, outcome
+		entry.Duration = e.dispatcher.loop.Now() - e.startTime
+		e.dispatcher.config.AccessLog.Record(entry)
+	}
+	client := e.client
+	e.client, e.logEntry = nil, nil
+	return client
+}
+
+// closeStream resets the stream, if there is one and it has not ended.
+func (e *Exchange) closeStream() {
+	if e.stream == nil {
+		return
+	}
+	if e.session.client.IsSilent() && !e.session.isClosed {
+		e.session.recordLostRequest(e)
+	}
+	e.stream.Reset()
+	e.stream = nil
+	e.session.removeExchange(e)
+}
+
+func (e *Exchange) endAdmission() {
+	if e.admission != nil {
+		e.admission.recycle()
+		e.admission = nil
+	}
+}
+
+func newRequestID() (id session.RequestID) {
+	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
+	binary.LittleEndian.PutUint64(id[8:], rand.Uint64())
+	return id
+}

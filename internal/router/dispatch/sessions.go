@@ -1,0 +1,166 @@
+package dispatch
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"slices"
+	"syscall"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/session"
+)
+
+const (
+	// minRedialInterval limits the dials that requests trigger for an unreachable host.
+	minRedialInterval = 100 * time.Millisecond
+	// extraSessionIdleTimeout closes a session that was opened beyond Config.SessionBudget.
+	extraSessionIdleTimeout = time.Minute
+)
+
+// hostState is what one loop knows about one host.
+type hostState struct {
+	session *hostSession // takes new requests; nil if there is none
+	// redialTime is zero unless the last session failed and no later one has connected.
+	redialTime time.Duration
+}
+
+// hostSession is a session with the exchanges that have a stream on it.
+type hostSession struct {
+	dispatcher *Dispatcher
+	host       *routing.Host
+	record     *clusterv1.NodeRecord // as it was when the session was dialed
+	client     *session.Client
+	exchanges  []*Exchange // indexed by Exchange.sessionIndex
+
+	lastOpenTime time.Duration
+	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
+	optimisticDeadline time.Duration
+	isDraining         bool
+	isClosed           bool
+}
+
+// getHostState also forgets a session that leads to an earlier incarnation of
+// host: after a power loss, nothing else shows at once that it is dead.
+func (d *Dispatcher) getHostState(host *routing.Host) *hostState {
+	for len(d.hostStates) <= host.Index {
+		d.hostStates = append(d.hostStates, hostState{})
+	}
+	state := &d.hostStates[host.Index]
+	if state.session != nil && state.session.record.GetIncarnation() != host.GetRecord().GetIncarnation() {
+		*state = hostState{}
+	}
+	return state
+}
+
+// ensureSession returns the session to host, which may still be connecting.
+func (d *Dispatcher) ensureSession(host *routing.Host) *hostSession {
+	state := d.getHostState(host)
+	if state.session == nil {
+		dialed := &hostSession{dispatcher: d, host: host, record: host.GetRecord(), lastOpenTime: d.loop.Now()}
+		dialed.client = session.Dial(d.loop, session.ClientConfig{
+			Address:  dialed.record.GetSessionAddress(),
+			TLS:      d.config.GetHostTLS(host.Name),
+			Hello:    d.config.Hello,
+			Timeouts: d.config.SessionTimeouts,
+		}, dialed)
+		state.session, d.sessions[dialed] = dialed, struct{}{}
+	}
+	return state.session
+}
+
+// checkUsable reports whether a new request may go to host. For a host that was
+// unreachable it starts a dial in the background, on which no request waits.
+func (d *Dispatcher) checkUsable(host *routing.Host) bool {
+	if !host.IsAdmitting() {
+		return false
+	}
+	state := d.getHostState(host)
+	if state.redialTime == 0 {
+		return state.session == nil || !state.session.client.IsSilent()
+	}
+	if d.loop.Now() >= state.redialTime {
+		d.ensureSession(host)
+	}
+	return false
+}
+
+func (d *Dispatcher) maintainSessions() {
+	for _, host := range d.config.Table.ListHosts() {
+		if d.keepsSession(host) {
+			d.ensureSession(host)
+		}
+	}
+	for open := range d.sessions {
+		isReplaced := d.getHostState(open.host).session != open
+		isSurplus := !d.keepsSession(open.host) && d.loop.Now()-open.lastOpenTime > extraSessionIdleTimeout
+		if len(open.exchanges) == 0 && (isReplaced || isSurplus) {
+			d.removeSession(open, 0)
+			open.client.Close()
+		}
+	}
+}
+
+// removeSession reports whether the host was reachable through removed until now.
+func (d *Dispatcher) removeSession(removed *hostSession, redialTime time.Duration) (wasReachable bool) {
+	delete(d.sessions, removed)
+	state := d.getHostState(removed.host)
+	if state.session != removed {
+		return false
+	}
+	wasReachable = state.redialTime == 0
+	*state = hostState{redialTime: redialTime}
+	return wasReachable
+}
+
+func (s *hostSession) addExchange(exchange *Exchange) {
+	exchange.session, exchange.sessionIndex = s, int32(len(s.exchanges))
+	s.exchanges = append(s.exchanges, exchange)
+	s.lastOpenTime = s.dispatcher.loop.Now()
+}
+
+func (s *hostSession) removeExchange(exchange *Exchange) {
+	lastIndex := len(s.exchanges) - 1
+	last := s.exchanges[lastIndex]
+	s.exchanges[exchange.sessionIndex], last.sessionIndex = last, exchange.sessionIndex
+	s.exchanges[lastIndex] = nil
+	s.exchanges, exchange.session = s.exchanges[:lastIndex], nil
+}
+
+func (s *hostSession) recordLostRequest(exchange *Exchange) {
+	if exchange.isSent {
+		s.dispatcher.config.RecordLostRequest(s.host.Name, exchange.service)
+	}
+}
+
+func (s *hostSession) OnConnected(session.Hello) {
+	if state := s.dispatcher.getHostState(s.host); state.session == s {
+		state.redialTime = 0
+	}
+}
+
+func (s *hostSession) OnSilent() {
+	s.dispatcher.counters.silences++
+	for _, exchange := range slices.Clone(s.exchanges) {
+		exchange.handleSilence()
+	}
+}
+
+func (s *hostSession) OnResponsive() {}
+
+func (s *hostSession) OnDrain() { s.isDraining = true }
+
+func (s *hostSession) OnClosed(err error) {
+	d := s.dispatcher
+	s.isClosed = true
+	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getSessionRank(s.host) == 0) {
+		slog.Info("session ended", "host", s.host.Name, "open_requests", len(s.exchanges), "error", err)
+	}
+	if isClosedByHost := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); !isClosedByHost {
+		for _, exchange := range s.exchanges {
+			s.recordLostRequest(exchange)
+		}
+	}
+}

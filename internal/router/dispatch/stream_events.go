@@ -1,0 +1,66 @@
+package dispatch
+
+import (
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/session"
+)
+
+// streamHandler is an Exchange in its role as session.ClientStreamHandler.
+type streamHandler Exchange
+
+func (h *streamHandler) OnLeased(leased *session.Leased) { h.admission.handleLease(leased) }
+
+func (h *streamHandler) OnRejected(rejection *session.Rejection) {
+	h.admission.handleRejection(rejection)
+}
+
+func (h *streamHandler) OnHead(head *session.ResponseHead) {
+	e, d := (*Exchange)(h), h.dispatcher
+	if !head.IsInterim() {
+		lease := &e.admission.lease
+		d.counters.recordLatency(d.loop.Now()-e.startTime, lease.WakeDuration > 0)
+		e.recordStatus(head.Status)
+		if e.logEntry != nil {
+			e.logEntry.Lease = *lease
+		}
+		d.headBuffer = lease.AppendFields(append(d.headBuffer[:0], head.Text...), &e.id)
+		head.Text = d.headBuffer
+		e.endAdmission()
+	}
+	e.client.OnResponseHead(head)
+}
+
+func (h *streamHandler) OnData(data []byte) {
+	h.dispatcher.counters.responseBytes += uint64(len(data))
+	if h.logEntry != nil {
+		h.logEntry.ResponseBytes += int64(len(data))
+	}
+	h.client.OnResponseData(data)
+}
+
+func (h *streamHandler) OnEnd(trailers []byte) {
+	(*Exchange)(h).finish("complete").OnResponseEnd(trailers)
+}
+
+func (h *streamHandler) OnWritable() {
+	if h.admission == nil {
+		h.client.OnWritable()
+		return
+	}
+	h.admission.isStreamBlocked = false
+	h.admission.resumeBody()
+}
+
+func (h *streamHandler) OnReset(code failure.Code) {
+	switch e := (*Exchange)(h); {
+	case e.admission == nil:
+		e.dispatcher.counters.recordFailure(code)
+		e.finish(code.Describe().Name).OnAborted()
+	case !e.isSent && code != failure.DeadlineExceeded:
+		e.admission.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
+	case code.Describe().Delivery == failure.DeliveryNone:
+		e.refuse(failure.HostLost, 0) // only a rejection proves that nothing was delivered
+	default:
+		e.refuse(code, 0)
+	}
+}

@@ -1,0 +1,223 @@
+package http1server
+
+import (
+	"net/http"
+	"time"
+
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/gateway"
+)
+
+const (
+	// firstRequestTimeout replaces Config.IdleTimeout until a connection's first byte.
+	firstRequestTimeout = time.Minute
+	// drainIdleTimeout lets a request that is already on its way get a response.
+	drainIdleTimeout = time.Second
+	// After a response, unread input is discarded until it pauses for
+	// lingerTimeout, and for at most maxLingerDuration. Closing earlier would
+	// reset the connection, and the client could lose the response.
+	lingerTimeout     = 5 * time.Second
+	maxLingerDuration = 30 * time.Second
+	// halfCloseTimeout is explained at OnHangup.
+	halfCloseTimeout = 50 * time.Millisecond
+)
+
+// state is the phase of a connection. The exchange is active from
+// stateAwaitingResponse to stateTunnel, and the timer in every other open state.
+type state uint8
+
+const (
+	stateNew              state = iota // no byte received
+	stateIdle                          // between requests
+	statePartialHead                   // part of a request head received
+	stateAwaitingResponse              // no final response head written
+	stateResponding                    // relaying the response body
+	stateTunnel                        // relaying raw bytes after a 101 response
+	stateDiscardingBody                // the response ended before the request body did
+	stateClosing                       // sending the remaining output and discarding input
+	stateDetached                      // closed, handed over, or moving to another loop
+)
+
+type responseFraming uint8
+
+const (
+	framingIdentity responseFraming = iota
+	framingChunked
+	framingCloseDelimited
+)
+
+// connection is one client connection. It implements reactor.Handler and dispatch.Client.
+type connection struct {
+	worker   *worker
+	conn     *reactor.Conn
+	timer    reactor.Timer
+	peer     gateway.Peer
+	pins     dispatch.Pins
+	exchange dispatch.Exchange
+	body     http1.BodyDecoder
+
+	// authority is the last Host field, and hostName its normalized form.
+	authority, hostName string
+	lingerDeadline      time.Duration
+	partialHeadLength   int32
+	unconsumedBytes     int32 // response bytes not yet reported to the exchange
+
+	state       state
+	framing     responseFraming
+	request     requestFlags
+	hasRequests bool
+	hasMoved    bool // to this loop, for the request being parsed
+	isEOF       bool
+	isProbeSent bool // the first byte of the next response head has been written
+}
+
+// requestFlags are the properties of the current request that its response depends on.
+type requestFlags struct {
+	isHTTP10         bool
+	isHead           bool
+	isLast           bool // the client sends no request after it
+	awaitsContinue   bool
+	closesConnection bool
+}
+
+// attach puts the connection on a worker's loop. conn is nil if that failed.
+func (c *connection) attach(owner *worker, conn *reactor.Conn) {
+	if conn == nil {
+		owner.server.config.OnClosed()
+		return
+	}
+	c.worker, c.conn = owner, conn
+	owner.connections[c] = struct{}{}
+	c.startIdleTimer()
+}
+
+func (c *connection) detach() {
+	c.state = stateDetached
+	c.worker.loop.StopTimer(&c.timer)
+	delete(c.worker.connections, c)
+}
+
+func (c *connection) startTimer(timeout time.Duration) {
+	c.worker.loop.StartTimer(&c.timer, timeout, c)
+}
+
+func (c *connection) startIdleTimer() {
+	switch server := c.worker.server; {
+	case server.isDraining.Load():
+		c.startTimer(drainIdleTimeout)
+	case c.state == stateNew:
+		c.startTimer(min(firstRequestTimeout, server.config.IdleTimeout))
+	default:
+		c.startTimer(server.config.IdleTimeout)
+	}
+}
+
+// startLingerTimer counts only once the output has drained, so that it cannot cut a slow download.
+func (c *connection) startLingerTimer() {
+	now := c.worker.loop.Now()
+	if c.conn.Buffered() > 0 {
+		c.startTimer(c.worker.server.config.IdleTimeout)
+		return
+	}
+	if c.lingerDeadline == 0 {
+		c.lingerDeadline = now + maxLingerDuration
+	}
+	c.startTimer(min(lingerTimeout, c.lingerDeadline-now))
+}
+
+func (c *connection) OnTimer() {
+	switch c.state {
+	case stateNew, stateIdle, stateDiscardingBody:
+		c.closeGracefully(false)
+	case statePartialHead:
+		c.refuseRequest(nil, gateway.NewInvalidRequest(http.StatusRequestTimeout,
+			"the request head was not complete within the header timeout of "+c.worker.server.config.HeaderTimeout.String()))
+	case stateClosing:
+		c.close()
+	default:
+		c.abort()
+	}
+}
+
+func (c *connection) OnDrained() {
+	if c.unconsumedBytes > 0 {
+		c.exchange.Consume(int(c.unconsumedBytes))
+		c.unconsumedBytes = 0
+	}
+	switch {
+	case c.state == stateIdle:
+		c.conn.ResumeRead()
+	case c.state == stateClosing && c.isEOF:
+		c.close()
+	case c.state == stateClosing || c.state == stateDiscardingBody:
+		c.startLingerTimer()
+	}
+}
+
+func (c *connection) OnEOF() {
+	switch c.isEOF = true; {
+	case c.state == stateTunnel:
+		c.exchange.EndBody(nil)
+	case !c.exchange.IsActive():
+		c.closeGracefully(false)
+	case !c.body.IsDone():
+		c.exchange.RejectBody(gateway.NewInvalidRequest(http.StatusBadRequest, "the connection ended before the request body did"))
+	default:
+		c.OnHangup()
+	}
+}
+
+// OnHangup handles a FIN during a request. It comes both from a client that has
+// gone, whose lease must be released now, and from one that half-closed and
+// still reads. Only a write tells them apart: a closed socket answers with a
+// reset. Before a response, that write is the first byte of its status line.
+// During one it is the app's next data, and without any the client counts as gone.
+func (c *connection) OnHangup() {
+	switch {
+	case c.state == stateAwaitingResponse && !c.isProbeSent:
+		c.isProbeSent = true
+		c.writeString("H")
+	case c.state == stateResponding && c.conn.Buffered() == 0:
+		c.startTimer(halfCloseTimeout)
+	}
+}
+
+func (c *connection) OnError(error) { c.abort() }
+
+// closeGracefully closes the connection after its output. If expectsInput, it
+// also waits for the client's FIN.
+func (c *connection) closeGracefully(expectsInput bool) {
+	c.state, c.isEOF = stateClosing, c.isEOF || !expectsInput
+	if c.conn.Flush(); c.isEOF && c.conn.Buffered() == 0 {
+		c.close()
+		return
+	}
+	if !c.isEOF {
+		c.conn.CloseWrite()
+	}
+	c.conn.ResumeRead()
+	c.startLingerTimer()
+}
+
+// close ends the connection normally if all its output has been sent, and else resets it.
+func (c *connection) close() {
+	if c.conn.Buffered() == 0 {
+		if c.framing == framingCloseDelimited {
+			c.setResetOnClose(false)
+		}
+		c.conn.Close()
+	}
+	c.abort()
+}
+
+// abort resets the connection, unless it is closed already, and releases everything.
+func (c *connection) abort() {
+	c.conn.Abort()
+	c.exchange.Cancel()
+	c.detach()
+	c.worker.server.config.OnClosed()
+}
+
+func (c *connection) writeString(text string) { copy(c.conn.Extend(len(text)), text) }

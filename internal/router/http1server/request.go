@@ -1,0 +1,159 @@
+package http1server
+
+import (
+	"bytes"
+
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/routing"
+)
+
+// maxPipelinedOutput is the unsent output above which the next request waits.
+const maxPipelinedOutput = 64 << 10
+
+var http2Preface = []byte("PRI * HTTP/2.0\r\n")
+
+func (c *connection) OnData(data []byte) (consumed int) {
+	for consumed < len(data) {
+		// A count of zero means that c waits, or now belongs to another loop.
+		byteCount := c.consumeInput(data[consumed:])
+		if byteCount == 0 {
+			break
+		}
+		consumed += byteCount
+	}
+	return consumed
+}
+
+func (c *connection) consumeInput(data []byte) int {
+	switch {
+	case c.state == stateDetached:
+		return 0
+	case c.state == stateClosing:
+		c.startLingerTimer()
+		return len(data)
+	case !c.body.IsDone():
+		return c.readBody(data)
+	case c.exchange.IsActive() || c.conn.Buffered() > maxPipelinedOutput:
+		c.conn.PauseRead()
+		return 0
+	}
+	return c.readHead(data)
+}
+
+func (c *connection) readHead(data []byte) int {
+	if !c.hasRequests && !c.peer.IsTLS && bytes.HasPrefix(data, http2Preface) {
+		c.switchToHTTP2(data)
+		return 0
+	}
+	request := &c.worker.request
+	var headLength int
+	if c.state != statePartialHead || http1.NeedsParse(data, int(c.partialHeadLength)) {
+		var err error
+		if headLength, err = request.Parse(data); err != nil {
+			c.refuseRequest(nil, gateway.DescribeParseError(err))
+			return len(data)
+		}
+	}
+	if headLength == 0 {
+		if c.partialHeadLength = int32(len(data)); c.state != statePartialHead {
+			c.state = statePartialHead
+			c.startTimer(c.worker.server.config.HeaderTimeout)
+		}
+		return 0
+	}
+	if refusal := gateway.CheckMaxForwards(request); refusal != nil {
+		c.refuseRequest(request, *refusal)
+		return len(data)
+	}
+	if c.authority != string(request.Host) {
+		c.authority = string(request.Host)
+		c.hostName = routing.NormalizeHost(c.authority)
+	}
+	route := c.worker.dispatcher.Resolve(c.hostName)
+	if target := c.worker.dispatcher.SelectDispatcher(route.Service); target != c.worker.dispatcher && !c.hasMoved {
+		c.moveTo(target.GetLoop())
+		return 0
+	}
+	return headLength + c.startExchange(request, route, data[headLength:])
+}
+
+// startExchange returns how many bytes of input belong to the request's body.
+func (c *connection) startExchange(request *http1.Request, route routing.Route, input []byte) int {
+	c.worker.loop.StopTimer(&c.timer)
+	c.state, c.hasRequests, c.hasMoved, c.lingerDeadline = stateAwaitingResponse, true, false, 0
+	c.body = request.NewBodyDecoder()
+	c.request = requestFlags{
+		isHTTP10:       request.MinorVersion == 0,
+		isHead:         request.IsHead(),
+		isLast:         request.Close,
+		awaitsContinue: request.ExpectContinue,
+	}
+	c.exchange.Begin(c.worker.dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route)}, c)
+	consumed := 0
+	if request.HasBody() {
+		consumed = c.readBody(input)
+	}
+	if c.exchange.IsActive() {
+		c.exchange.Start()
+	}
+	return consumed
+}
+
+func (c *connection) readBody(data []byte) (consumed int) {
+	for consumed < len(data) && !c.body.IsDone() {
+		payload, byteCount, err := c.body.Decode(data[consumed:])
+		consumed += byteCount
+		switch {
+		case err != nil && c.exchange.IsActive():
+			c.exchange.RejectBody(gateway.DescribeParseError(err))
+			return len(data)
+		case err != nil:
+			c.closeGracefully(true)
+			return len(data)
+		case len(payload) > 0 && c.exchange.IsActive() && !c.exchange.WriteBody(payload):
+			c.conn.PauseRead()
+		}
+	}
+	switch {
+	case c.state == stateDiscardingBody:
+		c.awaitNextRequest()
+	case c.body.IsDone():
+		c.exchange.EndBody(c.body.Trailers())
+	}
+	return consumed
+}
+
+func (c *connection) awaitNextRequest() {
+	c.conn.ResumeRead()
+	if c.body.IsDone() {
+		c.state = stateIdle
+		c.startIdleTimer()
+	} else {
+		c.state = stateDiscardingBody
+		c.startLingerTimer()
+	}
+}
+
+// moveTo transfers the connection to loop, which parses the request head again.
+func (c *connection) moveTo(loop *reactor.Loop) {
+	c.detach()
+	target := c.worker.server.workers[loop.Index()]
+	c.conn.MoveTo(loop, func(moved *reactor.Conn) {
+		c.state, c.hasMoved = stateIdle, true
+		c.attach(target, moved)
+	})
+}
+
+func (c *connection) switchToHTTP2(input []byte) {
+	input = bytes.Clone(input)
+	conn, err := c.conn.Detach()
+	if err != nil {
+		c.abort()
+		return
+	}
+	c.detach()
+	go c.worker.server.config.ServeHTTP2(conn, input, c.peer)
+}

@@ -1,0 +1,134 @@
+package http1server
+
+import (
+	"net/http"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/session"
+)
+
+func (c *connection) OnLeased() { c.pins.Add(&c.exchange) }
+
+func (c *connection) OnWritable() { c.conn.ResumeRead() }
+
+func (c *connection) OnResponseHead(head *session.ResponseHead) {
+	switch {
+	case head.Status == http.StatusSwitchingProtocols:
+		c.writeHeadText(head.Text)
+		c.startTunnel()
+	case !head.IsInterim():
+		c.writeHeadText(head.Text)
+		c.writeFramingFields(head.BodyLength)
+	case c.request.isHTTP10:
+		return
+	default:
+		c.writeHeadText(head.Text)
+		c.request.awaitsContinue = c.request.awaitsContinue && head.Status != http.StatusContinue
+	}
+	c.writeString("\r\n")
+}
+
+func (c *connection) writeHeadText(text []byte) {
+	if c.isProbeSent {
+		c.isProbeSent, text = false, text[1:]
+	}
+	c.conn.Write(text)
+}
+
+func (c *connection) startTunnel() {
+	c.state, c.framing, c.body = stateTunnel, framingIdentity, http1.NewCloseDelimitedDecoder()
+	c.request.closesConnection = true
+	c.conn.ResumeRead()
+	if c.isEOF {
+		c.exchange.EndBody(nil)
+	}
+}
+
+func (c *connection) writeFramingFields(bodyLength int64) {
+	c.state, c.framing = stateResponding, framingIdentity
+	switch {
+	case bodyLength != session.UnknownLength:
+	case c.request.isHTTP10:
+		c.framing = framingCloseDelimited
+		c.setResetOnClose(true)
+	default:
+		c.framing = framingChunked
+		c.writeString("Transfer-Encoding: chunked\r\n")
+	}
+	if c.request.closesConnection = c.shouldCloseAfterResponse(); c.request.closesConnection {
+		c.writeString("Connection: close\r\n")
+	} else if c.request.isHTTP10 {
+		c.writeString("Connection: keep-alive\r\n")
+	}
+}
+
+func (c *connection) shouldCloseAfterResponse() bool {
+	// A client that got no 100 response may or may not send its body.
+	isBodyUncertain := c.request.awaitsContinue && !c.body.IsDone()
+	return c.request.closesConnection || c.request.isLast || isBodyUncertain || c.framing == framingCloseDelimited ||
+		c.exchange.ShouldClose() || c.pins.IsFull() || c.worker.server.isDraining.Load()
+}
+
+// setResetOnClose has the kernel reset the connection if this process dies. Its
+// usual FIN would make a truncated close-delimited body look complete.
+func (c *connection) setResetOnClose(isEnabled bool) {
+	var linger unix.Linger
+	if isEnabled {
+		linger.Onoff = 1
+	}
+	_ = unix.SetsockoptLinger(c.conn.FD(), unix.SOL_SOCKET, unix.SO_LINGER, &linger) // fails only for a closed socket
+}
+
+func (c *connection) OnResponseData(data []byte) {
+	c.worker.loop.StopTimer(&c.timer)
+	c.unconsumedBytes += int32(len(data))
+	if c.framing != framingChunked {
+		c.conn.Write(data)
+	} else if len(data) > 0 {
+		c.conn.Write(http1.AppendChunkSize(c.worker.scratch, len(data)))
+		c.conn.Write(data)
+		c.writeString("\r\n")
+	}
+}
+
+func (c *connection) OnResponseEnd(trailers []byte) {
+	if c.framing == framingChunked {
+		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))
+	}
+	c.unconsumedBytes = 0
+	if c.request.closesConnection || c.isEOF {
+		c.closeGracefully(!c.request.isLast || !c.body.IsDone() || c.conn.HasPendingInput())
+	} else {
+		c.awaitNextRequest()
+	}
+}
+
+func (c *connection) OnAborted() {
+	// A client that saw no response byte on a reused connection would send its request again.
+	c.conn.Flush()
+	c.abort()
+}
+
+func (c *connection) OnRefused(refusal *gateway.Refusal) {
+	c.request.closesConnection = !c.body.IsDone()
+	c.writeRefusal(refusal, c.exchange.GetID())
+}
+
+// refuseRequest answers a request that gets no exchange. request is nil if it could not be parsed.
+func (c *connection) refuseRequest(request *http1.Request, refusal gateway.Refusal) {
+	id := c.worker.dispatcher.RecordInvalidRequest(request, &c.peer, &refusal)
+	c.request = requestFlags{closesConnection: true}
+	c.writeRefusal(&refusal, &id)
+}
+
+func (c *connection) writeRefusal(refusal *gateway.Refusal, id *session.RequestID) {
+	head, body := refusal.Format(id)
+	c.OnResponseHead(head)
+	if !c.request.isHead {
+		c.conn.Write(body)
+	}
+	c.OnResponseEnd(nil)
+}

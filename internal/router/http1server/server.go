@@ -1,0 +1,85 @@
+// Package http1server serves HTTP/1.0, HTTP/1.1 and upgraded connections on
+// event loops. An idle connection or stream has no goroutine and no buffer.
+package http1server
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/gateway"
+)
+
+// Config configures a Server. No timeout applies while a request has a lease.
+type Config struct {
+	Dispatchers *dispatch.Group
+	// HeaderTimeout runs from the first byte of a request head to its last.
+	HeaderTimeout time.Duration
+	// IdleTimeout closes a connection that has no request.
+	IdleTimeout time.Duration
+	// ServeHTTP2 takes over a connection that starts with the HTTP/2 preface.
+	// input holds the bytes already read. It runs on its own goroutine.
+	ServeHTTP2 func(conn net.Conn, input []byte, peer gateway.Peer)
+	// OnClosed is called once for each connection that ServeHTTP2 does not take.
+	OnClosed func()
+}
+
+// Server serves connections on every loop of a group. It is safe for concurrent use.
+type Server struct {
+	config     Config
+	workers    []*worker
+	isDraining atomic.Bool
+}
+
+// worker is the part of a Server that belongs to one loop.
+type worker struct {
+	server      *Server
+	loop        *reactor.Loop
+	dispatcher  *dispatch.Dispatcher
+	connections map[*connection]struct{}
+	// request and scratch are valid during one callback.
+	request http1.Request
+	scratch []byte
+}
+
+// New returns a server for connections on loops.
+func New(loops []*reactor.Loop, config Config) *Server {
+	server := &Server{config: config}
+	for _, loop := range loops {
+		server.workers = append(server.workers, &worker{
+			server:      server,
+			loop:        loop,
+			dispatcher:  config.Dispatchers.GetDispatcher(loop),
+			connections: map[*connection]struct{}{},
+			scratch:     make([]byte, 0, 64),
+		})
+	}
+	return server
+}
+
+// Serve calls adopt on loop, and serves the connection that it returns. It
+// returns false if the loop has stopped.
+func (s *Server) Serve(loop *reactor.Loop, peer gateway.Peer, adopt func(reactor.Handler) (*reactor.Conn, error)) bool {
+	return loop.Post(func() {
+		served := &connection{peer: peer, state: stateNew}
+		conn, _ := adopt(served) // on an error, adopt has closed the socket
+		served.attach(s.workers[loop.Index()], conn)
+	})
+}
+
+// Drain closes each connection once it has no open request. It does not wait.
+func (s *Server) Drain() {
+	s.isDraining.Store(true)
+	for _, worker := range s.workers {
+		worker.loop.Post(func() {
+			for open := range worker.connections {
+				if open.state == stateNew || open.state == stateIdle {
+					open.startIdleTimer()
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,146 @@
+// Package ingress accepts client connections. It reads the PROXY header,
+// completes the TLS handshake, and passes each connection to the server of its
+// HTTP version.
+package ingress
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/http1server"
+	"cirrus.example/cirrus/internal/router/http2server"
+)
+
+// Options are the settings that an operator chooses.
+type Options struct {
+	// HeaderTimeout bounds the PROXY header with the TLS handshake, and each request head.
+	HeaderTimeout time.Duration
+	// IdleTimeout closes a connection that has no request.
+	IdleTimeout time.Duration
+	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
+	TrustedProxies []netip.Prefix
+	// ProxyProtocol requires a PROXY header on connections from TrustedProxies.
+	ProxyProtocol bool
+}
+
+// Validate reports options that cannot work.
+func (o *Options) Validate() error {
+	if o.HeaderTimeout <= 0 || o.IdleTimeout <= 0 {
+		return fmt.Errorf("--header-timeout %v and --keep-alive-timeout %v must be positive", o.HeaderTimeout, o.IdleTimeout)
+	}
+	if o.ProxyProtocol && len(o.TrustedProxies) == 0 {
+		return errors.New("--proxy-protocol needs --trusted-proxies to list the addresses of the load balancers")
+	}
+	return nil
+}
+
+func (o *Options) isTrusted(address netip.Addr) bool {
+	return slices.ContainsFunc(o.TrustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
+}
+
+// Config configures an Ingress.
+type Config struct {
+	Options
+	Loops       *reactor.Group
+	Dispatchers *dispatch.Group
+	Connections *ConnectionCounter
+	TLS         *tls.Config
+}
+
+// Ingress serves client connections from Start until Drain.
+type Ingress struct {
+	config      Config
+	http1Server *http1server.Server
+	http2Server *http2server.Server
+	acceptLoop  *reactor.Loop
+	listeners   []*reactor.Listener // belongs to acceptLoop
+}
+
+// Start takes ownership of listeners. When ctx ends, the connections that are
+// not on an event loop are aborted.
+func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
+	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
+	i.http2Server = http2server.New(http2server.Config{HeaderTimeout: config.HeaderTimeout, IdleTimeout: config.IdleTimeout, OnClosed: config.Connections.remove})
+	context.AfterFunc(ctx, i.http2Server.Close)
+	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
+		Dispatchers:   config.Dispatchers,
+		HeaderTimeout: config.HeaderTimeout,
+		IdleTimeout:   config.IdleTimeout,
+		ServeHTTP2:    i.serveHTTP2,
+		OnClosed:      config.Connections.remove,
+	})
+	result := make(chan error)
+	i.acceptLoop.Post(func() {
+		result <- errors.Join(i.listen(ctx, listeners.Plain, false), i.listen(ctx, listeners.TLS, true))
+	})
+	if err := <-result; err != nil {
+		i.Drain()
+		return nil, fmt.Errorf("accept client connections: %w", err)
+	}
+	return i, nil
+}
+
+// Drain closes the listeners, and each connection once it has no open request.
+// ConnectionCounter.WaitUntilEmpty waits for that.
+func (i *Ingress) Drain() {
+	closed := make(chan struct{})
+	i.acceptLoop.Post(func() {
+		for _, listener := range i.listeners {
+			listener.Close()
+		}
+		close(closed)
+	})
+	<-closed
+	i.http1Server.Drain()
+	i.http2Server.Drain()
+}
+
+func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool) error {
+	if listener == nil {
+		return nil
+	}
+	accepting, err := i.acceptLoop.Listen(listener, func(fd int, address netip.AddrPort) {
+		peer := gateway.Peer{Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
+		switch {
+		case !i.config.Connections.tryAdd():
+			refuseConnection(fd, isTLS)
+		case isTLS || i.config.ProxyProtocol && peer.IsTrusted:
+			go i.negotiate(ctx, fd, peer)
+		default:
+			i.servePlain(fd, peer)
+		}
+	})
+	if err == nil {
+		i.listeners = append(i.listeners, accepting)
+	}
+	return err
+}
+
+func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
+	loop := i.config.Dispatchers.SelectLoop()
+	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.Adopt(fd, handler) }) {
+		unix.Close(fd)
+	}
+}
+
+func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
+	loop := i.config.Dispatchers.SelectLoop()
+	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.AdoptTLS(conn, handler) }) {
+		conn.Close()
+	}
+}
+
+func (i *Ingress) serveHTTP2(conn net.Conn, input []byte, peer gateway.Peer) {
+	i.http2Server.Serve(conn, input, peer, i.config.Dispatchers.GetDispatcher(i.config.Dispatchers.SelectLoop()))
+}

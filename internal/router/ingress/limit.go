@@ -1,0 +1,85 @@
+package ingress
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/session"
+)
+
+// ConnectionCounter counts and limits a router's client connections, so that
+// descriptors remain for sessions and the witness. It is safe for concurrent use.
+type ConnectionCounter struct {
+	limit       int64
+	count       atomic.Int64
+	emptySignal chan struct{}
+	refused     prometheus.Counter
+}
+
+// NewConnectionCounter returns a counter with the given limit. Zero selects 80%
+// of the process's descriptor limit.
+func NewConnectionCounter(limit int64, metrics prometheus.Registerer) (*ConnectionCounter, error) {
+	var descriptors unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, fmt.Errorf("read RLIMIT_NOFILE: %w", err)
+	}
+	if limit < 0 || uint64(limit) >= descriptors.Cur {
+		return nil, fmt.Errorf("--max-connections %d must be positive and below the descriptor limit of %d", limit, descriptors.Cur)
+	}
+	if limit == 0 {
+		limit = int64(descriptors.Cur / 5 * 4)
+	}
+	factory := promauto.With(metrics)
+	counter := &ConnectionCounter{limit: limit, emptySignal: make(chan struct{}, 1)}
+	counter.refused = factory.NewCounter(prometheus.CounterOpts{Name: "cirrus_router_refused_connections_total", Help: "Client connections refused at the limit."})
+	factory.NewGauge(prometheus.GaugeOpts{Name: "cirrus_router_connection_limit", Help: "Limit on client connections."}).Set(float64(limit))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cirrus_router_connections", Help: "Open client connections."},
+		func() float64 { return float64(counter.GetCount()) })
+	return counter, nil
+}
+
+// GetCount returns the number of open connections.
+func (c *ConnectionCounter) GetCount() int64 { return c.count.Load() }
+
+// WaitUntilEmpty returns when no connection is open. Only one goroutine may wait.
+func (c *ConnectionCounter) WaitUntilEmpty() {
+	for c.GetCount() > 0 {
+		<-c.emptySignal
+	}
+}
+
+func (c *ConnectionCounter) tryAdd() bool {
+	if c.count.Add(1) <= c.limit {
+		return true
+	}
+	c.remove()
+	c.refused.Inc()
+	return false
+}
+
+func (c *ConnectionCounter) remove() {
+	if c.count.Add(-1) == 0 {
+		select {
+		case c.emptySignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// refuseConnection closes a connection above the limit at once. Without TLS it
+// first writes a 503, which may be lost if the client is still sending.
+func refuseConnection(fd int, isTLS bool) {
+	if !isTLS {
+		refusal := gateway.NewRefusal(failure.QueueFull)
+		refusal.Message = "the router is at its limit of client connections"
+		head, body := refusal.Format(&session.RequestID{})
+		_ = unix.Send(fd, fmt.Appendf(head.Text, "Connection: close\r\n\r\n%s", body), unix.MSG_NOSIGNAL)
+	}
+	unix.Close(fd)
+}

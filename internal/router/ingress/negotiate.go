@@ -1,0 +1,109 @@
+package ingress
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/pires/go-proxyproto"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/gateway"
+)
+
+// negotiate performs the blocking steps that precede HTTP, and hands the connection over.
+func (i *Ingress) negotiate(ctx context.Context, fd int, peer gateway.Peer) {
+	socket := os.NewFile(uintptr(fd), "client socket")
+	defer socket.Close()
+	if err := i.negotiateSocket(ctx, socket, fd, peer); err != nil {
+		slog.Debug("client connection failed before its first request", "client", peer.Address, "error", err)
+		i.config.Connections.remove()
+	}
+}
+
+// negotiateSocket hands over a duplicate of socket, whose descriptor is fd.
+func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, peer gateway.Peer) error {
+	deadline := time.Now().Add(i.config.HeaderTimeout)
+	if i.config.ProxyProtocol && peer.IsTrusted {
+		if err := socket.SetReadDeadline(deadline); err != nil {
+			return err
+		}
+		source, err := readProxyHeader(socket)
+		if err != nil {
+			return fmt.Errorf("read PROXY header: %w", err)
+		}
+		if source.IsValid() {
+			peer.Address, peer.IsTrusted = source, i.config.isTrusted(source)
+		}
+	}
+	if !peer.IsTLS {
+		duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+		if err == nil {
+			i.servePlain(duplicate, peer)
+		}
+		return err
+	}
+	conn, err := net.FileConn(socket)
+	if err != nil {
+		return err
+	}
+	socket.Close() // a slow handshake must not hold two descriptors
+	tlsConn := reactor.NewTLSServer(conn, i.config.TLS)
+	if err := errors.Join(conn.SetDeadline(deadline), tlsConn.HandshakeContext(ctx), conn.SetDeadline(time.Time{})); err != nil {
+		conn.Close()
+		return fmt.Errorf("TLS handshake: %w", err)
+	}
+	if tlsConn.ConnectionState().NegotiatedProtocol == "h2" {
+		i.serveHTTP2(tlsConn, nil, peer)
+	} else {
+		i.serveTLS(tlsConn, peer)
+	}
+	return nil
+}
+
+// readProxyHeader returns the client's address, which is invalid if the header
+// has none, as in a health check. It reads no byte beyond the header.
+func readProxyHeader(reader io.Reader) (netip.Addr, error) {
+	text, err := readProxyHeaderBytes(reader)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	header, err := proxyproto.Read(bufio.NewReaderSize(bytes.NewReader(text), len(text)))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	if source, _, ok := header.TCPAddrs(); ok && header.Command.IsProxy() {
+		return source.AddrPort().Addr().Unmap(), nil
+	}
+	return netip.Addr{}, nil
+}
+
+func readProxyHeaderBytes(reader io.Reader) ([]byte, error) {
+	const maxVersion1Size, version2FixedSize = 107, 16
+	var text []byte
+	readMore := func(byteCount int) error {
+		text = append(text, make([]byte, byteCount)...)
+		_, err := io.ReadFull(reader, text[len(text)-byteCount:])
+		return err
+	}
+	err := readMore(len(proxyproto.SIGV2))
+	if bytes.Equal(text, proxyproto.SIGV2) {
+		if err = readMore(version2FixedSize - len(text)); err == nil {
+			err = readMore(int(binary.BigEndian.Uint16(text[version2FixedSize-2:])))
+		}
+	}
+	for err == nil && bytes.HasPrefix(text, proxyproto.SIGV1) && text[len(text)-1] != '\n' && len(text) < maxVersion1Size {
+		err = readMore(1)
+	}
+	return text, err
+}
