@@ -18,7 +18,7 @@ type Update struct {
 	Hosts      []Host
 	Shards     []Shard
 	Services   []gate.Record
-	// DroppedShards lists the shards that no longer list this host.
+	// DroppedShards lists the shards whose services are to be forgotten. It is applied last.
 	DroppedShards []uint32
 }
 
@@ -105,9 +105,6 @@ func (e *Escrow) Apply(update Update, now time.Duration) {
 	if e.shardCount == 0 {
 		return
 	}
-	for _, index := range update.DroppedShards {
-		e.getOrCreateShard(index).unload(now)
-	}
 	for _, record := range update.Shards {
 		e.getOrCreateShard(record.Index).setRecord(record, now)
 	}
@@ -117,6 +114,9 @@ func (e *Escrow) Apply(update Update, now time.Duration) {
 		if service.ledger != nil || service.appliedSequence != 0 {
 			service.NoteUsage()
 		}
+	}
+	for _, index := range update.DroppedShards {
+		e.getOrCreateShard(index).unload(now)
 	}
 	if len(update.Hosts) > 0 {
 		for _, shard := range e.shardList {

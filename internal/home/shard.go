@@ -54,18 +54,23 @@ func (s *shard) setRecord(record Shard, now time.Duration) {
 	s.record = record
 	s.nextHolderUpdateAt = 0
 	if !slices.Contains(record.listMembers(), s.escrow.name) {
-		s.unload(now)
+		s.leave(now)
 	} else if !s.isLoaded {
 		s.isLoaded, s.needsInventory = true, true
 	}
 }
 
-func (s *shard) unload(now time.Duration) {
-	if !s.isLoaded {
-		return
-	}
+// leave stops admission, because deploys no longer wait for this host.
+func (s *shard) leave(now time.Duration) {
 	s.stepDown(now)
 	s.isLoaded = false
+	for _, service := range s.services {
+		s.escrow.gate.SetGrant(&service.Service, gate.Grant{}, now)
+	}
+}
+
+func (s *shard) unload(now time.Duration) {
+	s.leave(now)
 	for _, service := range s.services {
 		s.sequenceFloor = max(s.sequenceFloor, service.appliedSequence)
 		s.escrow.gate.RemoveService(&service.Service, now)
