@@ -123,12 +123,13 @@ func (r *h2cRelay) performRoundTrip(request *http.Request) error {
 
 // forwardHead also completes the exchange if the head is the whole response, as a gRPC error is.
 func (r *h2cRelay) forwardHead(response *http.Response, isHeadMethod bool) (hasBody bool) {
+	for name := range response.Trailer {
+		response.Header.Add("Trailer", name)
+		response.ContentLength = session.UnknownLength // HTTP/1.1 has trailers only after a chunked body
+	}
 	response.Header.Del("Content-Length")
 	if response.ContentLength >= 0 {
 		response.Header.Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
-	}
-	for name := range response.Trailer {
-		response.Header.Add("Trailer", name)
 	}
 	head := formatResponseHead(nil, &http1.Response{
 		Head:   http1.Head{Fields: listFields(response.Header), ContentLength: response.ContentLength},

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"syscall"
 	"time"
 
 	"cirrus.example/cirrus/internal/failure"
@@ -218,10 +219,11 @@ func (c *appConn) markKeptAlive() {
 func (c *appConn) OnHangup() {}
 
 func (c *appConn) OnEOF() {
-	if c.phase != phaseBody || !c.body.IsCloseDelimited() {
+	if !c.body.IsCloseDelimited() {
 		c.OnError(io.ErrUnexpectedEOF)
 		return
 	}
+	c.conn.SetHandler(reactor.NopHandler{})
 	// The kernel closes a dead process's sockets with the same FIN that ends a whole body.
 	current, instance := c.exchange, c.pool.endpoint.instance
 	go func() {
@@ -237,6 +239,8 @@ func (c *appConn) OnError(err error) {
 	switch {
 	case c.exchange == nil:
 		c.pool.discardConnection(c)
+	case c.body.IsCloseDelimited() && errors.Is(err, syscall.EPIPE):
+		c.OnEOF() // the app's FIN came first, and the reset only answers a later write
 	case c.conn.HasSent():
 		c.abort()
 		c.exchange.failConnection(err)

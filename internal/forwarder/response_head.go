@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"net/http"
+	"time"
 
 	"cirrus.example/cirrus/internal/http1"
 	"cirrus.example/cirrus/internal/session"
@@ -18,6 +19,9 @@ func formatResponseHead(output []byte, response *http1.Response, isHeadMethod bo
 		if !isRemoved || isUpgrade && field.Kind == http1.FieldUpgrade {
 			output = http1.AppendField(output, field.Name, field.Value)
 		}
+	}
+	if response.Status >= http.StatusOK && response.GetValue(http1.FieldDate) == nil { // RFC 9110, section 6.6.1
+		output = append(time.Now().UTC().AppendFormat(append(output, "Date: "...), http.TimeFormat), "\r\n"...)
 	}
 	head := session.ResponseHead{Text: output, Status: response.Status, BodyLength: response.ContentLength}
 	if isUpgrade {

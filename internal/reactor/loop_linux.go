@@ -82,6 +82,16 @@ func (l *Loop) Post(task func()) bool {
 	return true
 }
 
+// Call is Post, and waits until task has returned. It must not be called on a loop.
+func (l *Loop) Call(task func()) bool {
+	done := make(chan struct{})
+	if !l.Post(func() { defer close(done); task() }) {
+		return false
+	}
+	<-done
+	return true
+}
+
 // Defer runs task later in this iteration, before the output is flushed.
 func (l *Loop) Defer(task func()) { l.deferred.push(task) }
 

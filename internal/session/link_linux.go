@@ -80,7 +80,7 @@ func (l *link) closeWithError(err error) {
 	l.congested = nil
 	switch {
 	case l.conn == nil:
-	case errors.Is(err, ErrClosed):
+	case errors.Is(err, ErrClosed), errors.Is(err, io.EOF):
 		l.conn.Close()
 	default:
 		l.conn.Abort()
