@@ -14,6 +14,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/seal"
@@ -114,7 +115,7 @@ func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHol
 }
 
 // GetBootSpec returns what a host needs to rebuild the snapshot of a revision.
-func (c *Client) GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*clusterv1.BootSpec, error) {
+func (c *Client) GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*hostv1.BootSpec, error) {
 	return Invoke(ctx, c, clusterv1connect.ClusterServiceClient.GetBootSpec, &clusterv1.GetBootSpecRequest{ServiceKey: serviceKey, Revision: revision})
 }
 

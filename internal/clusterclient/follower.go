@@ -210,11 +210,6 @@ func (f *Follower) ApplyService(ctx context.Context, record *clusterv1.ServiceRe
 	return f.WaitForRevision(ctx, record.GetStoreRevision())
 }
 
-// PushRecord implements clusterv1connect.PushServiceHandler.
-func (f *Follower) PushRecord(ctx context.Context, request *connect.Request[clusterv1.PushRecordRequest]) (*connect.Response[clusterv1.PushRecordResponse], error) {
-	return connect.NewResponse(&clusterv1.PushRecordResponse{}), f.ApplyService(ctx, request.Msg.Service)
-}
-
 // WaitForRevision returns nil once Apply has returned for every record in scope up to revision.
 func (f *Follower) WaitForRevision(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithCancel(ctx)

@@ -7,6 +7,7 @@
 package clusterv1
 
 import (
+	v1 "cirrus.example/cirrus/api/host/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1379,91 +1380,11 @@ func (x *SetAcmeLockResponse) GetSucceeded() bool {
 	return false
 }
 
-type PushRecordRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       *ServiceRecord         `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PushRecordRequest) Reset() {
-	*x = PushRecordRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PushRecordRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PushRecordRequest) ProtoMessage() {}
-
-func (x *PushRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PushRecordRequest.ProtoReflect.Descriptor instead.
-func (*PushRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *PushRecordRequest) GetService() *ServiceRecord {
-	if x != nil {
-		return x.Service
-	}
-	return nil
-}
-
-type PushRecordResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PushRecordResponse) Reset() {
-	*x = PushRecordResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PushRecordResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PushRecordResponse) ProtoMessage() {}
-
-func (x *PushRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PushRecordResponse.ProtoReflect.Descriptor instead.
-func (*PushRecordResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
-}
-
 var File_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\"X\n" +
+	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\x1a\x12host/v1/host.proto\"X\n" +
 	"\x10WatchFeedRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
@@ -1544,16 +1465,13 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tttl_nanos\x18\x03 \x01(\x03R\bttlNanos\"3\n" +
 	"\x13SetAcmeLockResponse\x12\x1c\n" +
-	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\"O\n" +
-	"\x11PushRecordRequest\x12:\n" +
-	"\aservice\x18\x01 \x01(\v2 .cirrus.cluster.v1.ServiceRecordR\aservice\"\x14\n" +
-	"\x12PushRecordResponse2\xdf\t\n" +
+	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded2\xdc\t\n" +
 	"\x0eClusterService\x12Q\n" +
 	"\tWatchFeed\x12#.cirrus.cluster.v1.WatchFeedRequest\x1a\x1d.cirrus.cluster.v1.FeedUpdate0\x01\x12k\n" +
 	"\x10GetStoreRevision\x12*.cirrus.cluster.v1.GetStoreRevisionRequest\x1a+.cirrus.cluster.v1.GetStoreRevisionResponse\x12k\n" +
 	"\x10RenewCertificate\x12*.cirrus.cluster.v1.RenewCertificateRequest\x1a+.cirrus.cluster.v1.RenewCertificateResponse\x12b\n" +
-	"\rUpdateHolders\x12'.cirrus.cluster.v1.UpdateHoldersRequest\x1a(.cirrus.cluster.v1.UpdateHoldersResponse\x12Q\n" +
-	"\vGetBootSpec\x12%.cirrus.cluster.v1.GetBootSpecRequest\x1a\x1b.cirrus.cluster.v1.BootSpec\x12Y\n" +
+	"\rUpdateHolders\x12'.cirrus.cluster.v1.UpdateHoldersRequest\x1a(.cirrus.cluster.v1.UpdateHoldersResponse\x12N\n" +
+	"\vGetBootSpec\x12%.cirrus.cluster.v1.GetBootSpecRequest\x1a\x18.cirrus.host.v1.BootSpec\x12Y\n" +
 	"\n" +
 	"GetDataKey\x12$.cirrus.cluster.v1.GetDataKeyRequest\x1a%.cirrus.cluster.v1.GetDataKeyResponse\x12P\n" +
 	"\aGetBlob\x12!.cirrus.cluster.v1.GetBlobRequest\x1a\".cirrus.cluster.v1.GetBlobResponse\x12\\\n" +
@@ -1562,10 +1480,7 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\fPutAcmeValue\x12&.cirrus.cluster.v1.PutAcmeValueRequest\x1a'.cirrus.cluster.v1.PutAcmeValueResponse\x12h\n" +
 	"\x0fDeleteAcmeValue\x12).cirrus.cluster.v1.DeleteAcmeValueRequest\x1a*.cirrus.cluster.v1.DeleteAcmeValueResponse\x12_\n" +
 	"\fListAcmeKeys\x12&.cirrus.cluster.v1.ListAcmeKeysRequest\x1a'.cirrus.cluster.v1.ListAcmeKeysResponse\x12\\\n" +
-	"\vSetAcmeLock\x12%.cirrus.cluster.v1.SetAcmeLockRequest\x1a&.cirrus.cluster.v1.SetAcmeLockResponse2h\n" +
-	"\vPushService\x12Y\n" +
-	"\n" +
-	"PushRecord\x12$.cirrus.cluster.v1.PushRecordRequest\x1a%.cirrus.cluster.v1.PushRecordResponseB0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
+	"\vSetAcmeLock\x12%.cirrus.cluster.v1.SetAcmeLockRequest\x1a&.cirrus.cluster.v1.SetAcmeLockResponseB0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
 
 var (
 	file_cluster_v1_cluster_proto_rawDescOnce sync.Once
@@ -1579,7 +1494,7 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*WatchFeedRequest)(nil),         // 0: cirrus.cluster.v1.WatchFeedRequest
 	(*FeedUpdate)(nil),               // 1: cirrus.cluster.v1.FeedUpdate
@@ -1608,59 +1523,54 @@ var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*ListAcmeKeysResponse)(nil),     // 24: cirrus.cluster.v1.ListAcmeKeysResponse
 	(*SetAcmeLockRequest)(nil),       // 25: cirrus.cluster.v1.SetAcmeLockRequest
 	(*SetAcmeLockResponse)(nil),      // 26: cirrus.cluster.v1.SetAcmeLockResponse
-	(*PushRecordRequest)(nil),        // 27: cirrus.cluster.v1.PushRecordRequest
-	(*PushRecordResponse)(nil),       // 28: cirrus.cluster.v1.PushRecordResponse
-	(*ClusterRecord)(nil),            // 29: cirrus.cluster.v1.ClusterRecord
-	(*WitnessRecord)(nil),            // 30: cirrus.cluster.v1.WitnessRecord
-	(*NodeRecord)(nil),               // 31: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),              // 32: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),            // 33: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),             // 34: cirrus.cluster.v1.DomainRecord
-	(*BootSpec)(nil),                 // 35: cirrus.cluster.v1.BootSpec
+	(*ClusterRecord)(nil),            // 27: cirrus.cluster.v1.ClusterRecord
+	(*WitnessRecord)(nil),            // 28: cirrus.cluster.v1.WitnessRecord
+	(*NodeRecord)(nil),               // 29: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),              // 30: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),            // 31: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),             // 32: cirrus.cluster.v1.DomainRecord
+	(*v1.BootSpec)(nil),              // 33: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	29, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	30, // 1: cirrus.cluster.v1.FeedUpdate.witnesses:type_name -> cirrus.cluster.v1.WitnessRecord
-	31, // 2: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	32, // 3: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	33, // 4: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	34, // 5: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	27, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	28, // 1: cirrus.cluster.v1.FeedUpdate.witnesses:type_name -> cirrus.cluster.v1.WitnessRecord
+	29, // 2: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	30, // 3: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	31, // 4: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	32, // 5: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
 	14, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
 	15, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	33, // 8: cirrus.cluster.v1.PushRecordRequest.service:type_name -> cirrus.cluster.v1.ServiceRecord
-	0,  // 9: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	2,  // 10: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	4,  // 11: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	6,  // 12: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	8,  // 13: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	9,  // 14: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	11, // 15: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	13, // 16: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	17, // 17: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	19, // 18: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	21, // 19: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	23, // 20: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	25, // 21: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	27, // 22: cirrus.cluster.v1.PushService.PushRecord:input_type -> cirrus.cluster.v1.PushRecordRequest
-	1,  // 23: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	3,  // 24: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	5,  // 25: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	7,  // 26: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	35, // 27: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.cluster.v1.BootSpec
-	10, // 28: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	12, // 29: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	16, // 30: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	18, // 31: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	20, // 32: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	22, // 33: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	24, // 34: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	26, // 35: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	28, // 36: cirrus.cluster.v1.PushService.PushRecord:output_type -> cirrus.cluster.v1.PushRecordResponse
-	23, // [23:37] is the sub-list for method output_type
-	9,  // [9:23] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	0,  // 8: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	2,  // 9: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	4,  // 10: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	6,  // 11: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	8,  // 12: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	9,  // 13: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	11, // 14: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	13, // 15: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	17, // 16: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	19, // 17: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	21, // 18: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	23, // 19: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	25, // 20: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 21: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	3,  // 22: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	5,  // 23: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	7,  // 24: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	33, // 25: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	10, // 26: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	12, // 27: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	16, // 28: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	18, // 29: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	20, // 30: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	22, // 31: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	24, // 32: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	26, // 33: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	21, // [21:34] is the sub-list for method output_type
+	8,  // [8:21] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }
@@ -1676,9 +1586,9 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   27,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_cluster_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_cluster_v1_cluster_proto_depIdxs,

@@ -382,196 +382,6 @@ func (x *RevisionRecord) GetCreateTimeUnixMillis() int64 {
 	return 0
 }
 
-// BootSpec is everything that determines the content of a snapshot.
-type BootSpec struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotKey    string                 `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
-	Project        string                 `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
-	ArtifactDigest string                 `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
-	Command        []string               `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
-	// Sorted KEY=VALUE entries, including decrypted secrets. Never log or persist them.
-	Environment []string    `protobuf:"bytes,5,rep,name=environment,proto3" json:"environment,omitempty"`
-	MemoryBytes int64       `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	Protocol    AppProtocol `protobuf:"varint,7,opt,name=protocol,proto3,enum=cirrus.cluster.v1.AppProtocol" json:"protocol,omitempty"`
-	// If set, the app is ready when GET on this path returns 2xx; else when it listens.
-	ReadinessPath string `protobuf:"bytes,8,opt,name=readiness_path,json=readinessPath,proto3" json:"readiness_path,omitempty"`
-	// Sent after readiness and before the snapshot.
-	WarmupRequests   []*WarmupRequest `protobuf:"bytes,9,rep,name=warmup_requests,json=warmupRequests,proto3" json:"warmup_requests,omitempty"`
-	AfterRestorePath string           `protobuf:"bytes,10,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
-	// Longest wait for readiness. Not part of snapshot_key.
-	BootTimeoutNanos int64 `protobuf:"varint,11,opt,name=boot_timeout_nanos,json=bootTimeoutNanos,proto3" json:"boot_timeout_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *BootSpec) Reset() {
-	*x = BootSpec{}
-	mi := &file_cluster_v1_service_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BootSpec) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BootSpec) ProtoMessage() {}
-
-func (x *BootSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BootSpec.ProtoReflect.Descriptor instead.
-func (*BootSpec) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *BootSpec) GetSnapshotKey() string {
-	if x != nil {
-		return x.SnapshotKey
-	}
-	return ""
-}
-
-func (x *BootSpec) GetProject() string {
-	if x != nil {
-		return x.Project
-	}
-	return ""
-}
-
-func (x *BootSpec) GetArtifactDigest() string {
-	if x != nil {
-		return x.ArtifactDigest
-	}
-	return ""
-}
-
-func (x *BootSpec) GetCommand() []string {
-	if x != nil {
-		return x.Command
-	}
-	return nil
-}
-
-func (x *BootSpec) GetEnvironment() []string {
-	if x != nil {
-		return x.Environment
-	}
-	return nil
-}
-
-func (x *BootSpec) GetMemoryBytes() int64 {
-	if x != nil {
-		return x.MemoryBytes
-	}
-	return 0
-}
-
-func (x *BootSpec) GetProtocol() AppProtocol {
-	if x != nil {
-		return x.Protocol
-	}
-	return AppProtocol_APP_PROTOCOL_HTTP1
-}
-
-func (x *BootSpec) GetReadinessPath() string {
-	if x != nil {
-		return x.ReadinessPath
-	}
-	return ""
-}
-
-func (x *BootSpec) GetWarmupRequests() []*WarmupRequest {
-	if x != nil {
-		return x.WarmupRequests
-	}
-	return nil
-}
-
-func (x *BootSpec) GetAfterRestorePath() string {
-	if x != nil {
-		return x.AfterRestorePath
-	}
-	return ""
-}
-
-func (x *BootSpec) GetBootTimeoutNanos() int64 {
-	if x != nil {
-		return x.BootTimeoutNanos
-	}
-	return 0
-}
-
-type WarmupRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Method string                 `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
-	Path   string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	// Number of times to send the request; at least 1.
-	Count         uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WarmupRequest) Reset() {
-	*x = WarmupRequest{}
-	mi := &file_cluster_v1_service_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WarmupRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WarmupRequest) ProtoMessage() {}
-
-func (x *WarmupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WarmupRequest.ProtoReflect.Descriptor instead.
-func (*WarmupRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *WarmupRequest) GetMethod() string {
-	if x != nil {
-		return x.Method
-	}
-	return ""
-}
-
-func (x *WarmupRequest) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *WarmupRequest) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
 // DomainRecord maps a custom domain to a service.
 type DomainRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,7 +400,7 @@ type DomainRecord struct {
 
 func (x *DomainRecord) Reset() {
 	*x = DomainRecord{}
-	mi := &file_cluster_v1_service_proto_msgTypes[5]
+	mi := &file_cluster_v1_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +412,7 @@ func (x *DomainRecord) String() string {
 func (*DomainRecord) ProtoMessage() {}
 
 func (x *DomainRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_service_proto_msgTypes[5]
+	mi := &file_cluster_v1_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +425,7 @@ func (x *DomainRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DomainRecord.ProtoReflect.Descriptor instead.
 func (*DomainRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_service_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DomainRecord) GetStoreRevision() int64 {
@@ -696,24 +506,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\bprotocol\x18\b \x01(\x0e2\x1e.cirrus.cluster.v1.AppProtocolR\bprotocol\x12,\n" +
 	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\x125\n" +
 	"\x17create_time_unix_millis\x18\n" +
-	" \x01(\x03R\x14createTimeUnixMillis\"\xd9\x03\n" +
-	"\bBootSpec\x12!\n" +
-	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
-	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +
-	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x18\n" +
-	"\acommand\x18\x04 \x03(\tR\acommand\x12 \n" +
-	"\venvironment\x18\x05 \x03(\tR\venvironment\x12!\n" +
-	"\fmemory_bytes\x18\x06 \x01(\x03R\vmemoryBytes\x12:\n" +
-	"\bprotocol\x18\a \x01(\x0e2\x1e.cirrus.cluster.v1.AppProtocolR\bprotocol\x12%\n" +
-	"\x0ereadiness_path\x18\b \x01(\tR\rreadinessPath\x12I\n" +
-	"\x0fwarmup_requests\x18\t \x03(\v2 .cirrus.cluster.v1.WarmupRequestR\x0ewarmupRequests\x12,\n" +
-	"\x12after_restore_path\x18\n" +
-	" \x01(\tR\x10afterRestorePath\x12,\n" +
-	"\x12boot_timeout_nanos\x18\v \x01(\x03R\x10bootTimeoutNanos\"Q\n" +
-	"\rWarmupRequest\x12\x16\n" +
-	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\"\xd5\x01\n" +
+	" \x01(\x03R\x14createTimeUnixMillis\"\xd5\x01\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -739,27 +532,23 @@ func file_cluster_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cluster_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cluster_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cluster_v1_service_proto_goTypes = []any{
 	(AppProtocol)(0),       // 0: cirrus.cluster.v1.AppProtocol
 	(*ServiceRecord)(nil),  // 1: cirrus.cluster.v1.ServiceRecord
 	(*TrafficTarget)(nil),  // 2: cirrus.cluster.v1.TrafficTarget
 	(*RevisionRecord)(nil), // 3: cirrus.cluster.v1.RevisionRecord
-	(*BootSpec)(nil),       // 4: cirrus.cluster.v1.BootSpec
-	(*WarmupRequest)(nil),  // 5: cirrus.cluster.v1.WarmupRequest
-	(*DomainRecord)(nil),   // 6: cirrus.cluster.v1.DomainRecord
+	(*DomainRecord)(nil),   // 4: cirrus.cluster.v1.DomainRecord
 }
 var file_cluster_v1_service_proto_depIdxs = []int32{
 	3, // 0: cirrus.cluster.v1.ServiceRecord.revisions:type_name -> cirrus.cluster.v1.RevisionRecord
 	2, // 1: cirrus.cluster.v1.ServiceRecord.traffic:type_name -> cirrus.cluster.v1.TrafficTarget
 	0, // 2: cirrus.cluster.v1.RevisionRecord.protocol:type_name -> cirrus.cluster.v1.AppProtocol
-	0, // 3: cirrus.cluster.v1.BootSpec.protocol:type_name -> cirrus.cluster.v1.AppProtocol
-	5, // 4: cirrus.cluster.v1.BootSpec.warmup_requests:type_name -> cirrus.cluster.v1.WarmupRequest
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_service_proto_init() }
@@ -773,7 +562,7 @@ func file_cluster_v1_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_service_proto_rawDesc), len(file_cluster_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ package clusterv1connect
 
 import (
 	v1 "cirrus.example/cirrus/api/cluster/v1"
+	v11 "cirrus.example/cirrus/api/host/v1"
 	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
@@ -23,8 +24,6 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// ClusterServiceName is the fully-qualified name of the ClusterService service.
 	ClusterServiceName = "cirrus.cluster.v1.ClusterService"
-	// PushServiceName is the fully-qualified name of the PushService service.
-	PushServiceName = "cirrus.cluster.v1.PushService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -73,8 +72,6 @@ const (
 	// ClusterServiceSetAcmeLockProcedure is the fully-qualified name of the ClusterService's
 	// SetAcmeLock RPC.
 	ClusterServiceSetAcmeLockProcedure = "/cirrus.cluster.v1.ClusterService/SetAcmeLock"
-	// PushServicePushRecordProcedure is the fully-qualified name of the PushService's PushRecord RPC.
-	PushServicePushRecordProcedure = "/cirrus.cluster.v1.PushService/PushRecord"
 )
 
 // ClusterServiceClient is a client for the cirrus.cluster.v1.ClusterService service.
@@ -93,7 +90,7 @@ type ClusterServiceClient interface {
 	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
 	// Hosts only.
-	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
+	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error)
 	// Hosts only. Returns the material of the cluster's seal.Key.
 	GetDataKey(context.Context, *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error)
 	// Hosts only.
@@ -143,7 +140,7 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("UpdateHolders")),
 			connect.WithClientOptions(opts...),
 		),
-		getBootSpec: connect.NewClient[v1.GetBootSpecRequest, v1.BootSpec](
+		getBootSpec: connect.NewClient[v1.GetBootSpecRequest, v11.BootSpec](
 			httpClient,
 			baseURL+ClusterServiceGetBootSpecProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetBootSpec")),
@@ -206,7 +203,7 @@ type clusterServiceClient struct {
 	getStoreRevision *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
 	renewCertificate *connect.Client[v1.RenewCertificateRequest, v1.RenewCertificateResponse]
 	updateHolders    *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
-	getBootSpec      *connect.Client[v1.GetBootSpecRequest, v1.BootSpec]
+	getBootSpec      *connect.Client[v1.GetBootSpecRequest, v11.BootSpec]
 	getDataKey       *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
 	getBlob          *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
 	reportUsage      *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
@@ -238,7 +235,7 @@ func (c *clusterServiceClient) UpdateHolders(ctx context.Context, req *connect.R
 }
 
 // GetBootSpec calls cirrus.cluster.v1.ClusterService.GetBootSpec.
-func (c *clusterServiceClient) GetBootSpec(ctx context.Context, req *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error) {
+func (c *clusterServiceClient) GetBootSpec(ctx context.Context, req *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error) {
 	return c.getBootSpec.CallUnary(ctx, req)
 }
 
@@ -298,7 +295,7 @@ type ClusterServiceHandler interface {
 	// and the caller, in the given incarnation, is its home.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
 	// Hosts only.
-	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error)
+	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error)
 	// Hosts only. Returns the material of the cluster's seal.Key.
 	GetDataKey(context.Context, *connect.Request[v1.GetDataKeyRequest]) (*connect.Response[v1.GetDataKeyResponse], error)
 	// Hosts only.
@@ -451,7 +448,7 @@ func (UnimplementedClusterServiceHandler) UpdateHolders(context.Context, *connec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.UpdateHolders is not implemented"))
 }
 
-func (UnimplementedClusterServiceHandler) GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v1.BootSpec], error) {
+func (UnimplementedClusterServiceHandler) GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.GetBootSpec is not implemented"))
 }
 
@@ -485,76 +482,4 @@ func (UnimplementedClusterServiceHandler) ListAcmeKeys(context.Context, *connect
 
 func (UnimplementedClusterServiceHandler) SetAcmeLock(context.Context, *connect.Request[v1.SetAcmeLockRequest]) (*connect.Response[v1.SetAcmeLockResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.SetAcmeLock is not implemented"))
-}
-
-// PushServiceClient is a client for the cirrus.cluster.v1.PushService service.
-type PushServiceClient interface {
-	// Returns when the host has applied this record or a newer one.
-	PushRecord(context.Context, *connect.Request[v1.PushRecordRequest]) (*connect.Response[v1.PushRecordResponse], error)
-}
-
-// NewPushServiceClient constructs a client for the cirrus.cluster.v1.PushService service. By
-// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
-// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
-// connect.WithGRPC() or connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewPushServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) PushServiceClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	pushServiceMethods := v1.File_cluster_v1_cluster_proto.Services().ByName("PushService").Methods()
-	return &pushServiceClient{
-		pushRecord: connect.NewClient[v1.PushRecordRequest, v1.PushRecordResponse](
-			httpClient,
-			baseURL+PushServicePushRecordProcedure,
-			connect.WithSchema(pushServiceMethods.ByName("PushRecord")),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// pushServiceClient implements PushServiceClient.
-type pushServiceClient struct {
-	pushRecord *connect.Client[v1.PushRecordRequest, v1.PushRecordResponse]
-}
-
-// PushRecord calls cirrus.cluster.v1.PushService.PushRecord.
-func (c *pushServiceClient) PushRecord(ctx context.Context, req *connect.Request[v1.PushRecordRequest]) (*connect.Response[v1.PushRecordResponse], error) {
-	return c.pushRecord.CallUnary(ctx, req)
-}
-
-// PushServiceHandler is an implementation of the cirrus.cluster.v1.PushService service.
-type PushServiceHandler interface {
-	// Returns when the host has applied this record or a newer one.
-	PushRecord(context.Context, *connect.Request[v1.PushRecordRequest]) (*connect.Response[v1.PushRecordResponse], error)
-}
-
-// NewPushServiceHandler builds an HTTP handler from the service implementation. It returns the path
-// on which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewPushServiceHandler(svc PushServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	pushServiceMethods := v1.File_cluster_v1_cluster_proto.Services().ByName("PushService").Methods()
-	pushServicePushRecordHandler := connect.NewUnaryHandler(
-		PushServicePushRecordProcedure,
-		svc.PushRecord,
-		connect.WithSchema(pushServiceMethods.ByName("PushRecord")),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/cirrus.cluster.v1.PushService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case PushServicePushRecordProcedure:
-			pushServicePushRecordHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedPushServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedPushServiceHandler struct{}
-
-func (UnimplementedPushServiceHandler) PushRecord(context.Context, *connect.Request[v1.PushRecordRequest]) (*connect.Response[v1.PushRecordResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.PushService.PushRecord is not implemented"))
 }
