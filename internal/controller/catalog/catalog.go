@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/naming"
 )
@@ -42,6 +43,15 @@ func New(s *store.Store) *Catalog {
 // IsLive reports whether record is neither nil nor a tombstone.
 func IsLive(record *clusterv1.ServiceRecord) bool {
 	return record != nil && !record.Deleted
+}
+
+// CheckLive returns a not_found error unless record, which has the given key, is live.
+func CheckLive(key string, record *clusterv1.ServiceRecord) error {
+	if IsLive(record) {
+		return nil
+	}
+	project, name := naming.SplitKey(key)
+	return rpcerror.NewNotFound("service %q not found in project %q", name, project)
 }
 
 func (c *Catalog) observeService(key string, previous, current *clusterv1.ServiceRecord) {

@@ -56,17 +56,26 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 }
 
 // Update commits the transaction that build fills in, and repeats both after a conflict.
-func (s *Store) Update(ctx context.Context, build func(*Transaction) error) (int64, error) {
-	for delay := time.Millisecond; ; delay = min(2*delay, maxConflictDelay) {
+func (s *Store) Update(ctx context.Context, build func(*Transaction) error) (revision int64, err error) {
+	err = RetryConflicts(ctx, func() (err error) {
 		txn := s.Begin()
-		if err := build(txn); err != nil {
-			return 0, err
+		if err = build(txn); err == nil {
+			revision, err = txn.Commit(ctx)
 		}
-		if revision, err := txn.Commit(ctx); !errors.Is(err, ErrConflict) {
-			return revision, err
+		return err
+	})
+	return revision, err
+}
+
+// RetryConflicts repeats attempt, with a growing random delay, while it returns ErrConflict.
+func RetryConflicts(ctx context.Context, attempt func() error) error {
+	for delay := time.Millisecond; ctx.Err() == nil; delay = min(2*delay, maxConflictDelay) {
+		if err := attempt(); !errors.Is(err, ErrConflict) {
+			return err
 		}
 		time.Sleep(rand.N(delay))
 	}
+	return convertError(ctx.Err())
 }
 
 // convertError attaches a Connect code, so that RPC handlers can return the result unchanged.

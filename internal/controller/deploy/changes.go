@@ -1,0 +1,189 @@
+package deploy
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+// Deploy creates a revision of the service with the given key, and returns its number.
+func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.DeployRequest, progress ProgressFunc) (uint64, error) {
+	project, _ := naming.SplitKey(key)
+	var preparedSnapshotKey string
+	return d.applyChange(ctx, key, request, progress, func(a *attempt) (uint64, error) {
+		spec, err := d.planSpec(ctx, a, project, request)
+		if err != nil {
+			return 0, err
+		}
+		boot, err := d.buildBootSpec(project, spec)
+		if err != nil {
+			return 0, err
+		}
+		err = d.runStep(progress, StepStore, "Storing the files", func() error { return d.config.Repository.Persist(ctx, project, spec.ArtifactDigest) })
+		if err != nil {
+			return 0, err
+		}
+		revision := appendRevision(a.record, spec, boot.SnapshotKey)
+		if boot.SnapshotKey != preparedSnapshotKey {
+			if err := d.prepareSnapshot(ctx, a, revision, boot); err != nil {
+				return 0, err
+			}
+			preparedSnapshotKey = boot.SnapshotKey
+		}
+		if !request.NoTraffic {
+			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
+		}
+		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)
+		for _, pruned := range pruneRevisions(a.record) {
+			d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(key, pruned))
+		}
+		return revision, d.config.Repository.AddReference(a.txn, project, spec.ArtifactDigest)
+	})
+}
+
+// planSpec returns the validated spec of the new revision.
+func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, request *cirrusv1.DeployRequest) (*controllerv1.RevisionSpec, error) {
+	quota := d.config.Store.Projects.Get(project).GetQuota()
+	base := &controllerv1.RevisionSpec{Settings: limitToQuota(newDefaultSettings(), quota)}
+	var err error
+	switch {
+	case !a.record.Deleted:
+		base, err = d.ReadSpec(ctx, a.record, FindPrimaryRevision(a.record.Traffic))
+	case request.ArtifactDigest == "":
+		err = catalog.CheckLive(a.record.Key, a.record)
+	case request.NoTraffic:
+		err = rpcerror.NewInvalidArgument("no_traffic needs an earlier revision to keep the traffic, and service %q has none", a.record.Key)
+	default:
+		err = d.reserveService(a.txn, project)
+	}
+	if err != nil {
+		return nil, err
+	}
+	spec, err := d.mergeSpec(project, base, request)
+	if err != nil {
+		return nil, err
+	}
+	return spec, checkQuota(spec.Settings, quota)
+}
+
+// Rollback gives all traffic to an earlier revision, and returns its number.
+func (d *Deployer) Rollback(ctx context.Context, key string, request *cirrusv1.RollbackRequest) (uint64, error) {
+	return d.applyChange(ctx, key, request, nil, func(a *attempt) (revision uint64, err error) {
+		if err := catalog.CheckLive(key, a.record); err != nil {
+			return 0, err
+		}
+		if request.Revision != "" {
+			revision, err = resolveRevision(a.record, request.Revision)
+		} else if revision = findRollbackTarget(a.record); revision == 0 {
+			err = rpcerror.NewFailedPrecondition("service %q has no earlier revision to roll back to", key)
+		}
+		if err != nil {
+			return 0, err
+		}
+		abandoned := FindPrimaryRevision(a.record.Traffic)
+		err = d.planTraffic(ctx, a, newFullTraffic(revision))
+		// A second rollback goes further back, and does not return to the abandoned revision.
+		a.record.RollbackStack = slices.DeleteFunc(a.record.RollbackStack, func(entry uint64) bool { return entry == abandoned && entry > revision })
+		return revision, err
+	})
+}
+
+// SetTraffic splits new connections between retained revisions.
+func (d *Deployer) SetTraffic(ctx context.Context, key string, request *cirrusv1.SetTrafficRequest) error {
+	_, err := d.applyChange(ctx, key, request, nil, func(a *attempt) (uint64, error) {
+		if err := catalog.CheckLive(key, a.record); err != nil {
+			return 0, err
+		}
+		traffic, err := resolveTraffic(a.record, request.Traffic)
+		if err != nil {
+			return 0, err
+		}
+		return 0, d.planTraffic(ctx, a, traffic)
+	})
+	return err
+}
+
+// planTraffic makes sure that each revision that gains traffic still has its snapshot.
+func (d *Deployer) planTraffic(ctx context.Context, a *attempt, traffic []*clusterv1.TrafficTarget) error {
+	for _, target := range traffic {
+		if GetTrafficPercent(a.record.Traffic, target.Revision) > 0 {
+			continue
+		}
+		boot, err := d.ReadBootSpec(ctx, a.record, target.Revision)
+		if err == nil {
+			err = d.prepareSnapshot(ctx, a, target.Revision, boot)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	spec, err := d.ReadSpec(ctx, a.record, FindPrimaryRevision(traffic))
+	if err != nil {
+		return err
+	}
+	assignTraffic(a.record, traffic, spec.Settings)
+	project, _ := naming.SplitKey(a.record.Key)
+	return checkQuota(spec.Settings, d.config.Store.Projects.Get(project).GetQuota())
+}
+
+// Delete replaces the service by a tombstone. deleteDependents adds further writes to the transaction.
+func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.DeleteServiceRequest, deleteDependents func(txn *store.Transaction, serviceKey string)) error {
+	_, err := d.applyChange(ctx, key, request, nil, func(a *attempt) (uint64, error) {
+		if err := catalog.CheckLive(key, a.record); err != nil {
+			return 0, err
+		}
+		for _, revision := range a.record.Revisions {
+			d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(key, revision.Revision))
+		}
+		deleteDependents(a.txn, key)
+		a.record = &clusterv1.ServiceRecord{
+			Key:            key,
+			Deleted:        true,
+			CapVersion:     a.record.CapVersion + 1,
+			LastRevision:   a.record.LastRevision,
+			CreateRevision: a.record.CreateRevision,
+		}
+		return 0, nil
+	})
+	return err
+}
+
+// ReadSpec returns the spec of a revision in record. If a later change has pruned
+// the revision, the error is store.ErrConflict with connect.CodeUnavailable.
+func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord, revision uint64) (*controllerv1.RevisionSpec, error) {
+	spec, err := d.config.Store.Specs.Read(ctx, store.FormatSpecKey(record.Key, revision))
+	if err == nil && spec == nil {
+		err = connect.NewError(connect.CodeUnavailable, store.ErrConflict)
+	}
+	return spec, err
+}
+
+// ReadBootSpec returns what a host needs to build the snapshot of a revision.
+func (d *Deployer) ReadBootSpec(ctx context.Context, record *clusterv1.ServiceRecord, revision uint64) (*hostv1.BootSpec, error) {
+	retained := FindRevision(record, revision)
+	if retained == nil {
+		return nil, rpcerror.NewNotFound("service %q has no revision %s", record.GetKey(), naming.Revision(revision))
+	}
+	spec, err := d.ReadSpec(ctx, record, revision)
+	if err != nil {
+		return nil, err
+	}
+	project, _ := naming.SplitKey(record.Key)
+	boot, err := d.buildBootSpec(project, spec)
+	if err != nil {
+		return nil, err
+	}
+	// The encoding that the key hashes may differ between versions of this program.
+	boot.SnapshotKey = retained.SnapshotKey
+	return boot, nil
+}

@@ -1,0 +1,180 @@
+// Package deploy changes service records: deploy, rollback, traffic split and delete.
+//
+// A change has these steps: make the artifact durable, make the snapshot, commit
+// one transaction, push the record to the service's hosts, acknowledge. A crash
+// before the commit leaves only garbage. After it, the feed delivers the record
+// anyway, and a repeated request on any controller finds its idempotency key and
+// resumes at the push.
+package deploy
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/controller/repository"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+const (
+	// retainedOperationCount is the number of idempotency keys that each service remembers.
+	retainedOperationCount = 128
+	operationHashLength    = 12
+)
+
+// The steps that a ProgressFunc receives.
+const (
+	StepStore    = "store"
+	StepSnapshot = "snapshot"
+	StepCommit   = "commit"
+	StepPush     = "push"
+)
+
+// ProgressFunc is called at the start of each step. Steps repeat after a concurrent change.
+type ProgressFunc func(step, message string)
+
+// Config configures a Deployer.
+type Config struct {
+	Store      *store.Store
+	Catalog    *catalog.Catalog
+	Repository *repository.Repository
+	Hosts      *hostpool.Pool
+	DataKey    *seal.Key
+	// HashKey is the secret key of snapshot keys and request hashes.
+	HashKey []byte
+	Metrics prometheus.Registerer
+}
+
+// Deployer is safe for concurrent use. Its callers call store.Store.Sync first.
+type Deployer struct {
+	config      Config
+	stepSeconds *prometheus.HistogramVec
+}
+
+// New returns a deployer and registers its metrics.
+func New(config Config) *Deployer {
+	stepSeconds := prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "cirrus_controller_deploy_step_seconds",
+		Help:    "Duration of the steps of a deploy. The step push lasts from the commit to the acknowledgement.",
+		Buckets: prometheus.ExponentialBuckets(0.1/128, 2, 18),
+	}, []string{"step"})
+	config.Metrics.MustRegister(stepSeconds)
+	return &Deployer{config: config, stepSeconds: stepSeconds}
+}
+
+// idempotentRequest is a request message of the public API.
+type idempotentRequest interface {
+	proto.Message
+	GetIdempotencyKey() string
+}
+
+// attempt is one try to commit a change.
+type attempt struct {
+	// record is a private copy. It is a tombstone if the service does not exist.
+	record   *clusterv1.ServiceRecord
+	txn      *store.Transaction
+	progress ProgressFunc
+}
+
+// planFunc changes a.record, does the work that must precede the commit, and
+// returns the revision that the response names.
+type planFunc func(a *attempt) (revision uint64, err error)
+
+func (d *Deployer) runStep(progress ProgressFunc, step, message string, work func() error) error {
+	if progress != nil {
+		progress(step, message)
+	}
+	defer prometheus.NewTimer(d.stepSeconds.WithLabelValues(step)).ObserveDuration()
+	return work()
+}
+
+// applyChange returns once no host admits requests under an older record. progress may be nil.
+func (d *Deployer) applyChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (revision uint64, err error) {
+	err = store.RetryConflicts(ctx, func() (err error) {
+		revision, err = d.commitChange(ctx, key, request, progress, plan)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return revision, d.runStep(progress, StepPush, "Updating the hosts", func() error { return d.pushRecord(ctx, key) })
+}
+
+func (d *Deployer) commitChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (uint64, error) {
+	s := d.config.Store
+	a := &attempt{record: proto.CloneOf(s.Services.Get(key)), txn: s.Begin(), progress: progress}
+	if a.record == nil {
+		a.record = &clusterv1.ServiceRecord{Key: key, Deleted: true}
+	}
+	// Specs and operations change only together with the record, and are read after
+	// it, so this condition covers them too.
+	s.Services.Expect(a.txn, key, a.record.StoreRevision)
+	operation, isCommitted, log, err := d.findOperation(ctx, key, request)
+	if err != nil || isCommitted {
+		return operation.GetRevision(), err
+	}
+	if operation.Revision, err = plan(a); err != nil {
+		return 0, err
+	}
+	if log != nil {
+		s.Operations.Put(a.txn, key, log)
+	}
+	a.record.Generation = 0
+	s.Services.Put(a.txn, key, a.record)
+	return operation.Revision, d.runStep(progress, StepCommit, "Committing the change", func() error {
+		_, err := a.txn.Commit(ctx)
+		if errors.Is(err, store.ErrUnavailable) {
+			return rpcerror.NewUnavailable("the change may or may not have been committed: %w", errors.Unwrap(err))
+		}
+		return err
+	})
+}
+
+// findOperation returns the committed operation with the request's idempotency key.
+// Otherwise it returns a new one, and, if there is a key, the log that includes it.
+func (d *Deployer) findOperation(ctx context.Context, key string, request idempotentRequest) (operation *controllerv1.Operation, isCommitted bool, log *controllerv1.OperationLog, err error) {
+	if request.GetIdempotencyKey() == "" {
+		return &controllerv1.Operation{}, false, nil, nil
+	}
+	requestHash, err := d.hashMessage(request)
+	if err != nil {
+		return nil, false, nil, err
+	}
+	if log, err = d.config.Store.Operations.Read(ctx, key); err != nil {
+		return nil, false, nil, err
+	}
+	keyHash := sha256.Sum256([]byte(request.GetIdempotencyKey()))
+	operation = &controllerv1.Operation{KeyHash: keyHash[:operationHashLength], RequestHash: requestHash[:operationHashLength]}
+	for _, committed := range log.GetOperations() {
+		if !bytes.Equal(committed.KeyHash, operation.KeyHash) {
+			continue
+		}
+		if !bytes.Equal(committed.RequestHash, operation.RequestHash) {
+			return nil, false, nil, rpcerror.NewInvalidArgument("idempotency_key %.80q was used for a different request", request.GetIdempotencyKey())
+		}
+		return committed, true, nil, nil
+	}
+	operations := append(log.GetOperations(), operation)
+	return operation, false, &controllerv1.OperationLog{Operations: operations[max(0, len(operations)-retainedOperationCount):]}, nil
+}
+
+// sleepFor reports false if ctx ends first.
+func sleepFor(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}

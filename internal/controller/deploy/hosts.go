@@ -1,0 +1,151 @@
+package deploy
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+)
+
+const (
+	// hostWaitTimeout is how long a deploy waits for a replica that can build, such as one that is restarting.
+	hostWaitTimeout = 15 * time.Second
+	// transferTimeout is the time that a host gets, beyond boot_timeout, to queue, download and copy.
+	transferTimeout = 10 * time.Minute
+	// pushTimeout is far longer than it takes to fence a silent host.
+	pushTimeout    = time.Minute
+	hostRetryDelay = 50 * time.Millisecond
+)
+
+var errNoReplica = errors.New("none of the service's hosts is active")
+
+// prepareSnapshot builds the snapshot on one replica and copies it to the others.
+func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) error {
+	return d.runStep(a.progress, StepSnapshot, "Booting the app and taking its snapshot", func() error {
+		ctx, cancel := context.WithTimeout(ctx, boot.BootTimeout.AsDuration()+transferTimeout)
+		defer cancel()
+		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}
+		for startTime := time.Now(); ; {
+			builder, err := d.buildOnAnyReplica(ctx, request)
+			if err == nil {
+				d.replicateSnapshot(ctx, request, builder)
+				return nil
+			}
+			if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(startTime) > hostWaitTimeout || !sleepFor(ctx, hostRetryDelay+time.Since(startTime)/4) {
+				return err
+			}
+		}
+	})
+}
+
+// listActiveReplicas puts the home first.
+func (d *Deployer) listActiveReplicas(serviceKey string) []*hostv1.Peer {
+	shard := d.config.Store.FindShard(serviceKey)
+	others := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), func(name string) bool { return name == shard.Home })
+	return d.config.Hosts.SelectActive(append([]string{shard.GetHome()}, others...))
+}
+
+func excludePeer(peers []*hostv1.Peer, name string) []*hostv1.Peer {
+	return slices.DeleteFunc(peers, func(peer *hostv1.Peer) bool { return peer.Name == name })
+}
+
+func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildSnapshotRequest) (builder *hostv1.Peer, err error) {
+	var failures error
+	code := connect.CodeUnavailable
+	for _, replica := range d.listActiveReplicas(request.ServiceKey) {
+		if user := d.config.Catalog.FindSnapshotUser(request.Spec.SnapshotKey); user != "" {
+			request.Sources = excludePeer(d.listActiveReplicas(user), replica.Name)
+		}
+		var response *connect.Response[hostv1.BuildSnapshotResponse]
+		err := d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) (err error) {
+			response, err = client.BuildSnapshot(ctx, connect.NewRequest(request))
+			return err
+		})
+		if err == nil {
+			return replica, convertBuildFailure(response.Msg.Failure)
+		}
+		if failures = errors.Join(failures, err); connect.CodeOf(err) == connect.CodeResourceExhausted {
+			code = connect.CodeResourceExhausted
+		}
+	}
+	if failures == nil {
+		failures = errNoReplica
+	}
+	return nil, rpcerror.New(code, "no host could build the snapshot: %w", failures)
+}
+
+func convertBuildFailure(failure *hostv1.BuildFailure) error {
+	if failure == nil {
+		return nil
+	}
+	output := strings.TrimRight(failure.Output, "\n")
+	if output == "" {
+		return rpcerror.NewFailedPrecondition("%s (the app wrote no output)", failure.Message)
+	}
+	return rpcerror.NewFailedPrecondition("%s\nOutput of the app:\n%s", failure.Message, output)
+}
+
+// replicateSnapshot tolerates failures: a replica that lacks a snapshot fetches or rebuilds it.
+func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSnapshotRequest, builder *hostv1.Peer) {
+	request := &hostv1.ReplicateSnapshotRequest{ServiceKey: build.ServiceKey, Revision: build.Revision, Spec: build.Spec, Sources: []*hostv1.Peer{builder}}
+	var group sync.WaitGroup
+	for _, replica := range excludePeer(d.listActiveReplicas(build.ServiceKey), builder.Name) {
+		group.Go(func() {
+			err := d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) error {
+				_, err := client.ReplicateSnapshot(ctx, connect.NewRequest(request))
+				return err
+			})
+			if err != nil {
+				slog.Warn("cannot copy a snapshot to a replica", "service", build.ServiceKey, "error", err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+// pushRecord returns nil once every host of the service has applied its record or is
+// fenced. The mirror must have reached the commit. A host that joins the shard
+// later does so at a later store revision, so its feed has the record.
+func (d *Deployer) pushRecord(ctx context.Context, key string) error {
+	record, err := proto.Marshal(d.config.Store.Services.Get(key))
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
+	defer cancel()
+	var group errgroup.Group
+	for _, host := range store.ListShardHosts(d.config.Store.FindShard(key)) {
+		group.Go(func() error { return d.pushToHost(ctx, host, &hostv1.ApplyRecordRequest{Record: record}) })
+	}
+	if err := group.Wait(); err != nil {
+		return rpcerror.NewUnavailable("the change is committed, but a host has not confirmed it: %w", err)
+	}
+	return nil
+}
+
+func (d *Deployer) pushToHost(ctx context.Context, host string, request *hostv1.ApplyRecordRequest) error {
+	for {
+		err := d.config.Hosts.Call(ctx, host, func(ctx context.Context, client hostpool.Client) error {
+			_, err := client.ApplyRecord(ctx, connect.NewRequest(request))
+			return err
+		})
+		if err == nil || errors.Is(err, hostpool.ErrFenced) {
+			return nil
+		}
+		if !sleepFor(ctx, hostRetryDelay) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package deploy
+
+import (
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+// limitToQuota lowers default settings, so that a deploy without settings is within the quota.
+func limitToQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) *cirrusv1.Settings {
+	if limit := quota.GetMaxConcurrency(); limit > 0 {
+		settings.MaxConcurrency = new(min(limit, settings.GetMaxConcurrency()))
+	}
+	if limit := quota.GetMaxMemoryBytes(); limit > 0 {
+		settings.MemoryBytes = new(min(limit, settings.GetMemoryBytes()))
+	}
+	return settings
+}
+
+func checkQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) error {
+	if limit := quota.GetMaxConcurrency(); limit > 0 && settings.GetMaxConcurrency() > limit {
+		return rpcerror.New(connect.CodeResourceExhausted, "max_concurrency %d is above the project's quota of %d", settings.GetMaxConcurrency(), limit)
+	}
+	if limit := quota.GetMaxMemoryBytes(); limit > 0 && settings.GetMemoryBytes() > limit {
+		return rpcerror.New(connect.CodeResourceExhausted, "memory %s is above the project's quota of %s", byteSize(settings.GetMemoryBytes()), byteSize(limit))
+	}
+	return nil
+}
+
+// reserveService makes txn conditional on the project having room for one more service.
+func (d *Deployer) reserveService(txn *store.Transaction, project string) error {
+	var record *controllerv1.ProjectRecord
+	var serviceCount int
+	d.config.Store.View(func(int64) {
+		record, serviceCount = d.config.Store.Projects.Get(project), d.config.Catalog.CountServices(project)
+	})
+	if record.GetDeleting() || (record == nil && project != naming.DefaultProject) {
+		return rpcerror.NewFailedPrecondition("project %q is being deleted", project)
+	}
+	d.config.Store.Projects.Expect(txn, project, record.GetStoreRevision())
+	if limit := int(record.GetQuota().GetMaxServices()); limit > 0 {
+		if serviceCount >= limit {
+			return rpcerror.New(connect.CodeResourceExhausted, "project %q has reached its quota of %d services", project, limit)
+		}
+		// The write makes concurrent creations conflict, so each counts the others.
+		d.config.Store.Projects.Put(txn, project, record)
+	}
+	return nil
+}
