@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/http1"
 	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/accesslog"
@@ -63,17 +64,25 @@ func NewGroup(loops []*reactor.Loop, config Config) *Group {
 			spreads:  map[string]*spread{},
 		})
 	}
-	group.RefreshSessions()
+	for _, dispatcher := range group.dispatchers {
+		dispatcher.loop.Post(dispatcher.runMaintenance)
+	}
 	return group
 }
 
 // GetDispatcher returns the dispatcher of loop.
 func (g *Group) GetDispatcher(loop *reactor.Loop) *Dispatcher { return g.dispatchers[loop.Index()] }
 
-// RefreshSessions opens and closes sessions to match the table now, and not at the next periodic check.
-func (g *Group) RefreshSessions() {
+// OpenSessions dials the hosts among changed nodes now, and not at the next periodic check.
+func (g *Group) OpenSessions(changed []*clusterv1.NodeRecord) {
 	for _, dispatcher := range g.dispatchers {
-		dispatcher.loop.Post(dispatcher.runMaintenance)
+		dispatcher.loop.Post(func() {
+			for _, record := range changed {
+				if host := g.config.Table.GetHost(record.GetName()); host != nil && dispatcher.keepsSession(host) {
+					dispatcher.ensureSession(host)
+				}
+			}
+		})
 	}
 }
 

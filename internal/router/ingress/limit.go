@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 
@@ -48,10 +49,15 @@ func NewConnectionCounter(limit int64, metrics prometheus.Registerer) (*Connecti
 func (c *ConnectionCounter) GetCount() int64 { return c.count.Load() }
 
 // WaitUntilEmpty returns when no connection is open. Only one goroutine may wait.
-func (c *ConnectionCounter) WaitUntilEmpty() {
+func (c *ConnectionCounter) WaitUntilEmpty(ctx context.Context) error {
 	for c.GetCount() > 0 {
-		<-c.emptySignal
+		select {
+		case <-c.emptySignal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	return nil
 }
 
 func (c *ConnectionCounter) tryAdd() bool {

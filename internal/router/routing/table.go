@@ -4,6 +4,7 @@
 package routing
 
 import (
+	"crypto/tls"
 	"slices"
 	"strings"
 	"sync"
@@ -42,6 +43,24 @@ func (h *Host) IsAdmitting() bool {
 	return state == clusterv1.NodeState_NODE_STATE_ACTIVE || state == clusterv1.NodeState_NODE_STATE_SUSPECT
 }
 
+// Domain is a custom domain.
+type Domain struct {
+	service string
+	// GetCertificate is nil unless a certificate was supplied. It parses it on first use.
+	GetCertificate func() (*tls.Certificate, error)
+}
+
+func newDomain(record *clusterv1.DomainRecord) *Domain {
+	domain := &Domain{service: record.GetServiceKey()}
+	if len(record.GetCertificatePem()) > 0 {
+		domain.GetCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
+			certificate, err := tls.X509KeyPair(record.GetCertificatePem(), record.GetPrivateKeyPem())
+			return &certificate, err
+		})
+	}
+	return domain
+}
+
 type shardMap struct {
 	cluster *clusterv1.ClusterRecord
 	shards  []atomic.Pointer[[]*Host]
@@ -53,7 +72,7 @@ type Table struct {
 	shardMap    atomic.Pointer[shardMap]
 	hosts       atomic.Pointer[[]*Host]
 	hostsByName sync.Map // string to *Host
-	domains     sync.Map // string to *clusterv1.DomainRecord
+	domains     sync.Map // string to *Domain
 }
 
 // Apply merges an update, in time proportional to its size.
@@ -77,7 +96,7 @@ func (t *Table) Apply(update *clusterclient.Update) {
 		if record.GetDeleted() {
 			t.domains.Delete(record.GetName())
 		} else {
-			t.domains.Store(record.GetName(), record)
+			t.domains.Store(record.GetName(), newDomain(record))
 		}
 	}
 	t.shardMap.Store(current)
@@ -134,10 +153,10 @@ func dereference(hosts *[]*Host) []*Host {
 }
 
 // GetDomain returns nil unless hostName is a custom domain.
-func (t *Table) GetDomain(hostName string) *clusterv1.DomainRecord {
+func (t *Table) GetDomain(hostName string) *Domain {
 	value, _ := t.domains.Load(hostName)
-	record, _ := value.(*clusterv1.DomainRecord)
-	return record
+	domain, _ := value.(*Domain)
+	return domain
 }
 
 // Resolve returns the route of a name from NormalizeHost.
@@ -147,7 +166,10 @@ func (t *Table) Resolve(hostName string) Route {
 			return Route{Service: service, Preview: preview}
 		}
 	}
-	return Route{Service: t.GetDomain(hostName).GetServiceKey()}
+	if domain := t.GetDomain(hostName); domain != nil {
+		return Route{Service: domain.service}
+	}
+	return Route{}
 }
 
 // NormalizeHost removes the port and trailing dot of a Host field and lowers

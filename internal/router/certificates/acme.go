@@ -1,0 +1,127 @@
+package certificates
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/caddyserver/certmagic"
+	"go.uber.org/zap"
+
+	"cirrus.example/cirrus/internal/router/routing"
+)
+
+const (
+	// DefaultACMEDirectory is the production directory of Let's Encrypt.
+	DefaultACMEDirectory = certmagic.LetsEncryptProductionCA
+
+	acmeChallengeProtocol = "acme-tls/1"
+	// handshakeRestTimeout is what remains for a handshake that waited for an issuance.
+	handshakeRestTimeout = 10 * time.Second
+	// failureBackoff keeps handshakes for a domain that cannot be validated from
+	// using up the account's rate limit, which all tenants share.
+	failureBackoff = 5 * time.Minute
+)
+
+// acmeClient obtains a custom domain's certificate during its first handshake,
+// which normally shows that its DNS record is in place, and renews it during later ones.
+type acmeClient struct {
+	cache    *certmagic.Cache
+	config   *certmagic.Config
+	table    *routing.Table
+	failures sync.Map // names whose issuance failed within failureBackoff
+}
+
+func newACMEClient(options Options, table *routing.Table, storage certmagic.Storage, tlsListener net.Listener) (*acmeClient, error) {
+	if tlsListener == nil {
+		return nil, errors.New("--acme-email needs --tls-listen")
+	}
+	roots, err := loadRoots(options.ACMETrustFile)
+	if err != nil {
+		return nil, fmt.Errorf("--acme-trust-file: %w", err)
+	}
+	logger, err := zap.NewProduction(zap.IncreaseLevel(zap.WarnLevel), zap.AddStacktrace(zap.PanicLevel))
+	if err != nil {
+		return nil, fmt.Errorf("create ACME logger: %w", err)
+	}
+	client := &acmeClient{table: table}
+	client.cache = certmagic.NewCache(certmagic.CacheOptions{
+		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) { return client.config, nil },
+		Logger:           logger,
+	})
+	client.config = certmagic.New(client.cache, certmagic.Config{
+		Storage:             storage,
+		OnDemand:            &certmagic.OnDemandConfig{DecisionFunc: client.checkCustomDomain},
+		OnEvent:             client.handleEvent,
+		OCSP:                certmagic.OCSPConfig{DisableStapling: true},
+		DisableStorageCheck: true,
+		Logger:              logger,
+	})
+	// certmagic finds this address in use, and so leaves challenges to getCertificate.
+	address := tlsListener.Addr().(*net.TCPAddr)
+	client.config.Issuers = []certmagic.Issuer{certmagic.NewACMEIssuer(client.config, certmagic.ACMEIssuer{
+		CA:                   options.ACMEDirectory,
+		Email:                options.ACMEEmail,
+		Agreed:               true,
+		TrustedRoots:         roots,
+		DisableHTTPChallenge: true,
+		ListenHost:           address.IP.String(),
+		AltTLSALPNPort:       address.Port,
+		Logger:               logger,
+	})}
+	return client, nil
+}
+
+func loadRoots(path string) (*x509.CertPool, error) {
+	if path == "" {
+		return nil, nil
+	}
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(encoded) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return roots, nil
+}
+
+func (c *acmeClient) checkCustomDomain(_ context.Context, name string) error {
+	if c.table.GetDomain(name) == nil {
+		return fmt.Errorf("%q is not a custom domain", name)
+	}
+	return nil
+}
+
+func (c *acmeClient) handleEvent(_ context.Context, event string, data map[string]any) error {
+	switch name := data["identifier"]; event {
+	case "cert_obtaining":
+		if _, hasFailed := c.failures.Load(name); hasFailed {
+			return certmagic.ErrNoRetry{Err: fmt.Errorf("issuance for %q failed less than %v ago", name, failureBackoff)}
+		}
+	case "cert_failed":
+		c.failures.Store(name, struct{}{})
+		time.AfterFunc(failureBackoff, func() { c.failures.Delete(name) })
+	case "cert_obtained":
+		slog.Info("obtained a certificate", "domain", name)
+	}
+	return nil
+}
+
+func (c *acmeClient) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	// Other handshakes wait for the same issuance, so it must outlive this one.
+	certificate, err := c.config.GetCertificateWithContext(context.WithoutCancel(hello.Context()), hello)
+	if err != nil || slices.Contains(hello.SupportedProtos, acmeChallengeProtocol) {
+		return certificate, err
+	}
+	return certificate, hello.Conn.SetDeadline(time.Now().Add(handshakeRestTimeout))
+}

@@ -1,0 +1,215 @@
+// Package router is the router role: it accepts client connections and relays
+// each request to a host that grants it a lease.
+//
+// A request passes through ingress, then http1server or http2server, then
+// dispatch. Package gateway rewrites its head, routing finds its hosts, and
+// activator bounds it while it waits.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/membership/agent"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/router/accesslog"
+	"cirrus.example/cirrus/internal/router/activator"
+	"cirrus.example/cirrus/internal/router/certificates"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/ingress"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/version"
+)
+
+const tableFileName = "routing-table"
+
+// router holds the parts of one running router.
+type router struct {
+	config      Config
+	metrics     *prometheus.Registry
+	controllers *clusterclient.Client
+	agent       *agent.Agent
+	witness     *agent.Witness
+	table       routing.Table
+	ingress     ingress.Config
+
+	tableLoaded chan struct{}
+	// isDrainRequested follows `cirrus node drain`; statusSignal reports that it may have changed.
+	isDrainRequested atomic.Bool
+	statusSignal     chan struct{}
+	isAccepting      atomic.Bool
+}
+
+// Run serves until ctx ends, and then drains unless node.ShouldDrain is false.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	listeners, err := ingress.Listen(config.Listen, config.TLSListen)
+	if err != nil {
+		return err
+	}
+	defer listeners.Close()
+	clusterListener, err := net.Listen("tcp", config.ClusterListen)
+	if err != nil {
+		return fmt.Errorf("--cluster-listen: %w", err)
+	}
+	defer clusterListener.Close()
+
+	r := &router{
+		config:       config,
+		metrics:      prometheus.NewRegistry(),
+		controllers:  clusterclient.New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers),
+		tableLoaded:  make(chan struct{}),
+		statusSignal: make(chan struct{}, 1),
+	}
+	if err := r.createAgent(clusterListener.Addr(), listeners.Plain.Addr()); err != nil {
+		return err
+	}
+	store, err := certificates.NewStore(config.Certificates, &r.table, certificates.NewClusterStorage(r.controllers, filepath.Join(config.DataDir, "acme")), listeners.TLS)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	accessLog, closeAccessLog, err := r.openAccessLog()
+	if err != nil {
+		return err
+	}
+	defer closeAccessLog()
+	if err := r.startLoops(store.BuildTLSConfig(), accessLog); err != nil {
+		return err
+	}
+	defer r.ingress.Loops.Close()
+	return r.runTasks(ctx, listeners, clusterListener)
+}
+
+func (r *router) createAgent(clusterAddress, clientAddress net.Addr) (err error) {
+	r.agent, err = agent.New(agent.Config{
+		Node:           r.config.Config,
+		ClusterAddress: r.config.Advertise(clusterAddress),
+		ClientAddress:  r.config.Advertise(clientAddress),
+		Version:        version.Get(),
+		OnStatus:       r.handleStatus,
+	})
+	if err != nil {
+		return err
+	}
+	r.witness = r.agent.NewWitness(func(ctx context.Context, hostName string) (map[string]uint32, error) {
+		return r.ingress.Dispatchers.CountRequests(ctx, hostName)
+	})
+	return nil
+}
+
+func (r *router) openAccessLog() (log *accesslog.Log, closeLog func(), err error) {
+	switch r.config.AccessLog {
+	case "":
+		return nil, func() {}, nil
+	case "-":
+		log = accesslog.New(os.Stdout, r.metrics)
+		return log, log.Close, nil
+	}
+	file, err := os.OpenFile(r.config.AccessLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--access-log: %w", err)
+	}
+	log = accesslog.New(file, r.metrics)
+	return log, func() { log.Close(); file.Close() }, nil
+}
+
+func (r *router) startLoops(tlsConfig *tls.Config, accessLog *accesslog.Log) error {
+	connections, err := ingress.NewConnectionCounter(r.config.MaxConnections, r.metrics)
+	if err != nil {
+		return err
+	}
+	loops, err := reactor.NewGroup(r.config.EventLoops)
+	if err != nil {
+		return err
+	}
+	buffer := activator.NewBuffer(r.config.BufferLimits)
+	dispatchers := dispatch.NewGroup(loops.Loops(), dispatch.Config{
+		Table:             &r.table,
+		Buffer:            buffer,
+		AccessLog:         accessLog,
+		Hello:             session.Hello{Name: r.config.Name, Incarnation: uint64(time.Now().UnixNano())},
+		GetHostTLS:        func(hostName string) *tls.Config { return r.config.Identity.ClientTLS(pki.RoleHost, hostName) },
+		RecordLostRequest: r.witness.RecordLostRequest,
+		SessionBudget:     sessionBudget,
+		FailoverTimeout:   failoverTimeout,
+	})
+	r.metrics.MustRegister(buffer, dispatchers)
+	r.ingress = ingress.Config{Options: r.config.Ingress, Loops: loops, Dispatchers: dispatchers, Connections: connections, TLS: tlsConfig}
+	return nil
+}
+
+// runTasks keeps the witness, the table and the admin listener running until the drain has finished.
+func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clusterListener net.Listener) error {
+	lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	shutdown := make(chan struct{})
+	defer context.AfterFunc(ctx, func() {
+		if !node.ShouldDrain(ctx) {
+			stop()
+		}
+		close(shutdown)
+	})()
+	mux := http.NewServeMux()
+	r.witness.Register(mux)
+	tasks, lifetime := errgroup.WithContext(lifetime)
+	tasks.Go(func() error { return node.ServeRPC(lifetime, clusterListener, r.config.Identity, mux) })
+	tasks.Go(func() error { return r.config.ServeAdmin(lifetime, r.metrics, r.checkReady) })
+	tasks.Go(func() error { return r.agent.Run(lifetime) })
+	tasks.Go(func() error { return r.followTable(lifetime) })
+	tasks.Go(func() error {
+		defer stop()
+		return r.serveClients(lifetime, shutdown, listeners)
+	})
+	return tasks.Wait()
+}
+
+func (r *router) followTable(ctx context.Context) error {
+	path := filepath.Join(r.config.DataDir, tableFileName)
+	// Controllers free a fenced host's slots on the word of the routers that they
+	// know, so a new router must register before it forwards a request.
+	if _, err := os.Stat(path); err != nil {
+		select {
+		case <-r.agent.Registered():
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	markLoaded := sync.OnceFunc(func() { close(r.tableLoaded) })
+	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: path, Apply: func(update *clusterclient.Update) {
+		if r.table.Apply(update); r.table.IsLoaded() {
+			markLoaded()
+		}
+		if len(update.Nodes) > 0 {
+			r.ingress.Dispatchers.OpenSessions(update.Nodes)
+		}
+	}}).Run(ctx)
+}
+
+func (r *router) checkReady() error {
+	switch {
+	case !r.table.IsLoaded():
+		return errors.New("no routing table: no controller has answered, and none is saved")
+	case !r.isAccepting.Load():
+		return errors.New("the router is draining")
+	}
+	return nil
+}
