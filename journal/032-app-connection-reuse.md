@@ -1,0 +1,30 @@
+# Reusing app connections without replay
+
+## Problem
+
+A request that crosses the app's keep-alive close in flight fails, and may not be replayed. The
+failure scenario has an app with a 50 ms timeout and requests 45 to 55 ms apart. But most services get
+a request every few hundred milliseconds at best, so a fixed, safe window makes nearly each of their
+requests pay for a TCP connection.
+
+## Options
+
+1. A fixed window of 20 ms.
+2. Trust the `Keep-Alive: timeout=` response field. Go's server, for one, does not send it.
+3. Learn the timeout. An idle connection that is still open at age A proves a timeout above A, and one
+   that the app closed at age C proves a timeout of at most C. Reuse below max(20 ms, A/2), and below C/3.
+
+Option 3 is in `forwarder/reuse.go`. The evidence is free: a connection that is too old to use is
+observed and then replaced. Strictly periodic traffic never gets reuse, since it never shows a longer
+survival than its own period; that costs time and no correctness.
+
+## What holding idle connections broke
+
+An app with one thread, such as Python's `HTTPServer` with HTTP/1.1, serves one connection until it
+closes. With a 20 ms window a second connection waits 20 ms; with connections held for 30 s it would
+wait 30 s. So each endpoint records how many kept-alive connections it has been seen to serve at once.
+While a connection beyond that number has no answer, idle ones are closed, first after 10 ms and then
+at doubling intervals. `TestIdleConnectionDoesNotBlockASingleThreadedApp` covers it.
+
+A connection is never reused after a `HEAD` request or after surplus bytes, because a body that an app
+wrongly sends would become the next client's response.
