@@ -40,11 +40,11 @@ type Driver interface {
 	// to call for every restore.
 	ReadMemory() Memory
 
-	// ExtendSurvival arms a kernel timer that kills every instance after
-	// timeout, even if this process is stopped. Each call replaces the previous
-	// deadline, and there is none before the first call. After an expiry,
-	// Restore returns ErrSurvivalExpired until the next call.
-	ExtendSurvival(timeout time.Duration) error
+	// SetSurvivalDeadline arms a kernel timer that kills every instance when
+	// CLOCK_BOOTTIME reaches bootTime, even if this process is stopped. Each call
+	// replaces the previous deadline, and there is none before the first call.
+	// After an expiry, Restore returns ErrSurvivalExpired until the next call.
+	SetSurvivalDeadline(bootTime time.Duration) error
 
 	// ListIsolationGaps returns the guarantees that this driver cannot enforce
 	// on this machine.
@@ -81,8 +81,8 @@ type Instance interface {
 	// Exited is closed when every process of the instance has ended.
 	Exited() <-chan struct{}
 
-	// ExitError describes the exit, after Exited is closed. It is nil if the
-	// exit followed a call to Stop.
+	// ExitError describes the exit, after Exited is closed. It is nil if a
+	// restored instance exited after a call to Stop.
 	ExitError() error
 
 	// IsCrashing reports whether the app's main process has exited or is

@@ -16,7 +16,7 @@ var (
 	ErrRestoreFailed = errors.New("restore failed")
 	// ErrInstanceExited is returned by Instance.Connect after the exit.
 	ErrInstanceExited = errors.New("instance has exited")
-	// ErrSurvivalExpired means that the deadline of Driver.ExtendSurvival passed.
+	// ErrSurvivalExpired means that the deadline of Driver.SetSurvivalDeadline passed.
 	ErrSurvivalExpired = errors.New("survival timeout expired")
 )
 

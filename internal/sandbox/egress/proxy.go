@@ -74,10 +74,8 @@ type Endpoint struct {
 	nameServer  net.PacketConn
 	connections *semaphore.Weighted
 	goroutines  sync.WaitGroup
-
-	mutex   sync.Mutex
-	context context.Context // of the transfers started since the last AbortTransfers
-	cancel  context.CancelFunc
+	context     context.Context // cancelled by Close
+	cancel      context.CancelFunc
 }
 
 // NewEndpoint configures the namespace of sockets, whose loopback device must
@@ -123,13 +121,10 @@ func (e *Endpoint) startTransfer(transfer func(ctx context.Context)) bool {
 		e.connections.Release(1)
 		return false
 	}
-	e.mutex.Lock()
-	ctx := e.context
-	e.mutex.Unlock()
 	e.goroutines.Go(func() {
 		defer e.connections.Release(1)
 		defer e.proxy.connections.Release(1)
-		transfer(ctx)
+		transfer(e.context)
 	})
 	return true
 }
@@ -143,20 +138,10 @@ func (e *Endpoint) IsIdle() bool {
 	return true
 }
 
-// AbortTransfers cancels the connections and DNS queries in progress.
-func (e *Endpoint) AbortTransfers() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.cancel()
-	e.context, e.cancel = context.WithCancel(context.Background())
-}
-
 // Close aborts all transfers and waits for the endpoint's goroutines.
 func (e *Endpoint) Close() {
 	e.listener.Close()
 	e.nameServer.Close()
-	e.mutex.Lock()
 	e.cancel()
-	e.mutex.Unlock()
 	e.goroutines.Wait()
 }
