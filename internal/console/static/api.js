@@ -1,0 +1,50 @@
+// Calls to the public API. Protobuf JSON omits zero values and writes 64-bit integers as strings.
+
+/**
+ * @typedef {{project?: string, scope: string}} Identity
+ * @typedef {{project: string, name: string, url: string, revision: string, state: string, deployTime: string, instanceCount?: number, leaseCount?: number}} Service
+ * @typedef {{id: string, revision: string, host: string, state: string, leaseCount?: number, startTime: string}} Instance
+ * @typedef {{id: string, revision: string, instance: string, owner: string, startTime: string, deadline: string}} Lease
+ * @typedef {{revision: string, createTime: string, command: string[], trafficPercent?: number, previewUrl: string}} Revision
+ * @typedef {{time: string, latencyMillis?: number}} WakeSample
+ * @typedef {{requestCount?: string, wakeCount?: string, instanceSeconds?: number, wakeSamples?: WakeSample[]}} Usage
+ * @typedef {{name: string, role: string, state: string, draining?: boolean, leader?: boolean, zone?: string, address?: string, homeShardCount?: number, replicaShardCount?: number}} ClusterNode
+ * @typedef {{
+ *   "CirrusService/GetIdentity": Identity,
+ *   "CirrusService/ListServices": {services?: Service[], nextPageToken?: string, totalCount?: number},
+ *   "CirrusService/GetService": {service: Service, instances?: Instance[]},
+ *   "CirrusService/ListLeases": {leases?: Lease[]},
+ *   "CirrusService/ListRevisions": {revisions?: Revision[]},
+ *   "CirrusService/GetUsage": Usage,
+ *   "AdminService/ListNodes": {nodes?: ClusterNode[], shardCount?: number, unavailableShardCount?: number},
+ * }} Responses
+ */
+
+const TOKEN_KEY = "cirrus-token";
+
+/** @returns {string | null} */
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+
+/** @param {string} token */
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+
+export class UnauthenticatedError extends Error {}
+
+/**
+ * @template {keyof Responses} Method
+ * @param {Method} method
+ * @param {object} request
+ * @returns {Promise<Responses[Method]>}
+ */
+export async function callAPI(method, request = {}) {
+  const response = await fetch(`cirrus.v1.${method}`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json", Authorization: `Bearer ${getToken()}` },
+    body: JSON.stringify(request),
+  });
+  const body = await response.json();
+  if (!response.ok) {
+    throw new (response.status === 401 ? UnauthenticatedError : Error)(body.message);
+  }
+  return body;
+}

@@ -1,0 +1,165 @@
+import { callAPI } from "./api.js";
+import { createButton, createElement, createFigures, createHeading, createServiceLink, createState, createTable, formatNumber, formatTime } from "./elements.js";
+import { createWakePlot } from "./wake_plot.js";
+
+/**
+ * A view has fixed controls, and content that load fetches again every second.
+ * load returns a function that renders the result; it is not called if a newer load has started.
+ * @typedef {{title: string, controls?: Element, load: () => Promise<() => Element[]>}} View
+ */
+
+const PAGE_SIZE = 50;
+const MAX_LEASE_ROWS = 100;
+
+/** @param {import("./api.js").Usage} usage */
+const describeUsage = (usage) => ({
+  Requests: formatNumber(usage.requestCount),
+  Wakes: formatNumber(usage.wakeCount),
+  "Instance-seconds": formatNumber(usage.instanceSeconds),
+});
+
+/**
+ * @param {boolean} allProjects
+ * @param {() => void} refresh
+ * @returns {View}
+ */
+export function createServicesView(allProjects, refresh) {
+  let pageTokens = [""];
+  let nextPageToken = "";
+  const search = /** @type {HTMLInputElement} */ (createElement("input", { type: "search", placeholder: "Search by name", "aria-label": "Search by name" }));
+  const position = createElement("span", { class: "muted" });
+  /** @param {string[]} tokens */
+  const showPage = (tokens) => {
+    pageTokens = tokens;
+    previous.toggleAttribute("disabled", true);
+    next.toggleAttribute("disabled", true);
+    refresh();
+  };
+  const previous = createButton("Previous", () => showPage(pageTokens.slice(0, -1)));
+  const next = createButton("Next", () => showPage([...pageTokens, nextPageToken]));
+  search.addEventListener("input", () => showPage([""]));
+  return {
+    title: "Services",
+    controls: createElement("div", { class: "toolbar" }, search, position, previous, next),
+    async load() {
+      const page = await callAPI("CirrusService/ListServices", { query: search.value.trim(), pageSize: PAGE_SIZE, pageToken: pageTokens.at(-1), allProjects });
+      return () => {
+        nextPageToken = page.nextPageToken ?? "";
+        previous.toggleAttribute("disabled", pageTokens.length === 1);
+        next.toggleAttribute("disabled", !nextPageToken);
+        const offset = (pageTokens.length - 1) * PAGE_SIZE;
+        position.textContent = page.services ? `${formatNumber(offset + 1)}–${formatNumber(offset + page.services.length)} of ${formatNumber(page.totalCount)}` : "";
+        return [
+          createTable(page.services, "No service matches.", {
+            Name: (service) => createElement("a", { href: `#/services/${service.project}/${service.name}` }, service.name),
+            Project: (service) => service.project,
+            State: (service) => createState(service.state),
+            Revision: (service) => service.revision,
+            Instances: (service) => formatNumber(service.instanceCount),
+            Leases: (service) => formatNumber(service.leaseCount),
+            Deployed: (service) => formatTime(service.deployTime),
+          }),
+        ];
+      };
+    },
+  };
+}
+
+/**
+ * @param {string} project
+ * @param {string} service
+ * @returns {View}
+ */
+export function createServiceView(project, service) {
+  const request = { project, service };
+  return {
+    title: service,
+    async load() {
+      const [status, { leases = [] }, { revisions }, usage] = await Promise.all([
+        callAPI("CirrusService/GetService", request),
+        callAPI("CirrusService/ListLeases", request),
+        callAPI("CirrusService/ListRevisions", request),
+        callAPI("CirrusService/GetUsage", request),
+      ]);
+      return () => [
+        createElement("p", {}, createServiceLink(status.service.url)),
+        createFigures({ State: createState(status.service.state), "Open leases": formatNumber(status.service.leaseCount), ...describeUsage(usage) }),
+        createHeading("Wake latency"),
+        createWakePlot(usage.wakeSamples),
+        createHeading("Revisions"),
+        createTable(revisions, "No revisions.", {
+          Revision: (revision) => revision.revision,
+          Traffic: (revision) => `${formatNumber(revision.trafficPercent)}%`,
+          Created: (revision) => formatTime(revision.createTime),
+          Preview: (revision) => createServiceLink(revision.previewUrl),
+          Command: (revision) => revision.command.join(" "),
+        }),
+        createHeading("Instances"),
+        createTable(status.instances, "No instances: the service uses no memory or CPU.", {
+          Instance: (instance) => instance.id,
+          Revision: (instance) => instance.revision,
+          Host: (instance) => instance.host,
+          State: (instance) => createState(instance.state),
+          Leases: (instance) => formatNumber(instance.leaseCount),
+          Started: (instance) => formatTime(instance.startTime),
+        }),
+        createHeading(leases.length > MAX_LEASE_ROWS ? `Leases (oldest ${MAX_LEASE_ROWS})` : "Leases"),
+        createTable(leases.slice(0, MAX_LEASE_ROWS), "No open requests or streams.", {
+          Lease: (lease) => lease.id,
+          Revision: (lease) => lease.revision,
+          Instance: (lease) => lease.instance,
+          Router: (lease) => lease.owner,
+          Started: (lease) => formatTime(lease.startTime),
+          Deadline: (lease) => formatTime(lease.deadline),
+        }),
+      ];
+    },
+  };
+}
+
+/**
+ * @param {boolean} allProjects
+ * @returns {View}
+ */
+export function createUsageView(allProjects) {
+  return {
+    title: "Usage",
+    async load() {
+      const usage = await callAPI("CirrusService/GetUsage", { allProjects });
+      return () => [createFigures(describeUsage(usage)), createHeading("Wake latency"), createWakePlot(usage.wakeSamples)];
+    },
+  };
+}
+
+/** @returns {View} */
+export function createNodesView() {
+  return {
+    title: "Nodes",
+    async load() {
+      const { nodes = [], shardCount, unavailableShardCount } = await callAPI("AdminService/ListNodes");
+      /** @param {string} role */
+      const countActive = (role) => {
+        const members = nodes.filter((node) => node.role === role);
+        return `${formatNumber(members.filter((node) => node.state === "active").length)} of ${formatNumber(members.length)}`;
+      };
+      return () => [
+        createFigures({
+          "Active controllers": countActive("controller"),
+          "Active routers": countActive("router"),
+          "Active hosts": countActive("host"),
+          "Unavailable shards": `${formatNumber(unavailableShardCount)} of ${formatNumber(shardCount)}`,
+        }),
+        createHeading("All nodes"),
+        createTable(nodes, "No nodes.", {
+          Name: (node) => node.name,
+          Role: (node) => node.role + (node.leader ? " (leader)" : ""),
+          State: (node) => createState(node.draining ? `${node.state}, draining` : node.state),
+          Zone: (node) => node.zone ?? "–",
+          Address: (node) => node.address ?? "–",
+          Homes: (node) => (node.role === "host" ? formatNumber(node.homeShardCount) : "–"),
+          Replicas: (node) => (node.role === "host" ? formatNumber(node.replicaShardCount) : "–"),
+        }),
+      ];
+    },
+  };
+}
