@@ -60,6 +60,7 @@ func generatePayload() ([]byte, error) {
 	}
 	payload := make([]byte, serveAddress-ReservedStart)
 	copy(payload, generateInterpreter())
+	copy(payload[SyscallAddress-ReservedStart:], []byte{0x0f, 0x05, 0x0f, 0x0b}) // syscall; ud2
 	copy(payload[startupAddress-ReservedStart:], startupCode)
 	return append(payload, serveCode...), nil
 }

@@ -25,6 +25,9 @@ const (
 	// FreeAddress is the start of the part of the reserved range that the stub
 	// leaves unmapped, for use by programs.
 	FreeAddress = commandAddress + maxCommandSize
+
+	// SyscallAddress holds a syscall instruction, for a tracer to execute.
+	SyscallAddress = startupAddress - 16
 )
 
 const (

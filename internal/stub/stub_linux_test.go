@@ -30,7 +30,7 @@ func startStub(t *testing.T) (*Channel, *exec.Cmd) {
 }
 
 func TestPayloadFitsItsLayout(t *testing.T) {
-	require.LessOrEqual(t, len(generateInterpreter()), startupAddress-ReservedStart)
+	require.LessOrEqual(t, len(generateInterpreter()), SyscallAddress-ReservedStart)
 	payload, err := generatePayload()
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(payload), controlVariable-ReservedStart)

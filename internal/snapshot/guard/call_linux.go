@@ -1,0 +1,143 @@
+package guard
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/snapshot/procfs"
+	"cirrus.example/cirrus/internal/snapshot/tracee"
+	"cirrus.example/cirrus/internal/stub"
+)
+
+// blockedCall is an madvise or mremap call that waits for the guard.
+type blockedCall struct {
+	notification
+	listener uintptr
+}
+
+// handle completes the call. If that is impossible, it kills the process and
+// returns the cause: runtimes ignore madvise errors and would use stale memory.
+func (c *blockedCall) handle() error {
+	regions, err := c.findRegions()
+	if err == nil && len(regions) == 0 {
+		_ = c.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
+		return nil
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var thread *tracee.Thread
+	if err == nil && c.isBlocked() {
+		thread, err = tracee.Attach(int(c.threadID))
+	}
+	if thread != nil {
+		return c.emulateCall(thread, regions)
+	}
+	if !c.isBlocked() {
+		return nil // the thread was killed, and its ID may have been reused
+	}
+	return errors.Join(err, unix.Kill(int(c.threadID), unix.SIGKILL))
+}
+
+func (c *blockedCall) isBlocked() bool {
+	return issueRequest(c.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) == nil
+}
+
+func (c *blockedCall) sendResponse(message response) error {
+	message.id = c.id
+	return issueRequest(c.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&message))
+}
+
+func (c *blockedCall) discardsContent() bool {
+	return c.number == unix.SYS_MADVISE && uint32(c.arguments[2]) != unix.MADV_WIPEONFORK
+}
+
+// allowsConcurrentAccess reports whether other threads may legitimately write to
+// the range during the call, because its content stays at the same address.
+func (c *blockedCall) allowsConcurrentAccess() bool {
+	if c.number == unix.SYS_MREMAP {
+		return c.arguments[3]&unix.MREMAP_MAYMOVE == 0
+	}
+	return !c.discardsContent()
+}
+
+func (c *blockedCall) getAddresses() image.Range {
+	return image.Range{Start: c.arguments[0], End: (c.arguments[0] + c.arguments[1] + image.PageSize - 1) &^ (image.PageSize - 1)}
+}
+
+// findRegions returns what must become anonymous before the call executes.
+func (c *blockedCall) findRegions() ([]region, error) {
+	addresses := c.getAddresses()
+	onlyShrinks := c.number == unix.SYS_MREMAP && c.arguments[2] <= addresses.Size() && c.arguments[3]&^unix.MREMAP_MAYMOVE == 0
+	if onlyShrinks || addresses.Start%image.PageSize != 0 {
+		return nil, nil
+	}
+	finder, err := procfs.OpenAreaFinder(int(c.threadID))
+	if err != nil {
+		return nil, err
+	}
+	defer finder.Close()
+	markers, err := finder.FindAreas(image.Range{Start: plan.MarkerAddress, End: plan.MarkerAddress + 1})
+	if err != nil || len(markers) == 0 || markers[0].File.Inode == 0 {
+		return nil, err // the process was not restored, or has executed another program
+	}
+	areas, err := finder.FindAreas(addresses)
+	return selectRegions(areas, addresses, markers[0].File, c.number == unix.SYS_MREMAP), err
+}
+
+// emulateCall converts the regions and then makes thread repeat its call from
+// the stub's code, which the filter allows.
+func (c *blockedCall) emulateCall(thread *tracee.Thread, regions []region) (err error) {
+	// The thread stops on its return from the call, before it sees this errno.
+	if c.sendResponse(response{errno: -int32(unix.ENOMEM)}) != nil {
+		_ = thread.WaitForStop()
+		thread.Detach()
+		return nil
+	}
+	stopped := []*tracee.Thread{thread}
+	defer func() {
+		if _, aliveErr := unix.PtraceGetEventMsg(thread.ID); aliveErr != nil {
+			err = nil // the process was already being killed
+		} else if err != nil {
+			_ = unix.Kill(thread.ID, unix.SIGKILL)
+		}
+		for _, member := range slices.Backward(stopped) {
+			member.Detach()
+		}
+	}()
+	if err := thread.WaitForStop(); err != nil {
+		return err
+	}
+	if c.allowsConcurrentAccess() {
+		status, err := procfs.ReadFields(thread.ID, "status")
+		if err != nil {
+			return err
+		}
+		if stopped, err = tracee.StopProcess(status.GetInt("Tgid"), stopped); err != nil {
+			return err
+		}
+	}
+	convert := copyToAnonymous
+	if c.discardsContent() {
+		convert = replaceWithZeros
+	}
+	for _, region := range regions {
+		if err := convert(thread, region); err != nil {
+			return err
+		}
+	}
+	if c.discardsContent() && c.arguments[2] != adviceGuardInstall && regions[0].Range == c.getAddresses() {
+		thread.Registers.Rax = 0 // nothing is left to discard
+		return nil
+	}
+	thread.Registers.Rax, err = thread.Syscall(stub.SyscallAddress, int(c.number), c.arguments[:]...)
+	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno && errno != unix.ESRCH {
+		thread.Registers.Rax, err = -uint64(errno), nil
+	}
+	return err
+}

@@ -1,0 +1,150 @@
+package image
+
+// PageSize is the granularity of mappings and of page data in an image.
+const PageSize = 4096
+
+// InitPID is the pid of the stub that is the init of the app's pid namespace.
+const InitPID = 1
+
+// NoIndex is an absent index into one of the tables of a State.
+const NoIndex = -1
+
+// State describes a stopped process tree. All pids are those of the app's pid
+// namespace, and all paths are those of its root directory.
+type State struct {
+	RootPID   int   // the process whose exit ends the instance
+	Monotonic int64 // CLOCK_MONOTONIC in nanoseconds
+	Boottime  int64 // CLOCK_BOOTTIME in nanoseconds
+
+	Processes []Process // a parent precedes its children
+	Files     []File
+	Inodes    []Inode // a directory precedes its entries
+	Listener  int     // index into Files of the socket that receives requests
+	Patches   []Patch
+}
+
+// Patch is a write to an app's memory that every restore applies before the app
+// runs. The memory must be writable.
+type Patch struct {
+	PID          int
+	Address      uint64
+	Data         []byte // the bytes to write, or
+	RandomLength int    // the number of bytes to fill with getrandom
+}
+
+// Process is one thread group.
+type Process struct {
+	PID, ParentPID, GroupID, SessionID int
+
+	// A zombie has a wait status and none of the other fields.
+	Zombie     bool
+	WaitStatus int
+
+	Executable       int // index into Inodes, or NoIndex if it was deleted
+	WorkingDirectory string
+	Umask            int
+	Personality      uint64
+	Dumpable         bool
+	ChildSubreaper   bool
+	Limits           []Limit
+
+	Layout          [11]uint64 // the addresses in struct prctl_mm_map
+	AuxiliaryVector []byte
+	Mappings        []Mapping // sorted by address
+	Descriptors     []Descriptor
+
+	SignalActions  []SignalAction
+	PendingSignals []SignalInfo
+	IntervalTimers [3]TimerSetting // by ITIMER_* number, in microseconds
+	Timers         []Timer         // sorted by ID
+
+	Threads []Thread // the leader is first
+
+	// The recorded working set, which a restore faults in before the app runs.
+	ReadSet, WriteSet []Range
+}
+
+// Limit is a resource limit.
+type Limit struct {
+	Resource   int
+	Soft, Hard uint64
+}
+
+// SignalAction is the kernel's struct sigaction of one signal.
+type SignalAction struct {
+	Signal                         int
+	Handler, Flags, Restorer, Mask uint64
+}
+
+// SignalInfo is the kernel's siginfo_t.
+type SignalInfo [128]byte
+
+// Signal returns the signal number.
+func (s *SignalInfo) Signal() int { return int(s[0]) }
+
+// TimerSetting is a struct itimerspec or itimerval: the seconds and fraction of
+// the interval, then those of the expiry.
+type TimerSetting [4]int64
+
+// IsArmed reports whether the timer will expire.
+func (s TimerSetting) IsArmed() bool { return s[2] != 0 || s[3] != 0 }
+
+// Timer is a POSIX timer.
+type Timer struct {
+	ID, Clock, Notify, Signal, ThreadID int
+	Value                               uint64
+	Setting                             TimerSetting
+}
+
+// Thread is one task. Its registers are those to resume with: an interrupted
+// system call has already been rewound.
+type Thread struct {
+	ID                int
+	Name              string
+	Registers         Registers
+	ExtendedState     []byte // XSAVE area in standard format
+	SignalMask        uint64
+	SignalStack       [3]uint64 // stack_t
+	PendingSignals    []SignalInfo
+	ParentDeathSignal int
+	Nice              int
+	ClearTIDAddress   uint64
+	RobustList        uint64
+	RseqAddress       uint64
+	RseqLength        uint32
+	RseqSignature     uint32
+}
+
+// Registers has the fields of unix.PtraceRegs on amd64, so the two convert.
+type Registers struct {
+	R15, R14, R13, R12, Rbp, Rbx, R11, R10, R9, R8, Rax, Rcx, Rdx, Rsi, Rdi uint64
+	Orig_rax, Rip, Cs, Eflags, Rsp, Ss, Fs_base, Gs_base, Ds, Es, Fs, Gs    uint64 //nolint:revive // the names of unix.PtraceRegs
+}
+
+// MappingKind tells what backs the pages of a Mapping outside its segments.
+type MappingKind uint8
+
+// The kinds of mapping.
+const (
+	MappingAnonymous MappingKind = iota
+	MappingFile
+	MappingKernel // the vDSO and its data pages
+)
+
+// Mapping is one virtual memory area.
+type Mapping struct {
+	Range
+	Kind       MappingKind
+	Protection int
+	Flags      int    // MAP_SHARED, MAP_PRIVATE or MAP_DROPPABLE; MAP_GROWSDOWN; MAP_NORESERVE
+	Advice     uint32 // bit n set: madvise advice n is in effect
+	Inode      int    // index into Inodes, for MappingFile
+	FileOffset uint64
+	Segments   []Segment // sorted by address
+
+	// MayWriteFile is set for a shared mapping of a file opened for writing.
+	MayWriteFile bool
+	// MustCopy is set where mapping the segments from the image would change
+	// behavior that the memory guard does not correct.
+	MustCopy bool
+}

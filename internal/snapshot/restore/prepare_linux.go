@@ -1,0 +1,105 @@
+// Package restore turns a parked stub into the process tree of an image.
+//
+// Initialize and Prepare do everything that does not depend on the image, so a
+// pool can do it in advance. Target.Start is the only step on the wake path.
+package restore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/snapshot/guard"
+	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/snapshot/procfs"
+	"cirrus.example/cirrus/internal/stub"
+)
+
+// timeOffsetsDescriptor is the stub's descriptor of /proc/self/timens_offsets.
+const timeOffsetsDescriptor = image.InheritedDescriptorLimit
+
+// Initialize empties the address space of the stub with the given pid, resets
+// its signal dispositions and installs the memory guard. Stubs that it forks
+// inherit all three. The caller closes the guard once they are all dead.
+func Initialize(ctx context.Context, channel *stub.Channel, pid int) (*guard.Guard, error) {
+	// The round trip also ensures that execve has finished mapping the vDSO.
+	memoryGuard, err := guard.Install(ctx, channel)
+	if err != nil {
+		return nil, fmt.Errorf("initialize a stub for restores: %w", err)
+	}
+	if err := resetProcess(ctx, channel, pid); err != nil {
+		memoryGuard.Close()
+		return nil, fmt.Errorf("initialize a stub for restores: %w", err)
+	}
+	return memoryGuard, nil
+}
+
+func resetProcess(ctx context.Context, channel *stub.Channel, pid int) error {
+	const addressSpaceEnd = 1<<47 - image.PageSize
+	areas, err := procfs.ReadAreas(pid, "maps")
+	if err != nil {
+		return err
+	}
+	areas = slices.DeleteFunc(areas, func(area procfs.Area) bool { return !area.IsVDSO() })
+	program := stub.NewProgram()
+	for _, area := range areas {
+		program.Call("move the vDSO (needs a kernel without CONFIG_MSEAL_SYSTEM_MAPPINGS)", unix.SYS_MREMAP,
+			area.Start, area.Size(), area.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, plan.VDSOAddress+area.Start-areas[0].Start)
+	}
+	program.Call("unmap the executable", unix.SYS_MUNMAP, 0, stub.ReservedStart)
+	program.Call("unmap the stack", unix.SYS_MUNMAP, stub.ReservedEnd, addressSpaceEnd-stub.ReservedEnd)
+	defaultAction := program.Words(0, 0, 0, 0)
+	for signal := unix.Signal(1); signal <= 64; signal++ {
+		if signal != unix.SIGKILL && signal != unix.SIGSTOP {
+			program.Call("reset a signal disposition", unix.SYS_RT_SIGACTION, signal, defaultAction, 0, 8)
+		}
+	}
+	_, err = channel.Run(ctx, program)
+	return err
+}
+
+// Prepare parks a stub for one restore. It creates the time namespace and the
+// socket that becomes the app's listener.
+//
+// The stub has been through Initialize, or was forked by one that has. It is pid
+// 1 and the only process of its pid namespace, has /proc mounted and loopback
+// up, and holds CAP_SYS_ADMIN, CAP_SYS_TIME and CAP_CHECKPOINT_RESTORE. Its
+// descriptors are below image.InheritedDescriptorLimit. The restore drops all
+// capabilities; user IDs, the bounding set and seccomp are left to the caller,
+// who may run more programs on channel before Start.
+func Prepare(ctx context.Context, channel *stub.Channel) (*Target, error) {
+	program := stub.NewProgram()
+	program.Call("create a time namespace (needs CONFIG_TIME_NS)", unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
+	offsets := program.CallResult("open /proc/self/timens_offsets", unix.SYS_OPEN, "/proc/self/timens_offsets", unix.O_WRONLY)
+	program.Call("duplicate a descriptor", unix.SYS_DUP3, offsets, timeOffsetsDescriptor, unix.O_CLOEXEC)
+	program.Call("close", unix.SYS_CLOSE, offsets)
+	program.Call("map the barrier", unix.SYS_MMAP, plan.BarrierAddress, image.PageSize,
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON|unix.MAP_FIXED|unix.MAP_POPULATE, -1, 0)
+
+	// The staging descriptors are above the app's highest descriptor.
+	limit := program.Buffer(16)
+	program.Call("getrlimit", unix.SYS_GETRLIMIT, unix.RLIMIT_NOFILE, limit)
+	program.Copy(limit, limit.Add(8), 8)
+	program.Call("raise RLIMIT_NOFILE", unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, limit)
+
+	// A socket belongs to the network namespace of its creator. The app's address
+	// family is not known yet, so create one of each.
+	done := program.NewLabel()
+	socket := program.CallResult("create an IPv4 socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0)
+	program.Return(socket)
+	program.Call("close", unix.SYS_CLOSE, socket)
+	socket = program.Try("create an IPv6 socket", unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM, 0)
+	program.JumpIfEqual(socket, -int(unix.EAFNOSUPPORT), done)
+	program.Return(socket)
+	program.Call("close", unix.SYS_CLOSE, socket)
+	program.Bind(done)
+
+	sockets, err := channel.Run(ctx, program)
+	if err != nil {
+		return nil, fmt.Errorf("prepare a stub for a restore: %w", err)
+	}
+	return &Target{channel: channel, sockets: sockets}, nil
+}

@@ -1,0 +1,190 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/stub"
+)
+
+// Options configures one restore. The zero value is the default.
+type Options struct {
+	Mode plan.Mode
+	// Prologue, if set, runs in pid 1 just before the restore, with the stub's
+	// capabilities. It is not modified.
+	Prologue *stub.Program
+	// Descriptors are the prologue's stub.Received values.
+	Descriptors []int
+}
+
+// Target is a stub that is ready for one restore.
+type Target struct {
+	channel *stub.Channel
+	image   *image.Image
+	mode    plan.Mode
+
+	mutex   sync.Mutex
+	sockets []int // unbound: IPv4, then IPv6 if the kernel has it
+}
+
+// Close releases the target and its channel. It does not kill the processes.
+func (t *Target) Close() error {
+	closeDescriptors(t.takeSockets())
+	return t.channel.Close()
+}
+
+func (t *Target) takeSockets() []int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	sockets := t.sockets
+	t.sockets = nil
+	return sockets
+}
+
+func closeDescriptors(descriptors []int) {
+	for _, descriptor := range descriptors {
+		unix.Close(descriptor)
+	}
+}
+
+// Start begins the restore. When it returns, the app's listener accepts
+// connections at source.ListenAddress in the sandbox's network namespace, and
+// they queue until the app runs. After an error the caller kills pid 1.
+func (t *Target) Start(source *image.Image, options Options) error {
+	t.image, t.mode = source, options.Mode
+	if err := t.sendCommand(options); err != nil {
+		return fmt.Errorf("restore: %w", err)
+	}
+	return nil
+}
+
+func (t *Target) sendCommand(options Options) error {
+	sockets := t.takeSockets()
+	defer closeDescriptors(sockets)
+	file, err := t.image.OpenFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	summary := t.image.Summary()
+	listener, err := bindListener(sockets, &summary.Listener)
+	if err != nil {
+		return fmt.Errorf("listen on %s: %w", t.image.ListenAddress(), err)
+	}
+	offsets, err := formatTimeOffsets(summary)
+	if err != nil {
+		return err
+	}
+
+	command := stub.NewProgram()
+	if options.Prologue != nil {
+		command = options.Prologue.Clone()
+	}
+	descriptors := slices.Clone(options.Descriptors)
+	attach := func(descriptor int) stub.Value {
+		descriptors = append(descriptors, descriptor)
+		return stub.Received(len(descriptors) - 1)
+	}
+	numbers := plan.AssignDescriptors(summary)
+	command.Call("set the time namespace offsets", unix.SYS_WRITE, timeOffsetsDescriptor, offsets, len(offsets))
+	command.MoveControl(numbers.Control)
+	programFile, section := attach(int(file.Fd())), t.image.ProgramSection()
+	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
+	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
+	if t.mode != plan.Mapped {
+		compiled, size, err := t.compileToMemory()
+		if err != nil {
+			return err
+		}
+		defer compiled.Close()
+		programFile, section = attach(int(compiled.Fd())), image.Range{End: size}
+	}
+	command.Call("map the restore program", unix.SYS_MMAP, plan.LoadAddress, section.Size(),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_FIXED, programFile, section.Start)
+	for index := len(options.Descriptors); index < len(descriptors); index++ {
+		command.Call("close", unix.SYS_CLOSE, stub.Received(index))
+	}
+	command.Jump(stub.Address(plan.LoadAddress))
+	return t.channel.Start(command, descriptors...)
+}
+
+// bindListener makes the socket of the saved family listen, and returns it.
+func bindListener(sockets []int, saved *image.Socket) (int, error) {
+	bound := image.ParseInternetAddress(saved.Address)
+	var address unix.Sockaddr
+	var socket int
+	switch {
+	case saved.Family == unix.AF_INET && len(sockets) > 0 && bound.Addr().Is4():
+		socket, address = sockets[0], &unix.SockaddrInet4{Port: int(bound.Port()), Addr: bound.Addr().As4()}
+	case saved.Family == unix.AF_INET6 && len(sockets) > 1:
+		socket, address = sockets[1], &unix.SockaddrInet6{Port: int(bound.Port()), Addr: bound.Addr().As16()}
+	default:
+		return 0, fmt.Errorf("the target has no unused socket of family %d", saved.Family)
+	}
+	// A reused network namespace may have connections in TIME_WAIT on the port.
+	err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	for _, option := range saved.Options {
+		err = errors.Join(err, unix.SetsockoptString(socket, option.Level, option.Name, string(option.Value)))
+	}
+	if err := errors.Join(err, unix.Bind(socket, address)); err != nil {
+		return 0, err
+	}
+	return socket, unix.Listen(socket, plan.ListenBacklog)
+}
+
+func (t *Target) compileProgram() (*stub.Program, error) {
+	state, err := t.image.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	return plan.Compile(state, t.mode), nil
+}
+
+// compileToMemory returns a memory file with the program for a mode that the
+// image does not store.
+func (t *Target) compileToMemory() (*os.File, uint64, error) {
+	program, err := t.compileProgram()
+	if err != nil {
+		return nil, 0, err
+	}
+	code, err := program.Assemble(plan.LoadAddress)
+	if err != nil {
+		return nil, 0, err
+	}
+	descriptor, err := unix.MemfdCreate("cirrus-restore-program", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, 0, fmt.Errorf("memfd_create: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "restore program")
+	if _, err := file.Write(code); err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, uint64(len(code)), nil
+}
+
+// Wait blocks until the app runs, or returns the step that failed; the caller
+// then kills pid 1. The error wraps image.ErrIncompatible if a file that the app
+// uses is missing or has changed.
+func (t *Target) Wait(ctx context.Context) error {
+	_, err := t.channel.Wait(ctx)
+	if err == nil {
+		return nil
+	}
+	if failure, isStep := errors.AsType[*stub.StepError](err); isStep && failure.Address >= plan.LoadAddress {
+		if program, compileErr := t.compileProgram(); compileErr == nil {
+			program.DescribeError(failure, plan.LoadAddress)
+		}
+		if errors.Is(failure, plan.ErrnoChangedFile) || errors.Is(failure, unix.ENOENT) {
+			return fmt.Errorf("restore: %w: %w", image.ErrIncompatible, failure)
+		}
+	}
+	return fmt.Errorf("restore: %w", err)
+}
