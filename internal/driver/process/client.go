@@ -1,0 +1,110 @@
+//go:build linux
+
+package process
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/sandbox"
+)
+
+const (
+	probeUserAgent       = "cirrus-probe"
+	maxProbeHeaderBytes  = 1 << 20
+	maxProbeContentBytes = 64 << 20
+)
+
+// appClient sends the driver's own requests to an app, each on a new connection.
+type appClient struct {
+	sandbox *sandbox.Sandbox
+	address netip.AddrPort
+}
+
+// useConnection closes the connection when use returns or ctx ends.
+func (c appClient) useConnection(ctx context.Context, use func(connection *os.File) error) error {
+	socket, err := c.sandbox.Connect(c.address)
+	if err != nil {
+		return err
+	}
+	connection := os.NewFile(uintptr(socket), c.address.String())
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	if err = use(connection); err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// statusError is a complete response with a status of 400 or above.
+type statusError int
+
+func (e statusError) Error() string { return fmt.Sprintf("status %d", int(e)) }
+
+func (c appClient) sendRequest(ctx context.Context, method, path string) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://localhost"+path, nil)
+	if err != nil {
+		return err
+	}
+	request.Close = true
+	request.Header.Set("User-Agent", probeUserAgent)
+	err = c.useConnection(ctx, func(connection *os.File) error {
+		if err := request.Write(connection); err != nil {
+			return err
+		}
+		return readResponse(connection, request)
+	})
+	if err != nil {
+		return fmt.Errorf("%s %s: %w", method, path, err)
+	}
+	return nil
+}
+
+func readResponse(connection io.Reader, request *http.Request) error {
+	limited := &io.LimitedReader{R: connection, N: maxProbeHeaderBytes}
+	for reader := bufio.NewReader(limited); ; {
+		response, err := http.ReadResponse(reader, request)
+		if err != nil {
+			return err
+		}
+		if response.StatusCode < http.StatusOK {
+			continue
+		}
+		limited.N = maxProbeContentBytes
+		if _, err := io.Copy(io.Discard, response.Body); err != nil && limited.N > 0 {
+			return err
+		}
+		if response.StatusCode >= http.StatusBadRequest {
+			return statusError(response.StatusCode)
+		}
+		return nil
+	}
+}
+
+// probeListener reports whether the app's port is open. If so, it sends
+// end-of-file and waits, until ctx ends, for the app to close the connection: a
+// pre-fork server listens long before its workers have started.
+func (c appClient) probeListener(ctx context.Context) (isListening bool) {
+	_ = c.useConnection(ctx, func(connection *os.File) error {
+		raw, err := connection.SyscallConn()
+		if err != nil {
+			return err
+		}
+		err = raw.Control(func(socket uintptr) {
+			_, err := unix.Getpeername(int(socket))
+			isListening = err == nil && unix.Shutdown(int(socket), unix.SHUT_WR) == nil
+		})
+		if isListening {
+			_, err = io.CopyN(io.Discard, connection, maxProbeHeaderBytes)
+		}
+		return err
+	})
+	return isListening
+}

@@ -1,0 +1,209 @@
+//go:build linux
+
+package process
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/sandbox/egress"
+	"cirrus.example/cirrus/internal/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/snapshot/image"
+)
+
+const (
+	// sandboxVersion is part of the compatibility class. Increase it when a
+	// change to the sandbox, the attachment or an extension invalidates snapshots.
+	sandboxVersion = 1
+	// reservePercent of a host's dormant services can wake at once without
+	// waiting for a sandbox: the share that wakes in the largest expected burst.
+	reservePercent = 7
+	// descriptorsPerReserved is the descriptor budget of an idle sandbox, with
+	// slack for its connections once it runs.
+	descriptorsPerReserved = 14
+	surplusTimeout         = 20 * time.Second
+)
+
+var defaultLimits = driver.Limits{MemoryBytes: 512 << 20, CPUMillicores: 2000, MaxTasks: 512}
+
+// Config configures a Driver.
+type Config struct {
+	// StateDirectory is private to the driver. Nothing in it has to survive a restart.
+	StateDirectory string
+	// AllowPartialIsolation lets the driver start although it has isolation gaps.
+	AllowPartialIsolation bool
+	// DeniedNetworks are unreachable from instances. Nil selects the link-local range.
+	DeniedNetworks []netip.Prefix
+	// ResolverPath names the DNS servers of instances. The default is /etc/resolv.conf.
+	ResolverPath string
+	Logger       *slog.Logger
+}
+
+// Driver runs instances as sandboxed processes.
+type Driver struct {
+	poolConfig      sandbox.Config
+	gaps            []driver.IsolationGap
+	capacity        *capacityMonitor
+	layers          *layerStore
+	descriptorLimit int
+
+	// poolMutex serializes the writers of the fields below; a wake only loads them.
+	poolMutex        sync.Mutex
+	pool             atomic.Pointer[sandbox.Pool]
+	survivalDeadline atomic.Int64 // CLOCK_BOOTTIME nanoseconds; zero if there is none
+	reserveCount     int
+	isClosed         bool
+}
+
+var _ driver.Driver = (*Driver)(nil)
+
+// New starts a driver. It returns only when no instance of an earlier driver
+// with the same StateDirectory is running.
+func New(config Config) (*Driver, error) {
+	d := &Driver{capacity: newCapacityMonitor()}
+	if err := d.initialize(config); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (d *Driver) initialize(config Config) error {
+	if err := d.prepareStateDirectory(config); err != nil {
+		return err
+	}
+	if !d.poolConfig.IsPrivileged {
+		d.addGap("a separate user ID for each instance", "the host does not run as root", "run it as root")
+	}
+	var err error
+	if d.poolConfig.Cgroups, err = cgroup.NewTree(); err != nil {
+		d.addGap("memory, CPU and process limits", err.Error(), "run the host as root, or in a systemd unit with Delegate=yes")
+	}
+	pool, err := sandbox.NewPool(d.poolConfig)
+	if errors.Is(err, egress.ErrUnsupported) {
+		d.addGap("filtered outbound traffic, so instances have none", egress.ErrUnsupported.Error(), "run modprobe nft_tproxy")
+		d.poolConfig.Proxy = nil
+		pool, err = sandbox.NewPool(d.poolConfig)
+	}
+	if err != nil {
+		return err
+	}
+	d.pool.Store(pool)
+	if len(d.gaps) == 0 || config.AllowPartialIsolation {
+		return nil
+	}
+	var message strings.Builder
+	for _, gap := range d.gaps {
+		message.WriteString("\n  " + gap.String())
+	}
+	return fmt.Errorf("this host cannot isolate tenants (--allow-partial-isolation starts it anyway):%s", &message)
+}
+
+// prepareStateDirectory fills in d.poolConfig and creates the files that it names.
+func (d *Driver) prepareStateDirectory(config Config) error {
+	directory, err := filepath.Abs(config.StateDirectory)
+	if err != nil {
+		return err
+	}
+	d.poolConfig = sandbox.Config{
+		RootDirectory:  filepath.Join(directory, "root"),
+		IdentityPath:   filepath.Join(directory, "supervisor"),
+		IsPrivileged:   sandbox.IsPrivileged(),
+		DefaultLimits:  cgroup.Limits(defaultLimits),
+		SurplusTimeout: surplusTimeout,
+		CanGrowReserve: d.capacity.hasRoomForReserve,
+		Logger:         cmp.Or(config.Logger, slog.Default()),
+	}
+	var limit unix.Rlimit
+	err = errors.Join(os.MkdirAll(directory, 0o700), unix.Getrlimit(unix.RLIMIT_NOFILE, &limit), sandbox.WaitForPredecessor(d.poolConfig.IdentityPath))
+	if err != nil {
+		return err
+	}
+	d.descriptorLimit = int(limit.Cur)
+	if d.layers, err = newLayerStore(directory); err != nil {
+		return err
+	}
+	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
+		DeniedNetworks: config.DeniedNetworks,
+		ResolverPath:   cmp.Or(config.ResolverPath, "/etc/resolv.conf"),
+		MaxConnections: d.descriptorLimit / 4, // two descriptors each
+	})
+	if err != nil {
+		return err
+	}
+	files := listExtensionFiles()
+	files["/etc/resolv.conf"] = d.poolConfig.Proxy.FormatResolverFile()
+	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
+		return err
+	}
+	resolved, err := filepath.EvalSymlinks(directory)
+	for _, path := range d.poolConfig.BindPaths {
+		if strings.HasPrefix(resolved, path+"/") {
+			d.addGap("a hidden data directory", resolved+" is under "+path+", which instances can see", "move it, for example to /var/lib/cirrus")
+		}
+	}
+	return err
+}
+
+func (d *Driver) addGap(guarantee, cause, remedy string) {
+	d.gaps = append(d.gaps, driver.IsolationGap{Guarantee: guarantee, Cause: cause, Remedy: remedy})
+}
+
+// CompatibilityClass implements driver.Driver.
+func (d *Driver) CompatibilityClass() string {
+	return fmt.Sprintf("%s-s%d", image.LocalClass(), sandboxVersion)
+}
+
+// ListIsolationGaps implements driver.Driver.
+func (d *Driver) ListIsolationGaps() []driver.IsolationGap { return slices.Clone(d.gaps) }
+
+// ReadMemory implements driver.Driver.
+func (d *Driver) ReadMemory() driver.Memory { return d.capacity.readMemory() }
+
+// SetDormantServiceCount implements driver.Driver.
+func (d *Driver) SetDormantServiceCount(count int) {
+	const minimumReserve = 2
+	d.poolMutex.Lock()
+	defer d.poolMutex.Unlock()
+	d.reserveCount = min(count, minimumReserve+count*reservePercent/100, d.descriptorLimit/descriptorsPerReserved)
+	d.pool.Load().SetReserve(d.reserveCount)
+}
+
+// Close implements driver.Driver.
+func (d *Driver) Close() (err error) {
+	d.poolMutex.Lock()
+	defer d.poolMutex.Unlock()
+	d.isClosed = true
+	if pool := d.pool.Load(); pool != nil {
+		pool.Close()
+	}
+	if d.poolConfig.Cgroups != nil {
+		err = d.poolConfig.Cgroups.Close()
+	}
+	if d.layers != nil {
+		err = errors.Join(err, d.layers.removeAll())
+	}
+	return err
+}
+
+func applyDefaultLimits(limits driver.Limits) cgroup.Limits {
+	return cgroup.Limits{
+		MemoryBytes:   cmp.Or(limits.MemoryBytes, defaultLimits.MemoryBytes),
+		CPUMillicores: cmp.Or(limits.CPUMillicores, defaultLimits.CPUMillicores),
+		MaxTasks:      cmp.Or(limits.MaxTasks, defaultLimits.MaxTasks),
+	}
+}

@@ -1,0 +1,56 @@
+//go:build linux
+
+package process
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/sandbox/rootfs"
+)
+
+// buildEnvironment returns an app's environment. Nothing comes from the host's.
+func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
+	environment := map[string]string{
+		"PATH":             "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
+		"HOME":             rootfs.ScratchDirectory,
+		"LANG":             "C.UTF-8",
+		"PYTHONUNBUFFERED": "1", // output buffered at the checkpoint would be repeated by every instance
+	}
+	for _, variable := range userVariables {
+		key, value, _ := strings.Cut(variable, "=")
+		environment[key] = value
+	}
+	environment["PORT"] = strconv.Itoa(appPort)
+	for _, extension := range extensions {
+		if extension.adjustEnvironment != nil {
+			extension.adjustEnvironment(environment, limits)
+		}
+	}
+	var variables []string
+	for key, value := range environment {
+		variables = append(variables, key+"="+value)
+	}
+	slices.Sort(variables)
+	return variables
+}
+
+// prependOption adds option before the user's own options in a variable, which therefore win.
+func prependOption(environment map[string]string, key, option string) {
+	environment[key] = strings.TrimSpace(option + " " + environment[key])
+}
+
+// setRuntimeSizes tells runtimes the instance's limits. A sandbox has no
+// /sys/fs/cgroup, so they would size heaps and thread pools for the whole machine.
+func setRuntimeSizes(environment map[string]string, limits cgroup.Limits) {
+	cpuCount := (limits.CPUMillicores + 999) / 1000
+	if environment["GOMAXPROCS"] == "" {
+		environment["GOMAXPROCS"] = strconv.Itoa(cpuCount)
+	}
+	prependOption(environment, "JAVA_TOOL_OPTIONS",
+		fmt.Sprintf("-XX:ActiveProcessorCount=%d -XX:MaxRAM=%d -XX:MaxRAMPercentage=70", cpuCount, limits.MemoryBytes))
+	prependOption(environment, "NODE_OPTIONS", fmt.Sprintf("--max-old-space-size=%d", limits.MemoryBytes*3/4>>20))
+}

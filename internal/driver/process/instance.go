@@ -1,0 +1,154 @@
+//go:build linux
+
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/sandbox"
+)
+
+// crashReportDuration is how long IsCrashing stays true after it finds that a
+// worker has ended, so that it covers all of that worker's connections.
+const crashReportDuration = 250 * time.Millisecond
+
+// instance implements driver.Instance.
+type instance struct {
+	sandbox          *sandbox.Sandbox
+	snapshot         *snapshot
+	restored, exited chan struct{}
+
+	mutex         sync.Mutex
+	killTimer     *time.Timer // set by the first Stop with a grace period
+	isStopping    bool
+	exitError     error
+	endObservedAt map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
+}
+
+// supervise owns the sandbox from the start of the restore until its release.
+func (i *instance) supervise(sink driver.LogSink) {
+	waitForOutput := forwardOutput(i.sandbox.Output(), sink)
+	ctx, cancel := context.WithTimeout(context.Background(), restoreTimeout)
+	restoreError := i.sandbox.WaitRestored(ctx)
+	cancel()
+	if restoreError == nil {
+		close(i.restored)
+	} else {
+		i.sandbox.SendSignal(unix.SIGKILL)
+	}
+	exitError := i.sandbox.Wait()
+	waitForOutput()
+	i.sandbox.Release()
+
+	i.mutex.Lock()
+	if i.killTimer != nil {
+		i.killTimer.Stop()
+	}
+	switch {
+	case restoreError != nil && errors.Is(exitError, sandbox.ErrMemoryLimit):
+		i.exitError = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, exitError)
+	case restoreError != nil:
+		i.exitError = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, classifyError(restoreError))
+	case !i.isStopping:
+		i.exitError = exitError
+	}
+	i.mutex.Unlock()
+	close(i.exited)
+	i.snapshot.removeInstance()
+}
+
+func (i *instance) waitRestored(ctx context.Context) error {
+	select {
+	case <-i.restored:
+		return nil
+	case <-i.exited:
+		return i.ExitError()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (i *instance) newClient() appClient {
+	return appClient{i.sandbox, i.snapshot.image.ListenAddress()}
+}
+
+// Connect implements driver.Instance.
+func (i *instance) Connect() (int, error) {
+	socket, err := i.sandbox.Connect(i.snapshot.image.ListenAddress())
+	if errors.Is(err, sandbox.ErrExited) {
+		return -1, driver.ErrInstanceExited
+	} else if err != nil {
+		return -1, classifyError(err)
+	}
+	return socket, nil
+}
+
+// Restored implements driver.Instance.
+func (i *instance) Restored() <-chan struct{} { return i.restored }
+
+// Exited implements driver.Instance.
+func (i *instance) Exited() <-chan struct{} { return i.exited }
+
+// ExitError implements driver.Instance.
+func (i *instance) ExitError() error {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	return i.exitError
+}
+
+// Stop implements driver.Instance.
+func (i *instance) Stop(gracePeriod time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if gracePeriod <= 0 {
+		i.sandbox.SendSignal(unix.SIGKILL)
+	} else if !i.isStopping {
+		i.sandbox.SendSignal(unix.SIGTERM)
+		i.killTimer = time.AfterFunc(gracePeriod, func() { i.sandbox.SendSignal(unix.SIGKILL) })
+	}
+	i.isStopping = true
+}
+
+func (i *instance) hasRootEnded(processes map[int]sandbox.TaskStatus) bool {
+	root, exists := processes[i.snapshot.image.RootPID()]
+	return !exists || root.IsExiting
+}
+
+// IsCrashing implements driver.Instance.
+func (i *instance) IsCrashing() bool {
+	processes := i.sandbox.ListProcesses()
+	if i.hasRootEnded(processes) {
+		return true
+	}
+	var ended []int
+	for pid, process := range processes {
+		if process.IsExiting && process.WaitStatus != 0 {
+			ended = append(ended, pid)
+		}
+	}
+	// A parent may already have reaped a crashed worker, and with it the status.
+	// That is detectable only for the long-lived processes of the snapshot.
+	for _, pid := range i.snapshot.manifest.PIDs {
+		if _, exists := processes[pid]; !exists {
+			ended = append(ended, pid)
+		}
+	}
+
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	now, previous, isCrashing := time.Now(), i.endObservedAt, false
+	i.endObservedAt = make(map[int]time.Time, len(ended))
+	for _, pid := range ended {
+		i.endObservedAt[pid] = cmp.Or(previous[pid], now)
+		isCrashing = isCrashing || now.Sub(i.endObservedAt[pid]) < crashReportDuration
+	}
+	return isCrashing
+}

@@ -1,0 +1,123 @@
+//go:build linux
+
+package process
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+const (
+	// Output beyond outputBytesPerSecond is dropped, so that a verbose app is
+	// not slowed down. Beyond readBytesPerSecond the app's writes block, which
+	// bounds the CPU that the host spends on a flood.
+	outputBytesPerSecond = 1 << 20
+	readBytesPerSecond   = 32 << 20
+	// minimumReadCharge bounds the rate of small reads, which then coalesce in the pipe.
+	minimumReadCharge = 16 << 10
+	outputChunkBytes  = 64 << 10
+	// outputDrainTimeout bounds the wait for end-of-file after the exit.
+	outputDrainTimeout = time.Second
+	outputTailBytes    = 16 << 10
+)
+
+var outputBuffers = sync.Pool{New: func() any { return new([outputChunkBytes]byte) }}
+
+// forwardOutput passes what the app writes to pipe on to sink, which may be nil.
+// After the app's exit, the returned function waits for the last chunk.
+func forwardOutput(pipe *os.File, sink driver.LogSink) (wait func()) {
+	if sink == nil {
+		sink = func([]byte) {}
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		limited := limitedSink{sink: sink, limiter: rate.NewLimiter(outputBytesPerSecond, outputBytesPerSecond)}
+		defer limited.reportDropped()
+		reads := rate.NewLimiter(readBytesPerSecond, outputBytesPerSecond)
+		for {
+			length := readChunk(pipe, limited.writeChunk)
+			if length <= 0 {
+				return
+			}
+			time.Sleep(reads.ReserveN(time.Now(), max(length, minimumReadCharge)).Delay())
+		}
+	}()
+	return func() {
+		_ = pipe.SetReadDeadline(time.Now().Add(outputDrainTimeout)) // a pipe supports deadlines
+		<-done
+	}
+}
+
+// readChunk waits for one chunk without holding a buffer. Its result is not
+// positive at the end of the output.
+func readChunk(pipe *os.File, consume driver.LogSink) (length int) {
+	connection, err := pipe.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	err = connection.Read(func(descriptor uintptr) bool {
+		buffer := outputBuffers.Get().(*[outputChunkBytes]byte)
+		defer outputBuffers.Put(buffer)
+		var err error
+		if length, err = unix.Read(int(descriptor), buffer[:]); length > 0 {
+			consume(buffer[:length])
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	if err != nil {
+		return 0
+	}
+	return length
+}
+
+// limitedSink drops the chunks that exceed a rate, and says so in the output.
+type limitedSink struct {
+	sink         driver.LogSink
+	limiter      *rate.Limiter
+	droppedBytes int
+}
+
+func (s *limitedSink) writeChunk(chunk []byte) {
+	if !s.limiter.AllowN(time.Now(), len(chunk)) {
+		s.droppedBytes += len(chunk)
+		return
+	}
+	s.reportDropped()
+	s.sink(chunk)
+}
+
+func (s *limitedSink) reportDropped() {
+	if s.droppedBytes > 0 {
+		s.sink(fmt.Appendf(nil, "\n[cirrus: dropped %d bytes of output above %d bytes per second]\n", s.droppedBytes, outputBytesPerSecond))
+		s.droppedBytes = 0
+	}
+}
+
+// outputTail keeps the end of an app's output for a driver.BuildError.
+type outputTail struct {
+	mutex    sync.Mutex
+	contents []byte
+}
+
+func (t *outputTail) writeChunk(chunk []byte) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.contents = append(t.contents, chunk...)
+	t.contents = t.contents[max(len(t.contents)-outputTailBytes, 0):]
+}
+
+func (t *outputTail) String() string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return strings.ToValidUTF8(string(t.contents), "\uFFFD")
+}

@@ -1,0 +1,97 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+)
+
+// restoreTimeout bounds a restore, and separately its after-restore actions.
+const restoreTimeout = 30 * time.Second
+
+// Restore implements driver.Driver.
+func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
+	restored, err := d.restoreInstance(ctx, spec, plan.Mapped)
+	if err != nil {
+		return nil, err
+	}
+	return restored, nil
+}
+
+func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, mode plan.Mode) (*instance, error) {
+	source, isOwn := spec.Snapshot.(*snapshot)
+	if !isOwn {
+		return nil, fmt.Errorf("snapshot of type %T was not opened by this driver", spec.Snapshot)
+	}
+	if err := source.addInstance(); err != nil {
+		return nil, err
+	}
+	box, err := d.startSandbox(ctx, source, spec, mode)
+	if err != nil {
+		source.removeInstance()
+		return nil, classifyError(err)
+	}
+	restored := &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{})}
+	go restored.supervise(spec.Log)
+	if err := restored.runAfterRestoreActions(ctx); err != nil {
+		restored.Stop(0)
+		if !errors.Is(err, driver.ErrRestoreFailed) {
+			err = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, err)
+		}
+		return nil, err
+	}
+	return restored, nil
+}
+
+// admitSandbox returns the pool if the machine has room for one more app.
+func (d *Driver) admitSandbox() (*sandbox.Pool, error) {
+	if !d.capacity.admitRestore() {
+		return nil, fmt.Errorf("%w: available memory is below the reserve", driver.ErrNoCapacity)
+	}
+	return d.getPool()
+}
+
+func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, mode plan.Mode) (*sandbox.Sandbox, error) {
+	pool, err := d.admitSandbox()
+	if err != nil {
+		return nil, err
+	}
+	box, err := pool.Acquire(ctx, applyDefaultLimits(spec.Limits))
+	if err != nil {
+		return nil, err
+	}
+	if err := box.StartRestore(source.image, mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+		box.Discard()
+		return nil, err
+	}
+	return box, nil
+}
+
+// runAfterRestoreActions runs what must precede the first request. It waits for
+// the restore only if there is any.
+func (i *instance) runAfterRestoreActions(ctx context.Context) error {
+	manifest := &i.snapshot.manifest
+	if manifest.AfterRestorePath == "" && len(manifest.ExtensionStates) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
+	defer cancel()
+	if err := i.waitRestored(ctx); err != nil {
+		return err
+	}
+	if err := runExtensionActions(ctx, i); err != nil || manifest.AfterRestorePath == "" {
+		return err
+	}
+	if err := i.newClient().sendRequest(ctx, http.MethodPost, manifest.AfterRestorePath); err != nil {
+		return fmt.Errorf("after-restore hook: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+//go:build linux
+
+package process
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/sandbox/layer"
+	"cirrus.example/cirrus/internal/snapshot/image"
+)
+
+// manifest is the first line of an image's attachment, in JSON. The rest is the
+// boot layer: the changes that the app made to its directory before the checkpoint.
+type manifest struct {
+	Version          int    `json:"version"`
+	AfterRestorePath string `json:"after_restore_path,omitempty"`
+	// PIDs are the app's processes, as numbered inside the sandbox.
+	PIDs []int `json:"pids"`
+	// ExtensionStates holds, by extension name, the input of its afterRestore action.
+	ExtensionStates map[string][]byte `json:"extension_states,omitempty"`
+}
+
+func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error {
+	if err := json.NewEncoder(output).Encode(manifest); err != nil {
+		return err
+	}
+	return layer.Archive(output, upper, sandbox.ScratchBytes)
+}
+
+// snapshot implements driver.Snapshot.
+type snapshot struct {
+	image          *image.Image
+	manifest       manifest
+	layerDirectory string // empty if the boot layer is
+
+	mutex         sync.Mutex
+	instanceCount int
+	isClosed      bool
+}
+
+// OpenSnapshot implements driver.Driver.
+func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
+	opened, err := d.openSnapshot(path)
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
+}
+
+func (d *Driver) openSnapshot(path string) (*snapshot, error) {
+	verified, err := image.Open(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
+	} else if err != nil {
+		return nil, classifyError(err)
+	}
+	attachment, err := verified.OpenAttachment()
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	defer attachment.Close()
+
+	opened := &snapshot{image: verified}
+	reader := bufio.NewReader(attachment)
+	line, err := reader.ReadBytes('\n')
+	if err != nil || json.Unmarshal(line, &opened.manifest) != nil || opened.manifest.Version != sandboxVersion {
+		return nil, fmt.Errorf("%w: %s has no manifest of version %d", driver.ErrCorruptSnapshot, path, sandboxVersion)
+	}
+	if verified.AttachmentSize() > int64(len(line)) {
+		if opened.layerDirectory, err = d.layers.extractLayer(reader, path); err != nil {
+			return nil, fmt.Errorf("extract the files written during boot: %w", err)
+		}
+	}
+	return opened, nil
+}
+
+// classifyError wraps err in the error of package driver that tells the host how to react.
+func classifyError(err error) error {
+	switch {
+	case errors.Is(err, image.ErrCorrupt) || errors.Is(err, image.ErrIncompatible):
+		return fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
+	case sandbox.IsExhausted(err):
+		return fmt.Errorf("%w: %w", driver.ErrNoCapacity, err)
+	}
+	return err
+}
+
+func (s *snapshot) listLayers(artifactDirectory string) []string {
+	if s.layerDirectory == "" {
+		return []string{artifactDirectory}
+	}
+	return []string{s.layerDirectory, artifactDirectory}
+}
+
+func (s *snapshot) addInstance() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed {
+		return errors.New("the snapshot is closed")
+	}
+	s.instanceCount++
+	return nil
+}
+
+func (s *snapshot) removeInstance() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.instanceCount--
+	_ = s.removeUnusedLayerLocked() // the next start of the driver removes what remains
+}
+
+// Close implements driver.Snapshot.
+func (s *snapshot) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed = true
+	return s.removeUnusedLayerLocked()
+}
+
+func (s *snapshot) removeUnusedLayerLocked() error {
+	if !s.isClosed || s.instanceCount > 0 {
+		return nil
+	}
+	return os.RemoveAll(s.layerDirectory)
+}

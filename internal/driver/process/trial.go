@@ -1,0 +1,84 @@
+//go:build linux
+
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/snapshot/workingset"
+)
+
+// recordingTimeout bounds the requests whose page accesses are recorded.
+const recordingTimeout = 2 * time.Second
+
+var errTrialExited = errors.New("the app exited right after a restore")
+
+// writeOutput writes the snapshot with the working set of a first request, and
+// verifies that the result restores.
+func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
+	paths := b.spec.WarmupPaths
+	if len(paths) == 0 {
+		paths = []string{cmp.Or(b.spec.ReadinessPath, "/")}
+	}
+	err := b.recordWorkingSet(ctx, checkpointPath, paths)
+	if errors.Is(err, errTrialExited) {
+		// An app that a request ends is still deployable.
+		err = b.recordWorkingSet(ctx, checkpointPath, nil)
+	}
+	if err != nil {
+		return err
+	}
+	return b.runTrial(ctx, b.spec.OutputPath, plan.Mapped, func(trial *instance) error {
+		waitUntilQuiescent(trial.sandbox)
+		if trial.hasRootEnded(trial.sandbox.ListProcesses()) {
+			return attributeToApp(errTrialExited)
+		}
+		return nil
+	})
+}
+
+func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, paths []string) error {
+	return b.runTrial(ctx, checkpointPath, plan.Recording, func(trial *instance) error {
+		ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
+		defer cancel()
+		for _, path := range paths {
+			_ = trial.newClient().sendRequest(ctx, http.MethodGet, path) // a failed request touches pages too
+		}
+		initPID, err := trial.sandbox.ReadInitPID()
+		if err == nil {
+			err = workingset.Optimize(trial.snapshot.image, initPID, b.spec.OutputPath)
+		}
+		if err != nil && trial.IsCrashing() {
+			return attributeToApp(errTrialExited)
+		}
+		return err
+	})
+}
+
+// runTrial restores the snapshot at path, calls inspect and kills the instance.
+func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspect func(*instance) error) error {
+	source, err := b.driver.openSnapshot(path)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	spec := driver.RestoreSpec{Snapshot: source, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+	trial, err := b.driver.restoreInstance(ctx, spec, mode)
+	if err != nil {
+		return attributeToApp(err)
+	}
+	defer func() {
+		trial.Stop(0)
+		<-trial.exited
+	}()
+	if err := trial.waitRestored(ctx); err != nil {
+		return attributeToApp(err)
+	}
+	return inspect(trial)
+}

@@ -1,0 +1,134 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// maxConcurrentCreations bounds the slots being created for waiters. Kernel
+// locks serialize much of that work, so more would only add threads.
+const maxConcurrentCreations = 32
+
+// SetReserve sets how many idle sandboxes the pool keeps without demand.
+func (p *Pool) SetReserve(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.reserveCount = count
+	p.growLocked()
+	p.scheduleShrinkLocked()
+}
+
+// CountIdle returns how many sandboxes are ready.
+func (p *Pool) CountIdle() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.idle)
+}
+
+// takeSandbox returns the newest idle sandbox, so that a surplus ages, or else
+// the next one that is created or recycled.
+func (p *Pool) takeSandbox(ctx context.Context) (*Sandbox, error) {
+	waiter := make(chan acquisition, 1)
+	p.mutex.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		waiter <- acquisition{sandbox: p.idle[last].sandbox}
+		p.idle = slices.Delete(p.idle, last, last+1)
+	} else if p.context.Err() != nil {
+		waiter <- acquisition{err: ErrPoolClosed}
+	} else {
+		p.waiters = append(p.waiters, waiter)
+	}
+	p.growLocked()
+	p.mutex.Unlock()
+
+	var result acquisition
+	select {
+	case result = <-waiter:
+	case <-ctx.Done():
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if index := slices.Index(p.waiters, waiter); index >= 0 {
+			p.waiters = slices.Delete(p.waiters, index, index+1)
+			return nil, context.Cause(ctx)
+		}
+		result = <-waiter
+	}
+	return result.sandbox, result.err
+}
+
+func (p *Pool) serveWaiterLocked(result acquisition) bool {
+	if len(p.waiters) == 0 {
+		return false
+	}
+	p.waiters[0] <- result
+	p.waiters = p.waiters[1:]
+	return true
+}
+
+func (p *Pool) putSandboxLocked(sandbox *Sandbox) {
+	if p.context.Err() != nil {
+		go p.destroySandbox(sandbox)
+	} else if !p.serveWaiterLocked(acquisition{sandbox: sandbox}) {
+		p.idle = append(p.idle, idleSandbox{sandbox, time.Now()})
+		p.scheduleShrinkLocked()
+	}
+}
+
+// growLocked creates slots for waiters in parallel. It refills the reserve one
+// slot at a time, which leaves the CPUs to the burst that emptied it.
+func (p *Pool) growLocked() {
+	expectedCount := min(len(p.waiters), maxConcurrentCreations)
+	isForReserve := expectedCount == 0
+	if isForReserve && len(p.idle) < p.reserveCount {
+		expectedCount = 1
+	}
+	for p.creatingCount < expectedCount && p.context.Err() == nil {
+		p.creatingCount++
+		p.slots.Add(1)
+		go p.addSlot(isForReserve)
+	}
+}
+
+func (p *Pool) addSlot(isForReserve bool) {
+	var result acquisition
+	if !isForReserve || p.config.CanGrowReserve() {
+		result.sandbox, result.err = p.createSandbox(p.prepareSandbox)
+	} else {
+		p.slots.Done()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.creatingCount--
+	if result.sandbox != nil {
+		p.putSandboxLocked(result.sandbox)
+	} else if result.err != nil {
+		p.serveWaiterLocked(result)
+	}
+	// After a failure, the reserve waits for the next Acquire or SetReserve.
+	if result.sandbox != nil || len(p.waiters) > 0 {
+		p.growLocked()
+	}
+}
+
+func (p *Pool) scheduleShrinkLocked() {
+	if p.shrinkTimer == nil && len(p.idle) > p.reserveCount {
+		p.shrinkTimer = time.AfterFunc(p.config.SurplusTimeout-time.Since(p.idle[0].since), p.destroyOldestSurplus)
+	}
+}
+
+func (p *Pool) destroyOldestSurplus() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.idle) > p.reserveCount && time.Since(p.idle[0].since) >= p.config.SurplusTimeout {
+		sandbox := p.idle[0].sandbox
+		p.idle = slices.Delete(p.idle, 0, 1)
+		p.mutex.Unlock()
+		p.destroySandbox(sandbox)
+		p.mutex.Lock()
+	}
+	p.shrinkTimer = nil
+	p.scheduleShrinkLocked()
+}

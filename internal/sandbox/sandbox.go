@@ -1,0 +1,207 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/snapshot/restore"
+	"cirrus.example/cirrus/internal/stub"
+)
+
+// ErrExited is returned for an operation on a sandbox whose processes have ended.
+var ErrExited = errors.New("the sandbox has exited")
+
+// ErrMemoryLimit is the result of Wait after the kernel's OOM killer ended the app.
+var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memory limit")
+
+// Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
+// then Release. The other methods are safe for concurrent use at any time.
+type Sandbox struct {
+	pool    *Pool
+	slot    *slot
+	channel *stub.Channel   // to the sandbox's init
+	target  *restore.Target // nil in a boot sandbox
+	output  *os.File
+
+	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
+	mutex     sync.RWMutex
+	hasExited bool
+	process   pidfd
+}
+
+// forkSandbox creates the init process of a new sandbox in s.
+func (p *Pool) forkSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
+	s.oomKillCount = s.countOOMKills()
+	channel, err := forkStub(s.keeper, unix.CLONE_NEWPID|unix.CLONE_NEWNS, func(keeper *stub.Program) {
+		// Sandbox.Wait receives this reply.
+		status := keeper.Buffer(4)
+		keeper.Call("wait for the sandbox", unix.SYS_WAIT4, -1, status, 0, 0)
+		keeper.ReturnBytes(status, 4)
+		keeper.Reply()
+	})
+	if err != nil {
+		return nil, err
+	}
+	descriptors, err := channel.Run(ctx, getInitProgram())
+	if err != nil {
+		channel.Close()
+		return nil, explainFirstReply(err)
+	}
+	return &Sandbox{
+		pool: p, slot: s, channel: channel, process: pidfd(descriptors[0]),
+		output: os.NewFile(uintptr(descriptors[1]), "app output"),
+	}, nil
+}
+
+var getInitProgram = sync.OnceValue(func() *stub.Program {
+	program := stub.NewProgram()
+	addSetName(program, "cirrus-init")
+	program.Call("create a session", unix.SYS_SETSID)
+	addMountProc(program, "/proc")
+	addMountScratch(program)
+	// The sandbox's user must own the pipe to reopen it as /dev/stdout.
+	pipe := program.Buffer(8)
+	readEnd, writeEnd := pipe.Load(), pipe.Add(4).Load()
+	program.Call("create the output pipe", unix.SYS_PIPE2, pipe, 0)
+	program.Call("make the read end non-blocking", unix.SYS_FCNTL, readEnd, unix.F_SETFL, unix.O_NONBLOCK)
+	program.Call("redirect stdout", unix.SYS_DUP2, writeEnd, 1)
+	program.Call("redirect stderr", unix.SYS_DUP2, writeEnd, 2)
+	addClose(program, writeEnd)
+	addTransfer(program, addOpenOwnPidfd(program), readEnd)
+	return program
+})
+
+func (s *Sandbox) setLimits(limits cgroup.Limits) error {
+	if s.slot.group == nil {
+		return nil
+	}
+	return s.slot.group.SetLimits(limits)
+}
+
+// StartRestore begins to restore snapshot, with layers, uppermost first, as the
+// app's directory. When it returns, connections to the app queue in its listener.
+func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
+	prologue := stub.NewProgram()
+	descriptors, err := s.addMountApp(prologue, layers)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(descriptors)
+	return s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors})
+}
+
+// WaitRestored returns when the app runs, or with the step of the restore that failed.
+func (s *Sandbox) WaitRestored(ctx context.Context) error { return s.target.Wait(ctx) }
+
+// Output returns the read end of the app's stdout and stderr. Release closes it.
+func (s *Sandbox) Output() *os.File { return s.output }
+
+// Connect returns a non-blocking socket whose connection to address, inside the
+// sandbox, is established or in progress.
+func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
+	var peer unix.Sockaddr
+	family := unix.AF_INET
+	if address.Addr().Is4() {
+		peer = &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+	} else {
+		family, peer = unix.AF_INET6, &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return -1, ErrExited
+	}
+	socket, err := s.pool.access.openSocket(s.slot, family)
+	if err != nil {
+		return -1, fmt.Errorf("create a socket in the sandbox: %w", err)
+	}
+	if err := unix.Connect(socket, peer); err != nil && !errors.Is(err, unix.EINPROGRESS) {
+		unix.Close(socket)
+		return -1, fmt.Errorf("connect to %s in the sandbox: %w", address, err)
+	}
+	return socket, nil
+}
+
+// SendSignal signals the sandbox's init. SIGKILL ends every process; SIGHUP,
+// SIGINT, SIGTERM, SIGUSR1 and SIGUSR2 are forwarded to the app's main process.
+func (s *Sandbox) SendSignal(signal unix.Signal) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.hasExited {
+		s.process.sendSignal(signal)
+	}
+}
+
+// ReadInitPID returns the pid of the sandbox's init in the host's namespace.
+func (s *Sandbox) ReadInitPID() (int, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return 0, ErrExited
+	}
+	return s.process.readPID()
+}
+
+// Wait blocks until every process of the sandbox has ended, and returns an
+// error, never nil, that describes how. It must be called exactly once.
+func (s *Sandbox) Wait() error {
+	_, err := s.slot.keeper.Wait(context.Background())
+	if err != nil {
+		s.process.killAndWait()
+	}
+	s.mutex.Lock()
+	s.hasExited = true
+	s.mutex.Unlock()
+	if err != nil {
+		return errors.New("the app was killed with its sandbox")
+	}
+
+	status := unix.WaitStatus(binary.NativeEndian.Uint32(s.slot.keeper.Output()))
+	signal := status.Signal()
+	if status.Exited() {
+		// Init exits with 128 plus the number of the signal that killed the app.
+		if signal = unix.Signal(status.ExitStatus() - 128); unix.SignalName(signal) == "" {
+			return fmt.Errorf("the app exited with status %d", status.ExitStatus())
+		}
+	}
+	if signal == unix.SIGKILL && s.slot.countOOMKills() > s.slot.oomKillCount {
+		return ErrMemoryLimit
+	}
+	return fmt.Errorf("the app was killed by %s", unix.SignalName(signal))
+}
+
+// Release returns the sandbox's slot to the pool, after Wait. It does not block.
+func (s *Sandbox) Release() { go s.pool.recycleSlot(s) }
+
+// Discard kills and releases a sandbox for which Wait has not been called.
+func (s *Sandbox) Discard() {
+	s.kill()
+	s.Release()
+}
+
+func (s *Sandbox) kill() {
+	s.SendSignal(unix.SIGKILL)
+	_ = s.Wait() // describes the SIGKILL
+}
+
+// close frees what does not belong to the slot.
+func (s *Sandbox) close() {
+	if s.target != nil {
+		s.target.Close()
+	}
+	s.channel.Close()
+	s.output.Close()
+	unix.Close(int(s.process))
+}

@@ -1,0 +1,68 @@
+//go:build linux
+
+// Package sandboxtest runs a test in a child process with another network
+// namespace or user, which a Go process cannot change for itself.
+package sandboxtest
+
+import (
+	"net"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+)
+
+const childVariable = "CIRRUS_TEST_CHILD"
+
+// IsChild reports whether this process was started by NewChildCommand for t.
+func IsChild(t *testing.T) bool { return os.Getenv(childVariable) == t.Name() }
+
+// NewChildCommand returns a command that runs only the top-level test t.
+func NewChildCommand(t *testing.T) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	command.Env = append(os.Environ(), childVariable+"="+t.Name())
+	return command
+}
+
+// RunChild runs command, and fails t with its output if it fails.
+func RunChild(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+// EnterPrivateNetwork reruns t in a new network namespace whose only device is
+// loopback. It returns true there, and false in the original process once the
+// rerun has ended.
+func EnterPrivateNetwork(t *testing.T) bool {
+	t.Helper()
+	if IsChild(t) {
+		AddAddress(t, "lo", "")
+		return true
+	}
+	command := NewChildCommand(t)
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
+	if os.Geteuid() != 0 {
+		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
+		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	RunChild(t, command)
+	return false
+}
+
+// AddAddress brings a device of the private network up and, unless address is
+// empty, adds address/24 to it.
+func AddAddress(t *testing.T, device, address string) {
+	t.Helper()
+	require.True(t, IsChild(t), "call EnterPrivateNetwork first")
+	link, err := netlink.LinkByName(device)
+	require.NoError(t, err)
+	require.NoError(t, netlink.LinkSetUp(link))
+	if address != "" {
+		require.NoError(t, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: net.ParseIP(address), Mask: net.CIDRMask(24, 32)}}))
+	}
+}

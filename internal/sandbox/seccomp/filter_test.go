@@ -1,0 +1,49 @@
+//go:build linux
+
+package seccomp
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+func TestFilterVerdicts(t *testing.T) {
+	machine, err := bpf.NewVM(buildFilter())
+	require.NoError(t, err)
+	// runFilter returns the errno of a call, or zero if it is allowed.
+	runFilter := func(architecture, number, family, protocol uint32) unix.Errno {
+		// The library's interpreter loads big-endian words.
+		data, err := binary.Append(nil, binary.BigEndian, [16]uint32{0: number, 1: architecture, 4: family, 8: protocol})
+		require.NoError(t, err)
+		verdict, err := machine.Run(data)
+		require.NoError(t, err)
+		require.Contains(t, []int{unix.SECCOMP_RET_ALLOW, unix.SECCOMP_RET_ERRNO}, verdict&unix.SECCOMP_RET_ACTION_FULL)
+		return unix.Errno(verdict & unix.SECCOMP_RET_DATA)
+	}
+	for number := range uint32(600) {
+		var expected unix.Errno
+		if slices.Contains(forbiddenCalls, number) {
+			expected = unix.EPERM
+		} else if slices.Contains(unavailableCalls, number) || number > highestReviewedCall {
+			expected = unix.ENOSYS
+		}
+		require.Equal(t, expected, runFilter(unix.AUDIT_ARCH_X86_64, number, unix.AF_UNIX, 0), "call %d", number)
+		require.Equal(t, unix.ENOSYS, runFilter(unix.AUDIT_ARCH_I386, number, unix.AF_UNIX, 0))
+		require.Equal(t, unix.ENOSYS, runFilter(unix.AUDIT_ARCH_X86_64, number|1<<30, unix.AF_UNIX, 0), "x32")
+	}
+	for socket, expected := range map[[2]uint32]unix.Errno{
+		{unix.AF_INET, 0}:                         0,
+		{unix.AF_INET6, unix.IPPROTO_UDP}:         0,
+		{unix.AF_NETLINK, unix.NETLINK_ROUTE}:     0,
+		{unix.AF_INET, unix.IPPROTO_MPTCP}:        unix.EPROTONOSUPPORT,
+		{unix.AF_NETLINK, unix.NETLINK_NETFILTER}: unix.EPROTONOSUPPORT,
+		{unix.AF_VSOCK, 0}:                        unix.EAFNOSUPPORT,
+	} {
+		require.Equal(t, expected, runFilter(unix.AUDIT_ARCH_X86_64, unix.SYS_SOCKET, socket[0], socket[1]), "family and protocol %v", socket)
+	}
+}

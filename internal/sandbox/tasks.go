@@ -1,0 +1,78 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+)
+
+// TaskStatus describes one process or thread of a sandbox.
+type TaskStatus struct {
+	IsRunnable bool // running, or waiting for a CPU or a disk
+	IsExiting  bool // set before the task closes its descriptors
+	WaitStatus int  // valid if IsExiting
+}
+
+// ListProcesses returns the sandbox's processes by their pids inside it. It is
+// empty once the sandbox's init is exiting.
+func (s *Sandbox) ListProcesses() map[int]TaskStatus { return s.listTasks("[0-9]*") }
+
+// ListThreads is ListProcesses for threads.
+func (s *Sandbox) ListThreads() map[int]TaskStatus { return s.listTasks("[0-9]*/task/*") }
+
+func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
+	initPID, err := s.ReadInitPID()
+	if err != nil {
+		return nil
+	}
+	directories, _ := filepath.Glob(fmt.Sprintf("/proc/%d/root/proc/%s", initPID, pattern)) // the pattern is well formed
+	tasks := map[int]TaskStatus{}
+	for _, directory := range directories {
+		stat, err := readTaskStat(directory)
+		if err != nil {
+			continue // the task has been reaped
+		}
+		const exitingFlag = 0x4 // PF_EXITING
+		id, _ := strconv.Atoi(filepath.Base(directory))
+		tasks[id] = TaskStatus{
+			IsRunnable: stat[0] == "R" || stat[0] == "D",
+			IsExiting:  stat.getInteger(flagsField)&exitingFlag != 0,
+			WaitStatus: stat.getInteger(exitCodeField),
+		}
+	}
+	return tasks
+}
+
+// Field numbers of proc_pid_stat(5).
+const (
+	stateField     = 3
+	flagsField     = 9
+	startTimeField = 22
+	exitCodeField  = 52
+)
+
+// taskStat holds the fields of a stat file from stateField on.
+type taskStat []string
+
+func readTaskStat(procDirectory string) (taskStat, error) {
+	contents, err := os.ReadFile(procDirectory + "/stat")
+	if err != nil {
+		return nil, err
+	}
+	// The app chooses the name in field 2, so parsing starts after the last parenthesis.
+	fields := strings.Fields(string(contents[bytes.LastIndexByte(contents, ')')+1:]))
+	if len(fields) <= exitCodeField-stateField {
+		return nil, fmt.Errorf("%s/stat has only %d fields after the name", procDirectory, len(fields))
+	}
+	return fields, nil
+}
+
+func (s taskStat) getInteger(field int) int {
+	value, _ := strconv.Atoi(s[field-stateField]) // the kernel wrote an integer
+	return value
+}
