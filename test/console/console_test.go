@@ -1,0 +1,106 @@
+// Package console tests the web console in Chromium. With CIRRUS_SCREENSHOT_DIRECTORY set, it saves a picture of each page.
+package console
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/load"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T) browser {
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*harness.WaitTimeout)
+	t.Cleanup(cancelTimeout)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
+		chromedp.WindowSize(1200, 800), chromedp.WSURLReadTimeout(harness.WaitTimeout))...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	return browser{t, ctx}
+}
+
+func (b browser) run(actions ...chromedp.Action) {
+	b.t.Helper()
+	require.NoError(b.t, chromedp.Run(b.ctx, actions...))
+}
+
+func (b browser) waitForText(selector, text string) {
+	b.t.Helper()
+	harness.WaitUntil(b.t, fmt.Sprintf("%s shows %q", selector, text), func() (isShown bool) {
+		b.run(chromedp.Evaluate(fmt.Sprintf("[...document.querySelectorAll(%q)].some(element => element.textContent.includes(%q))", selector, text), &isShown))
+		return isShown
+	})
+}
+
+func (b browser) saveScreenshot(name string) {
+	if directory := os.Getenv("CIRRUS_SCREENSHOT_DIRECTORY"); directory != "" {
+		var image []byte
+		b.run(chromedp.FullScreenshot(&image, 100))
+		require.NoError(b.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
+	}
+}
+
+func TestConsoleFollowsTheCluster(t *testing.T) {
+	const markup = "<b>argument</b>"
+	cluster := harness.StartCluster(t, harness.Options{})
+	digest, err := cluster.API.UploadDirectory(t.Context(), "", harness.BuildTestApp(t), nil)
+	require.NoError(t, err)
+	deployer := &load.Deployer{API: cluster.API, ArtifactDigest: digest}
+	require.NoError(t, deployer.DeployAll(t.Context(), []workload.Group{{Name: "site", Count: 59, Images: 1}}))
+	cluster.Deploy(t, "chat", harness.BuildTestApp(t), []string{"--idle-timeout", "10ms"}, []string{"./testapp", markup})
+	for range 20 {
+		cluster.GetAppInfo(t, "chat")
+		cluster.WaitUntilAsleep(t, "chat")
+	}
+
+	page, file := startBrowser(t), cluster.ReadClusterFile()
+	page.run(chromedp.Navigate(file.APIURL), chromedp.SendKeys("input[type=password]", "incorrect\r"))
+	page.waitForText("#error", "token")
+	page.saveScreenshot("sign-in")
+	page.run(chromedp.SendKeys("input[type=password]", file.Token+"\r"))
+	page.waitForText(".toolbar", "1–50 of 60")
+	page.run(chromedp.Click(`//button[text()="Next"]`))
+	page.waitForText(".toolbar", "51–60 of 60")
+	page.saveScreenshot("services")
+	page.run(chromedp.SendKeys("input[type=search]", "HAT"))
+	page.waitForText(".toolbar", "1–1 of 1")
+
+	page.run(chromedp.Click(`//a[text()="chat"]`))
+	page.waitForText(".figures", "asleep")
+	page.waitForText("td", markup)
+	stream, err := harness.OpenEventStream(cluster.NewHTTPClient("router-1"), "chat", "stream", 2, time.Hour)
+	require.NoError(t, err)
+	page.waitForText(".figures", "awake")
+	page.waitForText("td", "router-1")
+	page.waitForText("svg", "Last 21")
+	page.saveScreenshot("service")
+	stream.Close()
+	page.waitForText(".figures", "asleep")
+
+	page.run(chromedp.Click(`//a[text()="Usage"]`))
+	page.waitForText("h1", "Usage")
+	page.waitForText(".figures", "Wakes21")
+	page.run(chromedp.Click(`//a[text()="Nodes"]`))
+	page.waitForText(".figures", "Active hosts3 of 3")
+	page.saveScreenshot("nodes")
+	page.run(chromedp.Click(`//button[text()="Sign out"]`), chromedp.Reload())
+	page.waitForText("h1", "Sign in")
+}
