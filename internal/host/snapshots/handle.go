@@ -49,9 +49,9 @@ func (s *Store) readVersion(key string) (fileVersion, error) {
 	return fileVersion{status.Ino, status.Size, status.Ctim}, err
 }
 
-// TryAcquire returns the snapshot if it is verified and unchanged since, or nil.
+// tryAcquire returns the snapshot if it is verified and unchanged since, or nil.
 // It is on the wake path and makes one system call.
-func (s *Store) TryAcquire(key string) *Handle {
+func (s *Store) tryAcquire(key string) *Handle {
 	version, err := s.readVersion(key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -71,7 +71,7 @@ func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 		return nil, err
 	}
 	for {
-		if handle := s.TryAcquire(key); handle != nil {
+		if handle := s.tryAcquire(key); handle != nil {
 			return handle, nil
 		}
 		select {

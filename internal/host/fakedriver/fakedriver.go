@@ -1,0 +1,123 @@
+// Package fakedriver is a driver.Driver for the host's unit tests. Its snapshot
+// is the app's environment and a checksum, and its instances have no process.
+package fakedriver
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+// Driver implements the methods that the host's packages call. Set its fields before use.
+type Driver struct {
+	driver.Driver
+	Class string
+	// BeforeBuild and BeforeRestore, if set, can block or fail the operation.
+	BeforeBuild   func(driver.BuildSpec) error
+	BeforeRestore func(context.Context, *Instance) error
+
+	IsFull        atomic.Bool
+	BuildCount    atomic.Int32
+	VerifyCount   atomic.Int32
+	OpenCount     atomic.Int32 // snapshots that are open
+	InstanceCount atomic.Int32 // instances that have not exited
+}
+
+// CompatibilityClass returns a name that depends on d.Class.
+func (d *Driver) CompatibilityClass() string { return "fake" + d.Class }
+
+// BuildSnapshot writes spec.Environment and a checksum that covers the class.
+func (d *Driver) BuildSnapshot(_ context.Context, spec driver.BuildSpec) error {
+	d.BuildCount.Add(1)
+	if d.BeforeBuild != nil {
+		if err := d.BeforeBuild(spec); err != nil {
+			return err
+		}
+	}
+	return os.WriteFile(spec.OutputPath, d.encodeSnapshot(strings.Join(spec.Environment, "\n")), 0o600)
+}
+
+func (d *Driver) encodeSnapshot(content string) []byte {
+	checksum := sha256.Sum256([]byte(d.Class + content))
+	return append(checksum[:], content...)
+}
+
+// OpenSnapshot verifies the checksum.
+func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
+	d.VerifyCount.Add(1)
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) < sha256.Size || !bytes.Equal(data, d.encodeSnapshot(string(data[sha256.Size:]))) {
+		return nil, driver.ErrCorruptSnapshot
+	}
+	d.OpenCount.Add(1)
+	return snapshot{d}, nil
+}
+
+type snapshot struct{ driver *Driver }
+
+func (s snapshot) Close() error {
+	s.driver.OpenCount.Add(-1)
+	return nil
+}
+
+// ReadMemory reports no headroom if d.IsFull.
+func (d *Driver) ReadMemory() driver.Memory {
+	if d.IsFull.Load() {
+		return driver.Memory{}
+	}
+	return driver.Memory{HeadroomBytes: 1 << 30}
+}
+
+// Restore returns an instance that is already restored.
+func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
+	if d.IsFull.Load() {
+		return nil, driver.ErrNoCapacity
+	}
+	instance := &Instance{Spec: spec, driver: d, restored: make(chan struct{}), exited: make(chan struct{})}
+	if d.BeforeRestore != nil {
+		if err := d.BeforeRestore(ctx, instance); err != nil {
+			return nil, err
+		}
+	}
+	d.InstanceCount.Add(1)
+	close(instance.restored)
+	return instance, nil
+}
+
+// Instance is the result of Driver.Restore. It accepts no connection.
+type Instance struct {
+	driver.Instance
+	Spec             driver.RestoreSpec
+	driver           *Driver
+	restored, exited chan struct{}
+	exitOnce         sync.Once
+	exitError        error
+}
+
+// Restored implements driver.Instance.
+func (i *Instance) Restored() <-chan struct{} { return i.restored }
+
+// Exited implements driver.Instance.
+func (i *Instance) Exited() <-chan struct{} { return i.exited }
+
+// ExitError implements driver.Instance.
+func (i *Instance) ExitError() error { return i.exitError }
+
+// Stop ends the instance at once.
+func (i *Instance) Stop(time.Duration) { i.Exit(nil) }
+
+// Exit ends the instance with err.
+func (i *Instance) Exit(err error) {
+	i.exitOnce.Do(func() {
+		i.exitError = err
+		i.driver.InstanceCount.Add(-1)
+		close(i.exited)
+	})
+}

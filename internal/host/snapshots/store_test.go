@@ -1,0 +1,123 @@
+package snapshots
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/fakedriver"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+const testSnapshotSize = 10_000
+
+func openTestStore(t *testing.T, directory string, verifier *fakedriver.Driver) *Store {
+	dataKey, err := seal.NewKey(make([]byte, seal.KeySize))
+	require.NoError(t, err)
+	store, err := Open(Config{Directory: directory, Verifier: verifier, DataKey: dataKey, MaxDecryptedBytes: 2.5 * testSnapshotSize})
+	require.NoError(t, err)
+	return store
+}
+
+func createSnapshot(t *testing.T, store *Store, key string, secrets ...string) {
+	require.NoError(t, store.Create(key, secrets, func(outputPath string) error {
+		environment := append([]string{strings.Repeat(".", testSnapshotSize)}, secrets...)
+		return store.config.Verifier.(*fakedriver.Driver).BuildSnapshot(t.Context(), driver.BuildSpec{OutputPath: outputPath, Environment: environment})
+	}))
+}
+
+func acquireSnapshot(t *testing.T, store *Store, key string) *Handle {
+	handle, err := store.Acquire(t.Context(), key)
+	require.NoError(t, err)
+	return handle
+}
+
+func TestSnapshotIsVerifiedOnceUntilItsFileChanges(t *testing.T) {
+	for _, secrets := range [][]string{nil, {"hunter2"}} {
+		verifier := &fakedriver.Driver{}
+		store := openTestStore(t, t.TempDir(), verifier)
+		createSnapshot(t, store, "a1", secrets...)
+		acquireSnapshot(t, store, "a1").Release()
+		acquireSnapshot(t, store, "a1").Release()
+		require.EqualValues(t, 1, verifier.VerifyCount.Load())
+
+		require.NoError(t, os.Truncate(store.formatPath("a1"), testSnapshotSize/2))
+		_, err := store.Acquire(t.Context(), "a1")
+		require.ErrorIs(t, err, ErrNotFound)
+		require.NoFileExists(t, store.formatPath("a1"))
+	}
+}
+
+func TestSecretsAreEncryptedOnDiskAndSurviveTransfer(t *testing.T) {
+	source, target := openTestStore(t, t.TempDir(), &fakedriver.Driver{}), openTestStore(t, t.TempDir(), &fakedriver.Driver{})
+	createSnapshot(t, source, "a1", "hunter2", "line 1\nline 2")
+	var exported bytes.Buffer
+	require.NoError(t, source.Export("a1", &exported))
+	require.NoError(t, target.Import("a1", &exported))
+	for _, store := range []*Store{source, target} {
+		require.Equal(t, []string{"hunter2", "line 1\nline 2"}, acquireSnapshot(t, store, "a1").Secrets)
+		paths, err := filepath.Glob(store.config.Directory + "/*/*")
+		require.NoError(t, err)
+		require.Len(t, paths, 1)
+		content, err := os.ReadFile(paths[0])
+		require.NoError(t, err)
+		require.NotContains(t, string(content), "hunter2")
+	}
+}
+
+func TestUnusedDecryptedSnapshotsAreEvictedInOrderOfUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		verifier := &fakedriver.Driver{}
+		store := openTestStore(t, t.TempDir(), verifier)
+		for _, key := range []string{"a", "b", "c", "d"} {
+			createSnapshot(t, store, key, "hunter2")
+		}
+		defer acquireSnapshot(t, store, "a").Release()
+		for _, key := range []string{"b", "c", "b", "d"} {
+			acquireSnapshot(t, store, key).Release()
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, verifier.OpenCount.Load())
+		require.NotContains(t, store.verified, "c")
+
+		store.DropDecrypted()
+		synctest.Wait()
+		require.EqualValues(t, 1, verifier.OpenCount.Load())
+		acquireSnapshot(t, store, "c").Release()
+	})
+}
+
+func TestCollectSkipsSnapshotsInUse(t *testing.T) {
+	store := openTestStore(t, t.TempDir(), &fakedriver.Driver{})
+	createSnapshot(t, store, "a")
+	createSnapshot(t, store, "b")
+	acquireSnapshot(t, store, "a")
+	require.NoError(t, store.Collect(func(string, time.Time) bool { return true }))
+	require.FileExists(t, store.formatPath("a"))
+	require.NoFileExists(t, store.formatPath("b"))
+}
+
+func TestChangeOfCompatibilityClassDiscardsSnapshots(t *testing.T) {
+	directory := t.TempDir()
+	before := openTestStore(t, directory, &fakedriver.Driver{Class: "1"})
+	createSnapshot(t, before, "a")
+	acquireSnapshot(t, openTestStore(t, directory, &fakedriver.Driver{Class: "1"}), "a")
+	_, err := openTestStore(t, directory, &fakedriver.Driver{Class: "2"}).Acquire(t.Context(), "a")
+	require.ErrorIs(t, err, ErrNotFound)
+	require.NoFileExists(t, before.formatPath("a"))
+}
+
+func TestKeyCannotNameAnotherFile(t *testing.T) {
+	store := openTestStore(t, t.TempDir(), &fakedriver.Driver{})
+	for _, key := range []string{"", "../a", "a/../b"} {
+		require.ErrorContains(t, store.Export(key, &bytes.Buffer{}), "not lowercase hexadecimal")
+		require.ErrorContains(t, store.Import(key, &bytes.Buffer{}), "not lowercase hexadecimal")
+	}
+}
