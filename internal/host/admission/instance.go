@@ -32,7 +32,6 @@ type instance struct {
 	// Set by runInstance before it reports the restore, and constant afterwards.
 	name     string
 	endpoint *forwarder.Endpoint
-	deadline time.Duration
 	process  driver.Instance
 	files    provision.Files
 	output   *logs.Writer
@@ -129,7 +128,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
 		protocol = forwarder.ProtocolH2C
 	}
-	i.endpoint, i.deadline = forwarder.NewEndpoint(i.process, protocol), settings.Deadline
+	i.endpoint = forwarder.NewEndpoint(i.process, protocol)
 	select {
 	case <-i.process.Restored():
 		return nil

@@ -53,7 +53,6 @@ func (l *lease) Release(outcome forwarder.Outcome) {
 	l.shell.unlockCore(now)
 }
 
-// deliverDecisionLocked ignores gate.Expired, because the forwarder enforces the deadline itself.
 func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
 	if waiter := s.waiters[decision.Lease]; waiter != nil {
 		delete(s.waiters, decision.Lease)
@@ -66,7 +65,7 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
-		result.Endpoint, result.Deadline = leased.endpoint, leased.deadline
+		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased = session.Leased{
 			Revision:     decision.Revision,
 			Instance:     leased.name,

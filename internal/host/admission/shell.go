@@ -111,7 +111,7 @@ func (s *Shell) lockCore() (now time.Duration) {
 }
 
 func (s *Shell) unlockCore(now time.Duration) {
-	if s.core.HasOutput() || s.nextTick == 0 {
+	if s.core.HasOutput() {
 		s.executeOutputLocked(now)
 	}
 	s.mutex.Unlock()

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 	"unique"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -20,7 +19,6 @@ type Settings struct {
 	SnapshotKey    string
 	ArtifactDigest string
 	MemoryBytes    int64
-	Deadline       time.Duration
 	Protocol       clusterv1.AppProtocol
 }
 
@@ -98,7 +96,6 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 				SnapshotKey:    revision.SnapshotKey,
 				ArtifactDigest: revision.ArtifactDigest,
 				MemoryBytes:    revision.MemoryBytes,
-				Deadline:       time.Duration(revision.DeadlineNanos),
 				Protocol:       revision.Protocol,
 			}),
 			HasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {

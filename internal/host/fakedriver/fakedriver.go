@@ -67,6 +67,9 @@ func (s snapshot) Close() error {
 	return nil
 }
 
+// SetDormantServiceCount implements driver.Driver.
+func (d *Driver) SetDormantServiceCount(int) {}
+
 // ReadMemory reports no headroom if d.IsFull.
 func (d *Driver) ReadMemory() driver.Memory {
 	if d.IsFull.Load() {

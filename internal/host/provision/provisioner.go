@@ -123,7 +123,8 @@ func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files
 		return Files{}, err
 	}
 	files.Snapshot, err = p.config.Snapshots.Acquire(ctx, request.SnapshotKey)
-	if errors.Is(err, snapshots.ErrNotFound) {
+	// The first flight that this call joins may have stored the very file that was just found corrupt.
+	for flightCount := 0; flightCount < 2 && errors.Is(err, snapshots.ErrNotFound); flightCount++ {
 		if files.HasBooted, err = p.waitForSnapshot(ctx, request); err == nil {
 			files.Snapshot, err = p.config.Snapshots.Acquire(ctx, request.SnapshotKey)
 		}

@@ -1,0 +1,33 @@
+package admission
+
+import (
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/hostcore"
+)
+
+// ApplyUpdate loads records from the feed. When it returns, the gate uses them,
+// so a deploy may be acknowledged.
+func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
+	// The catalog goes first, so that it has every revision that the gate can restore.
+	replicatedKeys := s.config.Catalog.Apply(update)
+	converted := hostcore.Update{ShardCount: update.Cluster.GetShardCount(), DroppedShards: update.DroppedShards}
+	for _, record := range update.Nodes {
+		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST {
+			converted.Hosts = append(converted.Hosts, hostcore.ConvertHost(record))
+		}
+	}
+	for _, record := range update.Shards {
+		converted.Shards = append(converted.Shards, hostcore.ConvertShard(record))
+	}
+	for _, record := range update.Services {
+		converted.Services = append(converted.Services, hostcore.ConvertService(record))
+	}
+	s.CallCore(func(core *hostcore.Core, now time.Duration) { core.Apply(converted, now) })
+	if len(update.Shards)+len(update.Services)+len(update.DroppedShards) > 0 {
+		s.config.Provisioner.HandleCatalogChange(replicatedKeys)
+		s.config.Driver.SetDormantServiceCount(s.config.Catalog.CountHomeServices())
+	}
+}
