@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"cirrus.example/cirrus/internal/host"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+func init() {
+	registerCommand(newHostCommand)
+}
+
+func newHostCommand() *cobra.Command {
+	var config host.Config
+	var deniedNetworks []string
+	var decryptedCacheSize string
+	command := &cobra.Command{
+		Use:   "host",
+		Short: "Run a host, which stores snapshots and runs instances",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			for _, text := range deniedNetworks {
+				network, err := netip.ParsePrefix(text)
+				if err != nil {
+					return fmt.Errorf("--deny-network %q is not of the form ADDRESS/BITS: %w", text, err)
+				}
+				config.DeniedNetworks = append(config.DeniedNetworks, network)
+			}
+			size, err := humanize.ParseBytes(decryptedCacheSize)
+			if err != nil {
+				return fmt.Errorf("--decrypted-cache-size %q is not a size such as 512MiB: %w", decryptedCacheSize, err)
+			}
+			config.MaxDecryptedBytes = int64(size)
+			return runNode(command, &config.Config, pki.RoleHost, func(ctx context.Context) error { return host.Run(ctx, config) })
+		},
+	}
+	addNodeFlags(command, &config.Config, pki.RoleHost)
+	flags := command.Flags()
+	flags.StringVar(&config.SessionListen, "session-listen", ":7420", "address for sessions from routers")
+	flags.BoolVar(&config.AllowPartialIsolation, "allow-partial-isolation", false, "start even if this machine cannot enforce every isolation guarantee")
+	flags.StringSliceVar(&deniedNetworks, "deny-network", nil, "network that instances cannot reach, as ADDRESS/BITS; repeatable (default: link-local)")
+	flags.IntVar(&config.EventLoopCount, "event-loops", 0, "threads that forward requests (default: by the number of cores)")
+	flags.DurationVar(&config.GarbageDelay, "garbage-delay", host.DefaultGarbageDelay, "minimum age of an unreferenced snapshot or artifact that is deleted")
+	flags.StringVar(&decryptedCacheSize, "decrypted-cache-size", humanize.IBytes(host.DefaultMaxDecryptedBytes), "memory for the decrypted snapshots of dormant services with secrets")
+	return command
+}

@@ -1,0 +1,50 @@
+package host
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"cirrus.example/cirrus/internal/node"
+)
+
+// Defaults of Config.
+const (
+	DefaultGarbageDelay      = 10 * time.Minute
+	DefaultMaxDecryptedBytes = 1 << 30
+)
+
+const minGarbageDelay = time.Second
+
+// Config configures a host.
+type Config struct {
+	node.Config
+	// SessionListen is the address at which routers open sessions.
+	SessionListen string
+	// AllowPartialIsolation lets the host start on a machine that cannot enforce every isolation guarantee.
+	AllowPartialIsolation bool
+	// DeniedNetworks are unreachable from instances. Nil selects the link-local networks.
+	DeniedNetworks []netip.Prefix
+	// EventLoopCount is the number of threads that forward requests. Zero selects the forwarder's default.
+	EventLoopCount int
+	// GarbageDelay is the minimum age of a snapshot or artifact that is deleted
+	// because no revision refers to it.
+	GarbageDelay time.Duration
+	// MaxDecryptedBytes bounds the memory that keeps the snapshots of dormant
+	// services with secrets ready to restore.
+	MaxDecryptedBytes int64
+}
+
+func (c *Config) validate() error {
+	switch {
+	case c.GarbageDelay < minGarbageDelay:
+		return fmt.Errorf("--garbage-delay %v is below the minimum of %v", c.GarbageDelay, minGarbageDelay)
+	case c.EventLoopCount < 0:
+		return fmt.Errorf("--event-loops %d is negative", c.EventLoopCount)
+	case c.MaxDecryptedBytes < 0:
+		return fmt.Errorf("--decrypted-cache-size %d is out of range", c.MaxDecryptedBytes)
+	case len(c.Controllers) == 0:
+		return fmt.Errorf("--controllers must list the cluster address of at least one controller")
+	}
+	return nil
+}

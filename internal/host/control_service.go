@@ -1,0 +1,117 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+const defaultLeaseLimit = 1000
+
+// controlService implements hostv1connect.HostServiceHandler. Its methods are documented in host.proto.
+type controlService struct {
+	*host
+}
+
+func (s *controlService) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (*connect.Response[hostv1.BuildSnapshotResponse], error) {
+	response, err := s.prepareSnapshot(ctx, request.Msg)
+	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
+		response, err = &hostv1.BuildSnapshotResponse{Failure: &hostv1.BuildFailure{Message: buildError.Cause.Error(), Output: buildError.Output}}, nil
+	}
+	return connect.NewResponse(response), err
+}
+
+func (s *controlService) ReplicateSnapshot(ctx context.Context, request *connect.Request[hostv1.ReplicateSnapshotRequest]) (*connect.Response[hostv1.ReplicateSnapshotResponse], error) {
+	_, err := s.prepareSnapshot(ctx, request.Msg)
+	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), provision.OmitAppOutput(err)
+}
+
+type snapshotRequest interface {
+	GetServiceKey() string
+	GetRevision() uint64
+	GetSpec() *hostv1.BootSpec
+	GetSources() []*hostv1.Peer
+}
+
+func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRequest) (*hostv1.BuildSnapshotResponse, error) {
+	spec := request.GetSpec()
+	if spec == nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("spec is required"))
+	}
+	files, err := s.provisioner.Acquire(ctx, provision.Request{
+		ServiceKey:     request.GetServiceKey(),
+		Revision:       naming.Revision(request.GetRevision()),
+		SnapshotKey:    spec.SnapshotKey,
+		ArtifactDigest: spec.ArtifactDigest,
+		Spec:           spec,
+		Sources:        request.GetSources(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer files.Release()
+	// No record refers to the files until the deploy commits.
+	files.Snapshot.Touch()
+	return &hostv1.BuildSnapshotResponse{
+		CompatibilityClass: s.driver.CompatibilityClass(),
+		SizeBytes:          uint64(files.Snapshot.Size()),
+		Booted:             files.HasBooted,
+	}, files.Artifact.Touch()
+}
+
+func (s *controlService) ApplyRecord(ctx context.Context, request *connect.Request[hostv1.ApplyRecordRequest]) (*connect.Response[hostv1.ApplyRecordResponse], error) {
+	record := &clusterv1.ServiceRecord{}
+	if err := proto.Unmarshal(request.Msg.Record, record); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decode record: %w", err))
+	}
+	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), s.follower.ApplyService(ctx, record)
+}
+
+func (s *controlService) ListLeases(_ context.Context, request *connect.Request[hostv1.ListLeasesRequest]) (*connect.Response[hostv1.ListLeasesResponse], error) {
+	return connect.NewResponse(s.shell.ListLeases(request.Msg.ServiceKey, cmp.Or(int(request.Msg.Limit), defaultLeaseLimit))), nil
+}
+
+func (s *controlService) ListInstances(_ context.Context, request *connect.Request[hostv1.ListInstancesRequest]) (*connect.Response[hostv1.ListInstancesResponse], error) {
+	return connect.NewResponse(s.shell.ListInstances(request.Msg.ServiceKeys)), nil
+}
+
+func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[hostv1.ReadLogsRequest], stream *connect.ServerStream[hostv1.ReadLogsResponse]) error {
+	entries, follower, err := s.logs.Read(request.Msg.ServiceKey)
+	if err != nil {
+		return err
+	}
+	defer follower.Close()
+	if since := request.Msg.Since; since != nil {
+		entries = slices.DeleteFunc(entries, func(entry logs.Entry) bool { return !entry.Time.After(since.AsTime()) })
+	}
+	if count := int(request.Msg.TailLineCount); count > 0 {
+		entries = entries[max(0, len(entries)-count):]
+	}
+	for {
+		response := &hostv1.ReadLogsResponse{CaughtUp: true}
+		for _, entry := range entries {
+			response.Entries = append(response.Entries, &hostv1.LogEntry{
+				Time: timestamppb.New(entry.Time), Revision: uint64(entry.Revision), InstanceId: entry.Source, Text: entry.Text,
+			})
+		}
+		if err := stream.Send(response); err != nil || !request.Msg.Follow {
+			return err
+		}
+		if entries, err = follower.WaitForEntries(ctx); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,169 @@
+// Package host is the role that runs instances. It connects the record feed,
+// the membership agent, the session forwarder and the driver to the admission
+// shell, and serves the RPCs of controllers and other hosts.
+package host
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/forwarder"
+	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/admission"
+	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/dircache"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/peers"
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/host/usage"
+	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/membership/agent"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/version"
+)
+
+// host holds the components of one host process. All fields are set before any of them runs.
+type host struct {
+	config          Config
+	metrics         *prometheus.Registry
+	clusterListener net.Listener
+	sessionListener net.Listener
+	driver          driver.Driver
+	controllers     *clusterclient.Client
+
+	follower    *clusterclient.Follower
+	catalog     *catalog.Catalog
+	logs        *logs.Store
+	snapshots   *snapshots.Store
+	provisioner *provision.Provisioner
+	usage       *usage.Meter
+	shell       *admission.Shell
+	agent       *agent.Agent
+	forwarder   *forwarder.Server
+	// incarnation is used only by applyStatus.
+	incarnation int64
+}
+
+// readClock returns CLOCK_BOOTTIME, which unlike Go's monotonic clock advances
+// while the machine is suspended, as the admission lease requires.
+func readClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an invalid clock or pointer.
+	return time.Duration(now.Nano())
+}
+
+// assemble creates the components. Their background work ends with ctx.
+func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
+	h.follower = clusterclient.NewFollower(h.controllers, clusterclient.FollowerConfig{
+		HostName: h.config.Name,
+		Apply:    func(update *clusterclient.Update) { h.shell.ApplyUpdate(update) },
+	})
+	h.catalog = catalog.New(h.config.Name)
+	network := peers.NewNetwork(ctx, h.config.Identity, func(name string) string { return h.follower.GetNode(name).GetClusterAddress() })
+	if err := h.openStorage(ctx, dataKey, network); err != nil {
+		return err
+	}
+	h.usage = usage.NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
+		_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.ReportUsage, report)
+		return err
+	})
+	var err error
+	h.agent, err = agent.New(agent.Config{
+		Node:           h.config.Config,
+		ClusterAddress: h.config.Advertise(h.clusterListener.Addr()),
+		SessionAddress: h.config.Advertise(h.sessionListener.Addr()),
+		Version:        version.Get(),
+		ReadClock:      readClock,
+		OnStatus:       h.applyStatus,
+	})
+	if err != nil {
+		return err
+	}
+	h.shell, err = admission.New(admission.Config{
+		Core:          hostcore.NewDefaultConfig(h.config.Name),
+		Driver:        h.driver,
+		Provisioner:   h.provisioner,
+		Catalog:       h.catalog,
+		Logs:          h.logs,
+		Usage:         h.usage,
+		ReadClock:     readClock,
+		SendMessage:   network.Send,
+		UpdateHolders: func(update home.HolderUpdate) { go h.updateHolders(ctx, update) },
+		FreeMemory:    h.snapshots.DropDecrypted,
+		Metrics:       h.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	h.forwarder, err = forwarder.New(forwarder.Config{
+		TLS:        h.config.Identity.ServerTLS(pki.RoleRouter),
+		Hello:      session.Hello{Name: h.config.Name},
+		Admitter:   h.shell,
+		LoopCount:  h.config.EventLoopCount,
+		Logger:     slog.Default(),
+		Registerer: h.metrics,
+	})
+	return err
+}
+
+func (h *host) openStorage(ctx context.Context, dataKey *seal.Key, network *peers.Network) (err error) {
+	// The caches go first: on a full disk, they free space by deleting unfinished files.
+	artifacts, artifactsError := dircache.Open(filepath.Join(h.config.DataDir, "artifacts"))
+	h.snapshots, err = snapshots.Open(snapshots.Config{
+		Directory:         filepath.Join(h.config.DataDir, "snapshots"),
+		Verifier:          h.driver,
+		DataKey:           dataKey,
+		MaxDecryptedBytes: h.config.MaxDecryptedBytes,
+	})
+	if err = errors.Join(artifactsError, err); err != nil {
+		return err
+	}
+	if h.logs, err = logs.Open(filepath.Join(h.config.DataDir, "logs")); err != nil {
+		return err
+	}
+	h.provisioner = provision.New(ctx, provision.Config{
+		HostName:     h.config.Name,
+		Driver:       h.driver,
+		DataKey:      dataKey,
+		Snapshots:    h.snapshots,
+		Artifacts:    artifacts,
+		Logs:         h.logs,
+		Catalog:      h.catalog,
+		Controllers:  h.controllers,
+		Peers:        network,
+		FindNode:     h.follower.GetNode,
+		GarbageDelay: h.config.GarbageDelay,
+		Metrics:      h.metrics,
+	})
+	return nil
+}
+
+func (h *host) newRPCHandler() http.Handler {
+	mux := http.NewServeMux()
+	path, handler := hostv1connect.NewHostServiceHandler(&controlService{h})
+	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
+	path, handler = hostv1connect.NewPeerServiceHandler(&peers.Service{
+		Snapshots:          h.snapshots,
+		CompatibilityClass: h.driver.CompatibilityClass(),
+		Receive:            h.receiveMessages,
+	})
+	mux.Handle(path, node.RequireRole(handler, pki.RoleHost))
+	return mux
+}

@@ -1,0 +1,56 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/membership/agent"
+)
+
+// applyStatus passes a renewed lease to the driver and the core.
+func (h *host) applyStatus(status agent.Status) {
+	// Nothing may be admitted under a lease whose survival deadline the kernel does not enforce.
+	if err := h.driver.SetSurvivalDeadline(status.SurvivalDeadline); err != nil {
+		slog.Error("cannot arm the survival timer; admitting nothing", "error", err)
+		status.AdmissionDeadline = 0
+	}
+	isNewIncarnation := status.Incarnation != h.incarnation
+	h.incarnation = status.Incarnation
+	if isNewIncarnation {
+		h.forwarder.SetIncarnation(uint64(status.Incarnation))
+	}
+	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+		if isNewIncarnation {
+			core.SetIncarnation(status.Incarnation, now)
+		}
+		core.SetAdmissionDeadline(status.AdmissionDeadline)
+	})
+}
+
+func (h *host) receiveMessages(sender string, messages []home.Message) {
+	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+		for _, message := range messages {
+			core.Receive(sender, message, now)
+		}
+	})
+}
+
+// updateHolders makes one attempt. The core sees the result in the feed, and repeats the update if there is none.
+func (h *host) updateHolders(ctx context.Context, update home.HolderUpdate) {
+	_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.UpdateHolders, &clusterv1.UpdateHoldersRequest{
+		Shard:                 update.Shard,
+		ExpectedStoreRevision: update.ShardVersion,
+		Incarnation:           update.Incarnation,
+		Add:                   update.Add,
+		Remove:                update.Remove,
+	})
+	if err != nil {
+		slog.Debug("cannot update the holders of a shard", "shard", update.Shard, "error", err)
+	}
+}

@@ -1,0 +1,180 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/driver/process"
+	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/seal"
+)
+
+const (
+	usageReportInterval = 10 * time.Second
+	minPollInterval     = 5 * time.Millisecond
+	maxPollInterval     = 500 * time.Millisecond
+	// warningInterval is how often a starting host logs that no controller answers.
+	warningInterval = 10 * time.Second
+)
+
+var (
+	errStarting     = errors.New("waiting for a controller")
+	errNotAdmitting = errors.New("the host has no admission lease, has not loaded its records, or is draining")
+)
+
+// Run runs a host until ctx ends or an operator removes the host, and then
+// drains it. config.Identity must be set.
+func Run(ctx context.Context, config Config) (err error) {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	h := &host{
+		config:      config,
+		metrics:     prometheus.NewRegistry(),
+		controllers: clusterclient.New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers),
+	}
+	if h.clusterListener, err = net.Listen("tcp", config.ClusterListen); err != nil {
+		return fmt.Errorf("--cluster-listen: %w", err)
+	}
+	defer h.clusterListener.Close()
+	if h.sessionListener, err = net.Listen("tcp", config.SessionListen); err != nil {
+		return fmt.Errorf("--session-listen: %w", err)
+	}
+	defer h.sessionListener.Close()
+	h.driver, err = process.New(process.Config{
+		StateDirectory:        filepath.Join(config.DataDir, "driver"),
+		AllowPartialIsolation: config.AllowPartialIsolation,
+		DeniedNetworks:        config.DeniedNetworks,
+		Logger:                slog.Default(),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, h.driver.Close()) }()
+
+	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
+	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
+	components, componentContext := errgroup.WithContext(componentContext)
+	var isServing atomic.Bool
+	components.Go(func() error {
+		return config.ServeAdmin(componentContext, h.metrics, func() error {
+			if !isServing.Load() {
+				return errStarting
+			}
+			return h.checkAdmitting()
+		})
+	})
+	components.Go(func() error {
+		defer stopComponents()
+		return h.serve(ctx, componentContext, components, &isServing)
+	})
+	return components.Wait()
+}
+
+// serve starts the components and returns when the host has shut down.
+// componentContext ends early only if a component fails.
+func (h *host) serve(ctx, componentContext context.Context, components *errgroup.Group, isServing *atomic.Bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(componentContext, cancel)()
+	dataKey := h.waitForDataKey(ctx)
+	if dataKey == nil {
+		return nil
+	}
+	if err := h.assemble(componentContext, dataKey); err != nil {
+		return err
+	}
+	components.Go(func() error {
+		return node.ServeRPC(componentContext, h.clusterListener, h.config.Identity, h.newRPCHandler())
+	})
+	components.Go(func() error { return h.follower.Run(componentContext) })
+	components.Go(func() error { return h.agent.Run(componentContext) })
+	components.Go(func() error {
+		h.reportUsagePeriodically(componentContext)
+		return nil
+	})
+	components.Go(func() error {
+		if h.follower.WaitForRevision(componentContext, 1) == nil {
+			h.provisioner.Run(componentContext, h.agent.ConfirmReplica)
+		}
+		return nil
+	})
+	select {
+	case <-h.agent.Registered():
+		components.Go(func() error { return h.forwarder.Serve(h.sessionListener) })
+		isServing.Store(true)
+		slog.Info("host is serving", "session_address", h.sessionListener.Addr(), "compatibility_class", h.driver.CompatibilityClass())
+	case <-ctx.Done():
+	}
+	select {
+	case <-h.agent.RemovalRequested():
+	case <-ctx.Done():
+	}
+	isGraceful := isServing.Load() && node.ShouldDrain(ctx) && componentContext.Err() == nil
+	h.shutDown(componentContext, isGraceful)
+	return nil
+}
+
+// waitForDataKey returns nil if ctx ends first. The key is never written to the host's disk.
+func (h *host) waitForDataKey(ctx context.Context) (dataKey *seal.Key) {
+	lastWarning := time.Now()
+	pollUntil(ctx, func() bool {
+		var err error
+		if dataKey, err = h.controllers.GetDataKey(ctx); err != nil && time.Since(lastWarning) > warningInterval {
+			lastWarning = time.Now()
+			slog.Warn("waiting for a controller", "error", err)
+		}
+		return err == nil
+	})
+	return dataKey
+}
+
+// pollUntil calls isDone at growing intervals until it is true or ctx ends.
+func pollUntil(ctx context.Context, isDone func() bool) {
+	for interval := minPollInterval; !isDone(); interval = min(interval*9/8, maxPollInterval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
+	}
+}
+
+func (h *host) checkAdmitting() (err error) {
+	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+		if !core.IsReady(now) {
+			err = errNotAdmitting
+		}
+	})
+	return err
+}
+
+func (h *host) reportUsagePeriodically(ctx context.Context) {
+	for ticks := time.Tick(usageReportInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			if err := h.reportUsage(ctx); err != nil {
+				slog.Debug("usage report postponed", "error", err)
+			}
+		}
+	}
+}
+
+func (h *host) reportUsage(ctx context.Context) error {
+	h.shell.MeterInstances()
+	return h.usage.Report(ctx)
+}

@@ -1,0 +1,51 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"cirrus.example/cirrus/internal/hostcore"
+)
+
+const (
+	// handoverTimeout applies when no controller answers or no other host can take a home.
+	handoverTimeout   = 5 * time.Second
+	deregisterTimeout = 3 * time.Second
+)
+
+// shutDown ends all instances and sessions. If isGraceful, it cuts no stream.
+func (h *host) shutDown(ctx context.Context, isGraceful bool) {
+	if isGraceful {
+		h.drain(ctx)
+	}
+	h.forwarder.Close()
+	h.shell.Close()
+	h.logs.Flush()
+	if isGraceful {
+		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)
+		defer cancel()
+		if err := errors.Join(h.reportUsage(ctx), h.agent.Deregister(ctx)); err != nil {
+			slog.Warn("no controller has recorded the shutdown", "error", err)
+		}
+	}
+}
+
+// drain hands the homes over and waits, without a timeout, for the last lease.
+func (h *host) drain(ctx context.Context) {
+	slog.Info("draining; a second signal ends the process at once", "lease_count", h.shell.GetTotals().LeaseCount)
+	h.agent.StartDrain()
+	handoverContext, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	pollUntil(handoverContext, func() (isHandedOver bool) {
+		h.shell.CallCore(func(core *hostcore.Core, _ time.Duration) { isHandedOver = core.CountHomes() == 0 })
+		return isHandedOver
+	})
+	h.shell.CallCore((*hostcore.Core).StartDrain)
+	h.forwarder.Drain()
+	pollUntil(ctx, func() bool {
+		totals := h.shell.GetTotals()
+		return totals.LeaseCount+totals.WaiterCount+totals.InstanceCount == 0
+	})
+}
