@@ -99,7 +99,11 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 		return err
 	}
 	defer closeDescriptors(descriptors)
-	return s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors})
+	err = s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors})
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)
+	}
+	return err
 }
 
 // WaitRestored returns when the app runs, or with the step of the restore that failed.

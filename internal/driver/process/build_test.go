@@ -68,12 +68,16 @@ func TestAppMayListenOnLoopbackOnly(t *testing.T) {
 }
 
 func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
+	copyArtifact := func() string {
+		directory := filepath.Join(t.TempDir(), "artifact")
+		require.NoError(t, os.CopyFS(directory, os.DirFS(os.Getenv(artifactVariable))))
+		return directory
+	}
 	const script = "echo boot >> data/file; rm -r deleted replaced; mkdir replaced; ln -s /etc/hostname replaced/link; echo scratch > /tmp/file; exec ./probe"
-	spec := completeSpec(t, driver.BuildSpec{Command: []string{"sh", "-ec", script}})
+	spec := completeSpec(t, driver.BuildSpec{Command: []string{"sh", "-ec", script}, ArtifactDirectory: copyArtifact()})
 	require.NoError(t, startDriver(t, Config{}).BuildSnapshot(t.Context(), spec))
 
-	other, artifactCopy := startDriver(t, Config{}), filepath.Join(t.TempDir(), "artifact")
-	require.NoError(t, os.CopyFS(artifactCopy, os.DirFS(spec.ArtifactDirectory)))
+	other, artifactCopy := startDriver(t, Config{}), copyArtifact()
 	opened, err := other.OpenSnapshot(spec.OutputPath)
 	require.NoError(t, err)
 	var instances []driver.Instance
