@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/gate"
+)
+
+// instance models an app process. It keeps running while its host process is paused.
+type instance struct {
+	gate.InstanceAction
+	isRestored bool
+	// isAlive is true from the restore until the instance is stopped or killed.
+	isAlive   bool
+	isStopped bool
+	// streams holds the requests that are open in the app.
+	streams []*stream
+}
+
+func (h *host) findInstance(id gate.InstanceID) *instance {
+	for _, instance := range h.instances {
+		if instance.Instance == id {
+			return instance
+		}
+	}
+	return nil
+}
+
+func removeElement[Element comparable](elements *[]Element, element Element) {
+	if index := slices.Index(*elements, element); index >= 0 {
+		*elements = slices.Delete(*elements, index, index+1)
+	}
+}
+
+func (h *host) restoreInstance(action gate.InstanceAction) {
+	c := h.cluster
+	c.statistics[RestoreCount]++
+	restored := &instance{InstanceAction: action}
+	h.instances = append(h.instances, restored)
+	c.checkInstanceCount(h, restored)
+	delay, code := c.drawDuration(20*time.Millisecond), failure.None
+	switch {
+	case h.isFull:
+		code = failure.NoCapacity
+	case !c.drawBool(h.restoreFailureProbability):
+	case c.drawBool(0.8):
+		code = failure.RestoreFailed
+	default:
+		delay = c.drawDuration(40 * time.Second)
+	}
+	h.schedule(delay, func() {
+		// Nothing starts in a PID namespace whose init the survival timer has killed.
+		if restored.isStopped || !h.hasSurvivalTimer {
+			code = failure.RestoreFailed
+		}
+		restored.isRestored, restored.isAlive = code == failure.None, code == failure.None
+		if !restored.isRestored {
+			removeElement(&h.instances, restored)
+		}
+		h.core.FinishRestore(action.Instance, code, h.readClock())
+		h.executeOutput()
+	})
+}
+
+func (h *host) stopInstance(action gate.InstanceAction) {
+	stopped := h.findInstance(action.Instance)
+	if stopped == nil || stopped.isStopped || len(stopped.streams) > 0 {
+		h.cluster.reportViolation(CutStream, "%s stops instance %d, which is in use or gone: %+v", h.address, action.Instance, stopped)
+		return
+	}
+	stopped.isStopped = true
+	h.killInstance(stopped)
+}
+
+// killInstance ends the app at once. The host process notices later.
+func (h *host) killInstance(killed *instance) {
+	if !killed.isAlive {
+		return
+	}
+	killed.isAlive = false
+	for len(killed.streams) > 0 {
+		stream := killed.streams[0]
+		stream.closeInApp()
+		h.schedule(h.cluster.drawDuration(time.Millisecond), func() { h.finishStream(stream, gate.Failed) })
+	}
+	h.schedule(h.cluster.drawDuration(5*time.Millisecond), func() {
+		removeElement(&h.instances, killed)
+		h.core.RemoveInstance(killed.Instance, h.readClock())
+		h.executeOutput()
+	})
+}
+
+func (h *host) killInstances() {
+	for _, instance := range h.instances {
+		h.killInstance(instance)
+	}
+}

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"cirrus.example/cirrus/internal/gate"
+)
+
+// stream is one attempt to run a request on one host. This file has the host's end.
+type stream struct {
+	request *request
+	session *session
+
+	// The router's end. A reset stream stays in the session until the host confirms the reset.
+	isSent, isEnded bool
+
+	// The host's end.
+	lease       gate.LeaseID
+	instance    *instance
+	hasBytes    bool
+	isOpenInApp bool
+}
+
+func (h *host) acquireLease(s *stream) {
+	request := s.request
+	decision := h.core.Acquire(gate.Request{Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview}, h.readClock())
+	s.lease, h.streams[decision.Lease] = decision.Lease, s
+	s.session.ends[hostEnd].streams = append(s.session.ends[hostEnd].streams, s)
+	h.handleDecision(s, decision)
+	h.executeOutput()
+}
+
+func (h *host) handleDecision(s *stream, decision gate.Decision) {
+	c := h.cluster
+	if s == nil {
+		c.reportViolation(WrongResult, "%s decided on a lease that has ended: %+v", h.address, decision)
+		return
+	}
+	if c.trace != nil {
+		c.logf("%s request %d of %s: %+v", h.address, s.request.id, s.request.service.key, decision)
+	}
+	switch decision.Status {
+	case gate.Leased:
+		s.instance = h.findInstance(decision.Instance)
+		if !c.checkLease(s, decision) {
+			return
+		}
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleLease(s, decision) })
+		h.deliverRequest(s)
+	case gate.Rejected:
+		h.forgetStream(s)
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleRejection(s, decision) })
+	}
+}
+
+func (h *host) receiveBytes(s *stream) {
+	s.hasBytes = true
+	h.deliverRequest(s)
+}
+
+// deliverRequest writes the request to its instance once it has both a lease and its bytes.
+func (h *host) deliverRequest(s *stream) {
+	if !s.hasBytes || s.instance == nil || h.streams[s.lease] != s {
+		return
+	}
+	if !s.instance.isAlive {
+		h.schedule(0, func() { h.finishStream(s, gate.Unreachable) })
+		return
+	}
+	s.isOpenInApp = true
+	s.instance.streams = append(s.instance.streams, s)
+	h.openCounts[s.request.service.index]++
+	s.request.deliveryCount++
+	h.cluster.checkDelivery(s)
+	processID := h.processID
+	h.cluster.schedule(s.request.duration, func() {
+		if s.isOpenInApp && h.processID == processID {
+			s.closeInApp()
+			h.schedule(0, func() { h.finishStream(s, gate.Completed) })
+		}
+	})
+}
+
+func (s *stream) closeInApp() {
+	if s.isOpenInApp {
+		s.isOpenInApp = false
+		removeElement(&s.instance.streams, s)
+		s.session.host.openCounts[s.request.service.index]--
+	}
+}
+
+func (h *host) forgetStream(s *stream) {
+	delete(h.streams, s.lease)
+	removeElement(&s.session.ends[hostEnd].streams, s)
+}
+
+// releaseLease closes the app connection before it frees the slot. It returns false if the stream has ended.
+func (h *host) releaseLease(s *stream, outcome gate.Outcome) bool {
+	if h.streams[s.lease] != s {
+		return false
+	}
+	s.closeInApp()
+	h.forgetStream(s)
+	h.core.Release(s.lease, outcome, h.readClock())
+	h.executeOutput()
+	return true
+}
+
+func (h *host) abortStream(s *stream) { h.releaseLease(s, gate.Aborted) }
+
+func (h *host) finishStream(s *stream, outcome gate.Outcome) {
+	if h.releaseLease(s, outcome) {
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleEnd(s, outcome) })
+	}
+}
