@@ -131,6 +131,14 @@ func (s *saver) openSandbox() (err error) {
 	if s.initStatus.GetInt("NSpid") != image.InitPID {
 		return fmt.Errorf("InitPID %d is not the init of a pid namespace", s.InitPID)
 	}
+	// A descriptor that leaked from the host would be saved, and drained, as the app's.
+	numbers, err := procfs.ListNumbers(s.InitPID, "fd")
+	if err != nil {
+		return err
+	}
+	if count := len(numbers); count > 0 && numbers[count-1] >= image.InheritedDescriptorLimit {
+		return fmt.Errorf("descriptor %d leaked into the sandbox: init may hold only descriptors below %d", numbers[count-1], image.InheritedDescriptorLimit)
+	}
 	if s.rootPrefix, err = os.Readlink(procfs.FormatPath(s.InitPID, "root")); err != nil {
 		return err
 	}

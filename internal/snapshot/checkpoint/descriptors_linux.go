@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 	"unsafe"
 
@@ -27,6 +28,16 @@ func (f *openFile) close() { unix.Close(f.descriptor) }
 
 // formatProcPath returns a path that opens a new description of the same inode.
 func (f *openFile) formatProcPath() string { return "/proc/self/fd/" + strconv.Itoa(f.descriptor) }
+
+// openForReading prefers the app's own description, because the file's mode may
+// deny a new one. The caller may change its position.
+func (f *openFile) openForReading() (*os.File, error) {
+	if f.info.GetNumber("flags", 8)&(unix.O_WRONLY|unix.O_PATH|unix.O_DIRECT) != 0 {
+		return os.Open(f.formatProcPath())
+	}
+	duplicate, err := unix.FcntlInt(uintptr(f.descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	return os.NewFile(uintptr(duplicate), f.path), err
+}
 
 func (f *openFile) wrapError(err error) error {
 	return f.owner.wrapError(fmt.Errorf("descriptor %d %q: %w", f.number, f.path, err))

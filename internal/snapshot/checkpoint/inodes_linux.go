@@ -143,8 +143,7 @@ func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
 	if index, found := s.unlinkedInode[open.id]; found {
 		return index, nil
 	}
-	// The app's own description may be write-only.
-	file, err := os.Open(open.formatProcPath())
+	file, err := open.openForReading()
 	if err != nil {
 		return 0, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -28,7 +29,7 @@ func (p *process) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("process %d %q: %w", p.PID, p.status.GetAll("Name"), err)
+	return fmt.Errorf("process %d %q: %w", p.PID, strings.Join(p.status.GetAll("Name"), ""), err)
 }
 
 // stopTree stops every descendant of init. Running processes fork, exit and get

@@ -165,3 +165,13 @@ func (i *Image) ProgramSection() Range { return i.header.Program }
 // WorkingSetSection returns the part of the file that every restore reads. It
 // includes the program.
 func (i *Image) WorkingSetSection() Range { return i.header.WorkingSet }
+
+// EvictFromPageCache writes the file back and drops its unmapped pages.
+func (i *Image) EvictFromPageCache() error {
+	file, err := i.OpenFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+}

@@ -1,0 +1,12 @@
+// Package snapshot holds the tests and benchmarks of the checkpoint and restore
+// engine as a whole. The engine is in its sub-packages, in order of use:
+//
+//   - checkpoint stops a process tree and saves it.
+//   - image defines the file.
+//   - plan compiles the saved state into a stub program.
+//   - workingset reorders an image by the pages that a first request uses.
+//   - restore runs the program in a parked sandbox.
+//   - guard keeps mapped memory behaving like anonymous memory.
+//
+// procfs and tracee wrap /proc and ptrace for the others.
+package snapshot

@@ -1,0 +1,303 @@
+"""Each generator creates kernel state, yields for the checkpoint, and then
+asserts that the state survived. The argument names the generator."""
+import ctypes
+import errno
+import fcntl
+import mmap
+import os
+import resource
+import select
+import signal
+import socket
+import struct
+import sys
+import threading
+import time
+from pathlib import Path
+
+from checks import call_kernel, libc, serve_checks, start_child, wait_for_exit
+
+
+def get_errno(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+
+
+def check_process_tree():
+    reader, writer = os.pipe()
+    ready_reader, ready_writer = os.pipe()
+
+    def run_daemon():
+        os.setsid()
+        os.write(ready_writer, b"%d" % start_child(lambda: len(os.read(reader, 1))))
+        return len(os.read(reader, 1))
+
+    def describe(pid):
+        return Path(f"/proc/{pid}/stat").read_text().split()[3:6]  # parent, group, session
+
+    daemon = start_child(run_daemon)
+    grandchild = int(os.read(ready_reader, 16))
+    wait_for_exit(start_child(lambda: os.write(ready_writer, b"%d" % start_child(signal.pause))))
+    orphan = int(os.read(ready_reader, 16))
+    leader, member = start_child(signal.pause), start_child(signal.pause)
+    os.setpgid(leader, leader)
+    os.setpgid(member, leader)
+    exited, killed = start_child(lambda: 7), start_child(lambda: os.kill(os.getpid(), signal.SIGTERM))
+    for zombie in exited, killed:
+        os.waitid(os.P_PID, zombie, os.WEXITED | os.WNOWAIT)
+    pidfd = os.pidfd_open(daemon)
+    expected = {pid: describe(pid) for pid in (os.getpid(), daemon, grandchild, orphan, leader, member)}
+    yield
+    assert expected == {pid: describe(pid) for pid in expected}
+    assert (wait_for_exit(exited), wait_for_exit(killed)) == (7, -signal.SIGTERM)
+    os.write(writer, b"xx")
+    assert os.waitid(os.P_PIDFD, pidfd, os.WEXITED).si_status == 1
+
+
+def check_shared_memory():
+    anonymous = mmap.mmap(-1, 1 << 20)
+    with open("/dev/shm/named", "w+b") as file:
+        file.truncate(8192)
+        named = mmap.mmap(file.fileno(), 8192)
+    memfd = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+    os.ftruncate(memfd, 8192)
+    fcntl.fcntl(memfd, fcntl.F_ADD_SEALS, fcntl.F_SEAL_GROW)
+    regions = [anonymous, named, mmap.mmap(memfd, 8192)]
+    for region in regions:
+        region[5000:5004] = b"boot"
+    reader, writer = os.pipe()
+
+    def copy_values():
+        os.read(reader, 1)
+        for region in regions:
+            region[0:4] = region[5000:5004]
+
+    child = start_child(copy_values)
+    yield
+    assert all(region[0:4] == bytes(4) for region in regions)
+    os.write(writer, b"x")
+    assert wait_for_exit(child) == 0
+    assert all(region[0:4] == b"boot" for region in regions)
+    assert Path("/dev/shm/named").read_bytes()[:4] == os.pread(memfd, 4, 0) == b"boot"
+    assert get_errno(os.ftruncate, memfd, 1 << 20) == errno.EPERM
+
+
+def check_files():
+    os.makedirs("/tmp/a/b")
+    name = b"/tmp/a/b/line\nbreak \xff (deleted)"
+    written = os.open(name, os.O_RDWR | os.O_CREAT, 0o640)
+    os.write(written, b"0123456789")
+    os.pwrite(written, b"end", 1 << 30)
+    os.lseek(written, 2, os.SEEK_SET)
+    duplicate = os.dup2(written, 900)
+    private = mmap.mmap(written, 8192, flags=mmap.MAP_PRIVATE)
+    private[4096:4099] = b"own"
+    os.link(name, "/tmp/link")
+    os.symlink("/etc/hostname", "/tmp/symlink")
+    os.utime(name, (1, 1000))
+    os.chmod("/tmp/a", 0o500)
+    deleted = os.open("/tmp/deleted", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    deleted_reader = os.open("/tmp/deleted", os.O_RDONLY)
+    os.write(deleted, b"before")
+    os.unlink("/tmp/deleted")
+    fcntl.flock(written, fcntl.LOCK_EX)
+    fcntl.lockf(written, fcntl.LOCK_EX, 5, 1)
+    os.chdir("/tmp/a/b")
+    yield
+    assert os.read(written, 2) + os.read(duplicate, 2) == b"2345"
+    assert (os.get_inheritable(written), os.get_inheritable(duplicate)) == (False, True)
+    assert os.pread(written, 9, 1 << 30) == b"end" and os.pread(written, 3, 4096) == bytes(3)
+    assert private[:3] + private[4096:4099] == b"012own"
+    status = os.stat(name)
+    assert (status.st_mode & 0o777, status.st_mtime, status.st_nlink) == (0o640, 1000, 2)
+    assert (os.readlink("/tmp/symlink"), os.getcwd()) == ("/etc/hostname", "/tmp/a/b")
+    os.write(deleted, b" after")
+    assert os.read(deleted_reader, 99) == b"before after" and not os.path.exists("/tmp/deleted")
+    for lock in fcntl.flock, fcntl.lockf:
+        child = start_child(lambda: get_errno(lock, os.open(name, os.O_RDWR), fcntl.LOCK_EX | fcntl.LOCK_NB))
+        assert wait_for_exit(child) == errno.EAGAIN
+
+
+def check_pipes_and_events():
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    os.write(writer, b"queued")
+    os.close(writer)
+    os.mkfifo("/tmp/fifo")
+    fifo = os.open("/tmp/fifo", os.O_RDONLY | os.O_NONBLOCK)
+    Path("/tmp/fifo").write_bytes(b"named")
+    os.set_blocking(fifo, True)
+    event = os.eventfd(3)
+    poller = select.epoll()
+    poller.register(event, select.EPOLLIN)
+    moved = os.dup2(event, 77)
+    os.close(event)
+    yield
+    assert (os.read(reader, 99), os.read(reader, 99), os.get_blocking(reader)) == (b"queued", b"", False)
+    assert os.read(fifo, 99) == b"named"
+    assert poller.poll(0) == [(event, select.EPOLLIN)]
+    assert os.eventfd_read(moved) == 3
+
+
+def check_unix_sockets():
+    pairs = [socket.socketpair(type=kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_SEQPACKET)]
+    for first, _ in pairs:
+        for message in b"one", b"", b"three":
+            first.send(message)
+    half_closed, peer = socket.socketpair()
+    half_closed.send(b"last")
+    half_closed.shutdown(socket.SHUT_WR)
+    orphaned, closed = socket.socketpair()
+    closed.send(b"bye")
+    closed.close()
+    listener = socket.create_server("/tmp/socket", family=socket.AF_UNIX)
+    yield
+    for first, second in pairs:
+        assert [second.recv(99) for _ in range(3)] == [b"one", b"", b"three"]
+        second.send(b"back")
+        assert first.recv(99) == b"back"
+    peer.send(b"reply")
+    assert (peer.recv(99), peer.recv(99), half_closed.recv(99)) == (b"last", b"", b"reply")
+    assert (orphaned.recv(99), orphaned.recv(99), get_errno(orphaned.send, b"x")) == (b"bye", b"", errno.EPIPE)
+    socket.socket(socket.AF_UNIX).connect("/tmp/socket")
+    listener.accept()
+
+
+def check_internet_sockets():
+    listener = socket.create_server(("127.0.0.1", 0))
+    connection = socket.create_connection(listener.getsockname())
+    receiver, sender = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+    receiver.bind(("127.0.0.1", 0))
+    sender.connect(receiver.getsockname())
+    yield
+    assert select.select([connection], [], [], 0)[0]
+    assert (get_errno(connection.recv, 1), get_errno(connection.send, b"x")) == (errno.ECONNRESET, errno.EPIPE)
+    socket.create_connection(listener.getsockname())
+    sender.send(b"datagram")
+    assert receiver.recv(99) == b"datagram"
+
+
+def check_signals():
+    received = []
+    signal.signal(signal.SIGUSR1, lambda number, _: received.append(number))
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1, signal.SIGUSR2, signal.SIGRTMIN])
+    signal.raise_signal(signal.SIGUSR1)
+    for number in signal.SIGUSR2, signal.SIGRTMIN, signal.SIGRTMIN:
+        os.kill(os.getpid(), number)
+    signalfd = libc.signalfd(-1, struct.pack("Q120x", 1 << (signal.SIGUSR2 - 1)), 0)
+    yield
+    assert os.read(signalfd, 128)[0] == signal.SIGUSR2
+    queued = [signal.sigtimedwait([signal.SIGRTMIN], 0) for _ in range(3)]
+    assert [info and info.si_pid for info in queued] == [os.getpid(), os.getpid(), None]
+    assert received == []
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
+    assert received == [signal.SIGUSR1]
+
+
+def check_timers():
+    timer_create, timer_settime, timer_gettime, timer_delete = 222, 223, 224, 226
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    signal.setitimer(signal.ITIMER_REAL, 1000, 5)
+    periodic = struct.pack("4q", 0, 5_000_000, 0, 1)
+    timer = ctypes.c_int()
+    for _ in range(3):
+        call_kernel(timer_create, time.CLOCK_MONOTONIC, struct.pack("qi52x", 0, signal.SIGUSR1), ctypes.byref(timer))
+    call_kernel(timer_delete, 1)
+    call_kernel(timer_settime, timer.value, 0, periodic, 0)
+    ticking, expired = libc.timerfd_create(time.CLOCK_MONOTONIC, 0), libc.timerfd_create(time.CLOCK_MONOTONIC, 0)
+    libc.timerfd_settime(ticking, 0, periodic, None)
+    libc.timerfd_settime(expired, 0, struct.pack("4q", 0, 0, 0, 1), None)
+    select.select([expired], [], [])
+    yield
+    remaining, interval = signal.getitimer(signal.ITIMER_REAL)
+    assert 800 < remaining <= 1000 and interval == 5
+    assert os.read(expired, 8) == struct.pack("q", 1)
+    for _ in range(3):
+        assert signal.sigtimedwait([signal.SIGUSR1], 30)
+        assert os.read(ticking, 8)
+    setting = ctypes.create_string_buffer(32)
+    assert [call_kernel(timer_gettime, index, setting) for index in range(3)] == [0, -errno.EINVAL, 0]
+
+
+def check_threads_and_attributes():
+    round_upward = 0x800
+    resume, results = threading.Event(), []
+
+    def describe():
+        files = [Path("/proc/thread-self", name).read_bytes() for name in ("comm", "cmdline", "environ", "limits")]
+        return files, threading.get_native_id(), libc_math.fegetround(), os.readlink("/proc/self/exe")
+
+    def run_thread():
+        libc_math.fesetround(round_upward)
+        Path("/proc/thread-self/comm").write_text("worker) 1")
+        expected = describe()
+        started.release()
+        resume.wait()
+        results.append(expected == describe() and "CapPrm:\t0000000000000000" in Path("/proc/thread-self/status").read_text())
+
+    libc_math, started = ctypes.CDLL("libm.so.6"), threading.Semaphore(0)
+    os.umask(0o027)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (40, 50))
+    threads = [threading.Thread(target=run_thread) for _ in range(20)]
+    for thread in threads:
+        thread.start()
+        started.acquire()
+    wiped = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE)
+    wiped.madvise(18)  # MADV_WIPEONFORK
+    wiped[:4] = b"seed"
+    yield
+    assert sorted(map(int, os.listdir("/proc/self/fd"))) == list(range(6))  # with listener, connection and directory
+    assert "CapPrm:\t0000000000000000" in Path("/proc/1/status").read_text()
+    resume.set()
+    for thread in threads:
+        thread.join()
+    assert results == [True] * len(threads)
+    assert (os.umask(0), wiped[:4]) == (0o027, bytes(4))
+
+
+def report_clocks():
+    yield
+    yield f"{time.monotonic_ns()} {time.time_ns()}"
+
+
+def report_patched_memory():
+    region = call_kernel(9, 0x10000000, 4096, 3, 0x32, -1, 0)  # mmap at a fixed address
+    yield
+    yield ctypes.string_at(region, 20).hex()
+
+
+def create_inotify_watch():
+    libc.inotify_add_watch(libc.inotify_init(), b"/tmp", 2)
+    yield
+
+
+def create_netlink_socket():
+    _socket = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
+    yield
+
+
+def create_system_v_memory():
+    libc.shmat(libc.shmget(0, 4096, 0o1600), None, 0)
+    yield
+
+
+def create_descriptor_in_transit():
+    pair = socket.socketpair()
+    socket.send_fds(pair[0], [b"x"], [0])
+    yield
+
+
+def create_reserved_mapping():
+    call_kernel(9, 0x5200_0010_0000, 4096, 3, 0x32, -1, 0)
+    yield
+
+
+def create_reserved_tid_address():
+    call_kernel(218, 0x5200_0000_1000)  # set_tid_address
+    yield
+
+
+scenario = globals()[sys.argv[1]]()
+next(scenario)
+serve_checks(lambda: next(scenario, None))
