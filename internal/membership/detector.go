@@ -49,6 +49,10 @@ type Detector struct {
 	revision       int64
 	tickedAt       time.Time
 	nextInspection time.Time
+	// Before isolatedUntil, the likely cause of silence is on the controllers'
+	// side. Fencing hosts that the witnesses keep in service would turn that into
+	// an outage, so a host becomes Suspect only if they do not hear it either.
+	isolatedUntil time.Time
 }
 
 type trackedNode struct {
@@ -136,15 +140,19 @@ func (d *Detector) ObserveHeartbeat(heartbeat Heartbeat, heardAt time.Time) {
 // Tick returns the actions that are due. Call it about every InspectInterval / 2.
 func (d *Detector) Tick(now time.Time) Actions {
 	if now.Sub(d.tickedAt) > d.timing.SuspectTimeout-d.timing.RenewInterval {
-		// The controller itself was stalled, so the silence proves nothing.
+		// The Detector is new or was stalled, so the silence proves nothing.
 		for _, node := range d.nodesByName {
 			node.silentSince = now
 		}
+		d.isolatedUntil = maxTime(d.isolatedUntil, now.Add(d.timing.AdmissionLease))
 	}
 	d.tickedAt = now
 
 	var actions Actions
-	isIsolated := d.isMajorityOverdue(now)
+	if d.isMajorityOverdue(now) {
+		d.isolatedUntil = now.Add(2 * d.timing.AdmissionLease)
+	}
+	isIsolated := now.Before(d.isolatedUntil) && len(d.witnesses.Current.Members) > 0
 	for _, host := range d.hosts {
 		if state := d.computeHostState(host, isIsolated, now); state != host.State {
 			actions.Writes = append(actions.Writes, host.withState(state))
@@ -172,8 +180,6 @@ func (d *Detector) isOverdue(host *trackedNode, now time.Time) bool {
 }
 
 // isMajorityOverdue reports whether most Active hosts have missed a renewal.
-// The likely cause is then on the controllers' side, and fencing hosts that the
-// witnesses keep in service would turn it into an outage.
 func (d *Detector) isMajorityOverdue(now time.Time) bool {
 	activeCount, overdueCount := 0, 0
 	for _, host := range d.hosts {
@@ -184,7 +190,7 @@ func (d *Detector) isMajorityOverdue(now time.Time) bool {
 			overdueCount++
 		}
 	}
-	return 2*overdueCount > activeCount && len(d.witnesses.Current.Members) > 0
+	return 2*overdueCount > activeCount
 }
 
 func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time.Time) State {
@@ -192,7 +198,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 	switch host.State {
 	case Active:
 		silence := now.Sub(host.silentSince)
-		if isIsolated {
+		if isIsolated && !host.RemovalRequested {
 			silence = host.inspectedAt.Sub(maxTime(host.silentSince, host.witnessHeardAt))
 		}
 		if silence >= d.timing.SuspectTimeout {

@@ -142,7 +142,10 @@ func (d *Detector) hasCommonInterval(host *trackedNode, intervals map[Endpoint]i
 // router can still be open on host, so that reply covers them all.
 func (d *Detector) isReportComplete(host *trackedNode, routerName string, reply InspectReply, now time.Time) bool {
 	router := d.nodesByName[routerName]
-	if router != nil && !router.Restarted && router.ProcessID == reply.ProcessID {
+	if router == nil || router.PredecessorMayRun {
+		return false
+	}
+	if !router.Restarted && router.ProcessID == reply.ProcessID {
 		return true
 	}
 	routerStart := now.Add(-subtractDrift(reply.Uptime))

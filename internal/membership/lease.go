@@ -34,6 +34,8 @@ type Lease struct {
 	revision  int64
 	grantedAt time.Time
 	witnesses WitnessSet
+	// conflictingIncarnation is the value for RenewRequest.
+	conflictingIncarnation int64
 	// admittedAt and answeredAt hold, for each witness, the send time of the
 	// newest request that it admitted and that it answered.
 	admittedAt map[Endpoint]time.Time
@@ -59,11 +61,20 @@ func (l *Lease) AdvancePhase(phase Phase) {
 
 // BuildRenewRequest returns the next request to a controller.
 func (l *Lease) BuildRenewRequest() RenewRequest {
-	return RenewRequest{Identity: l.identity, Incarnation: l.status.Incarnation, Phase: l.phase, WitnessVersion: l.witnesses.Version}
+	return RenewRequest{
+		Identity:               l.identity,
+		Incarnation:            l.status.Incarnation,
+		Phase:                  l.phase,
+		WitnessVersion:         l.witnesses.Version,
+		ConflictingIncarnation: l.conflictingIncarnation,
+	}
 }
 
 // ApplyRenewal applies a controller's reply to the request that this process sent at sentAt.
 func (l *Lease) ApplyRenewal(reply RenewReply, sentAt time.Time) {
+	if reply.Verdict == NameInUse {
+		l.conflictingIncarnation = max(l.conflictingIncarnation, reply.Incarnation)
+	}
 	if reply.Verdict != Granted || reply.Revision < l.revision || l.phase == Stopped {
 		return
 	}

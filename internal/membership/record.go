@@ -68,7 +68,7 @@ type Identity struct {
 
 // Record is the stored state of one node.
 //
-// Invariant: only the process in Identity can have open requests under Name.
+// Invariant: of all host processes named Name, only those with DiskID can have open requests.
 // A new incarnation starts without grants and homes, but not always without
 // open requests: a Fenced process that reconnects keeps its streams.
 type Record struct {
@@ -85,6 +85,9 @@ type Record struct {
 	SuspectRevision int64
 	// Restarted is false only for the first process that ever used Name.
 	Restarted bool
+	// PredecessorMayRun marks a router that took Name from a process with another
+	// disk and address. Nobody can report the requests of that process.
+	PredecessorMayRun bool
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool

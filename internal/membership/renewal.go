@@ -8,6 +8,9 @@ type RenewRequest struct {
 	Phase       Phase
 	// WitnessVersion confirms that the host will never again use an older witness set.
 	WitnessVersion int64
+	// ConflictingIncarnation repeats the Incarnation of the newest NameInUse
+	// reply. It proves that the sender was running after that registration.
+	ConflictingIncarnation int64
 }
 
 // Verdict is a controller's answer to a RenewRequest.
@@ -26,7 +29,8 @@ const (
 	NodeRemoved
 )
 
-// RenewReply answers a RenewRequest. Only Verdict is set unless it is Granted.
+// RenewReply answers a RenewRequest. Granted sets all fields, and NameInUse sets
+// Incarnation to that of the registered process.
 type RenewReply struct {
 	Verdict     Verdict
 	Incarnation int64
@@ -50,20 +54,12 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 	case isRegistered && record.Phase == Stopped, !isRegistered && request.Phase == Stopped:
 		return RenewReply{Verdict: Deregistered}, nil
 	case !isRegistered && !canReplaceProcess(request, record):
-		return RenewReply{Verdict: NameInUse}, nil
+		return RenewReply{Verdict: NameInUse, Incarnation: record.Incarnation}, nil
 	case request.Phase == Stopped:
 		record.Phase = Stopped
 		return reply, new(record.withState(Dead))
 	case !isRegistered || record.State.IsFenced():
-		return reply, &Record{
-			Identity:         request.Identity,
-			Revision:         record.Revision,
-			State:            Active,
-			Phase:            request.Phase,
-			Restarted:        record.Restarted || (!isRegistered && record.State != Unregistered),
-			DrainRequested:   record.DrainRequested && record.State != Removed,
-			RemovalRequested: record.RemovalRequested && record.State != Removed,
-		}
+		return reply, buildRegistration(request, record)
 	case record.State == Suspect || request.Phase > record.Phase:
 		record.Phase = max(record.Phase, request.Phase)
 		return reply, new(record.withState(Active))
@@ -81,21 +77,35 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 	return reply, nil
 }
 
+// buildRegistration returns the record of a new incarnation.
+func buildRegistration(request RenewRequest, previous Record) *Record {
+	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase}
+	if previous.State == Unregistered || previous.State == Removed {
+		return record
+	}
+	hasExited := previous.State == Dead || previous.DiskID == request.DiskID || previous.ClusterAddress == request.ClusterAddress
+	record.PredecessorMayRun = previous.PredecessorMayRun || (request.Role == RoleRouter && !hasExited)
+	record.Restarted = previous.Restarted || previous.ProcessID != request.ProcessID
+	record.DrainRequested, record.RemovalRequested = previous.DrainRequested, previous.RemovalRequested
+	return record
+}
+
 // canReplaceProcess reports whether the sender of request may take the name
 // from the different process in record.
 func canReplaceProcess(request RenewRequest, record Record) bool {
-	// A process that was registered before is older than the one in record, so
-	// its request proves nothing about that one.
-	isNewProcess := request.Incarnation == 0
 	switch {
 	case record.State == Unregistered || record.State == Removed:
 		return true
 	case record.Role != request.Role:
 		return false
-	case record.Role == RoleRouter:
-		return isNewProcess || record.State != Active
+	case request.ConflictingIncarnation != record.Incarnation:
+		// This may be a delayed request of a process that has exited.
+		return false
 	case record.DiskID == request.DiskID:
-		return isNewProcess || record.State.IsFenced()
+		return true
+	case record.Role == RoleRouter:
+		// Two running routers with one name must not replace each other in turns.
+		return request.Incarnation == 0 || record.State != Active
 	default:
 		return record.State == Dead || (record.OpenRequestsKnown && len(record.OpenRequests) == 0)
 	}

@@ -289,15 +289,16 @@ type NodeRecord struct {
 	OpenSlotsKnown bool              `protobuf:"varint,13,opt,name=open_slots_known,json=openSlotsKnown,proto3" json:"open_slots_known,omitempty"`
 	OpenSlots      map[string]uint32 `protobuf:"bytes,14,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The remaining fields are described in internal/membership.Record.
-	DiskId           string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId        uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Phase            NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
-	SuspectRevision  int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
-	Restarted        bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	DrainRequested   bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
-	RemovalRequested bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	DiskId            string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId         uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Phase             NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
+	SuspectRevision   int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
+	Restarted         bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	DrainRequested    bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -473,6 +474,13 @@ func (x *NodeRecord) GetDrainRequested() bool {
 func (x *NodeRecord) GetRemovalRequested() bool {
 	if x != nil {
 		return x.RemovalRequested
+	}
+	return false
+}
+
+func (x *NodeRecord) GetPredecessorMayRun() bool {
+	if x != nil {
+		return x.PredecessorMayRun
 	}
 	return false
 }
@@ -787,7 +795,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\xeb\x06\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\x9b\a\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -813,7 +821,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x10suspect_revision\x18\x17 \x01(\x03R\x0fsuspectRevision\x12\x1c\n" +
 	"\trestarted\x18\x18 \x01(\bR\trestarted\x12'\n" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
-	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x1a<\n" +
+	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12.\n" +
+	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf8\x01\n" +

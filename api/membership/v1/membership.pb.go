@@ -82,20 +82,21 @@ func (Verdict) EnumDescriptor() ([]byte, []int) {
 
 // The node's name and role come from its certificate.
 type RenewRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Machine        string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
-	Zone           string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	DiskId         string                 `protobuf:"bytes,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId      uint64                 `protobuf:"fixed64,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	ClusterAddress string                 `protobuf:"bytes,5,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
-	SessionAddress string                 `protobuf:"bytes,6,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
-	ClientAddress  string                 `protobuf:"bytes,7,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	Version        string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
-	Incarnation    int64                  `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Phase          v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
-	WitnessVersion int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Machine                string                 `protobuf:"bytes,1,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone                   string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	DiskId                 string                 `protobuf:"bytes,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId              uint64                 `protobuf:"fixed64,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ClusterAddress         string                 `protobuf:"bytes,5,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
+	SessionAddress         string                 `protobuf:"bytes,6,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
+	ClientAddress          string                 `protobuf:"bytes,7,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	Version                string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
+	Incarnation            int64                  `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Phase                  v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
+	WitnessVersion         int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
+	ConflictingIncarnation int64                  `protobuf:"varint,12,opt,name=conflicting_incarnation,json=conflictingIncarnation,proto3" json:"conflicting_incarnation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -201,6 +202,13 @@ func (x *RenewRequest) GetPhase() v1.NodePhase {
 func (x *RenewRequest) GetWitnessVersion() int64 {
 	if x != nil {
 		return x.WitnessVersion
+	}
+	return 0
+}
+
+func (x *RenewRequest) GetConflictingIncarnation() int64 {
+	if x != nil {
+		return x.ConflictingIncarnation
 	}
 	return 0
 }
@@ -849,7 +857,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\x86\x03\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xbf\x03\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -863,7 +871,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\vincarnation\x18\t \x01(\x03R\vincarnation\x122\n" +
 	"\x05phase\x18\n" +
 	" \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12'\n" +
-	"\x0fwitness_version\x18\v \x01(\x03R\x0ewitnessVersion\"\x8c\x02\n" +
+	"\x0fwitness_version\x18\v \x01(\x03R\x0ewitnessVersion\x127\n" +
+	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\"\x8c\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x03R\vincarnation\x12\x1a\n" +

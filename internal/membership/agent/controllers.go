@@ -97,7 +97,10 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 		if current := lease.Status().Incarnation; previous != 0 && current != previous {
 			slog.Warn("the node was fenced and has registered again", "incarnation", current)
 		}
-		if ctx.Err() == nil && (err == nil || previous == 0 || lease.NeedsWitnesses(a.readClock())) {
+		if reply.Verdict == membership.NameInUse && reply.Incarnation > request.ConflictingIncarnation {
+			// Every restart gets this answer once.
+			sendSignal(a.renewSignal)
+		} else if ctx.Err() == nil && (err == nil || previous == 0 || lease.NeedsWitnesses(a.readClock())) {
 			a.logRenewalLocked(reply.Verdict, err)
 		}
 	})

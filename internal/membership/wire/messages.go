@@ -31,6 +31,8 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		Incarnation:    request.Incarnation,
 		Phase:          clusterv1.NodePhase(request.Phase),
 		WitnessVersion: request.WitnessVersion,
+
+		ConflictingIncarnation: request.ConflictingIncarnation,
 	}
 }
 
@@ -49,9 +51,10 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer) mem
 			ClientAddress:  message.GetClientAddress(),
 			Version:        message.GetVersion(),
 		},
-		Incarnation:    message.GetIncarnation(),
-		Phase:          membership.Phase(message.GetPhase()),
-		WitnessVersion: message.GetWitnessVersion(),
+		Incarnation:            message.GetIncarnation(),
+		Phase:                  membership.Phase(message.GetPhase()),
+		WitnessVersion:         message.GetWitnessVersion(),
+		ConflictingIncarnation: message.GetConflictingIncarnation(),
 	}
 }
 
