@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/snapshot/image"
 	"cirrus.example/cirrus/internal/snapshot/plan"
