@@ -45,6 +45,9 @@ type cluster struct {
 	repairs     []func()
 	faultsEndAt time.Duration
 
+	// interceptMessage, unless nil, sees each escrow message. It returns true to withhold it, and may call deliver at any later time.
+	interceptMessage func(envelope home.Envelope, deliver func()) bool
+
 	// isFaultFree enables the checks that hold only without faults.
 	isFaultFree bool
 	services    []*serviceHistory

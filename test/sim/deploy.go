@@ -62,7 +62,8 @@ func (c *cluster) deployService(service *serviceHistory, settings settings) {
 		c.logf("store %d: deploy %s r%d cap_version=%d %+v", next.revision, service.key, record.LastRevision, record.CapVersion, settings)
 	})
 	c.statistics[DeployCount]++
-	(&push{cluster: c, service: service, recordCount: len(service.records)}).sendRecord()
+	members := c.store.current.findShard(service.key).listMembers()
+	(&push{cluster: c, service: service, recordCount: len(service.records), pendingHosts: members}).sendRecord()
 }
 
 func buildRecord(previous *clusterv1.ServiceRecord, settings settings, generation int64) *clusterv1.ServiceRecord {
@@ -90,13 +91,14 @@ func buildRecord(previous *clusterv1.ServiceRecord, settings settings, generatio
 	return record
 }
 
-// push delivers one record until every holder has applied it or is fenced. Any controller continues it.
+// push delivers one record until every host that the shard listed after the
+// commit has applied it or has been seen fenced. Any controller continues it.
 type push struct {
 	cluster     *cluster
 	service     *serviceHistory
 	recordCount int
-	// confirmedAddresses lists the machines on which a process has applied the record.
-	confirmedAddresses []string
+	// pendingHosts lists the names of the hosts that the acknowledgement waits for.
+	pendingHosts []string
 }
 
 func (p *push) sendRecord() {
@@ -107,29 +109,28 @@ func (p *push) sendRecord() {
 	c.schedule(pushInterval, p.sendRecord)
 	controller, record := drawElement(c, c.controllers...), p.service.records[p.recordCount-1]
 	controller.accessStore(func(s *store) {
-		for _, target := range p.acknowledgeOrListPending(s.current) {
+		p.confirmHosts()
+		for _, name := range p.pendingHosts {
+			node := s.current.findNode(name)
+			if node.State.IsFenced() {
+				p.confirmHosts(name)
+				continue
+			}
+			target := c.findHost(node.ClusterAddress)
 			controller.sendDatagram(target.machine, func() {
 				if target.applyPush(p.service, record) {
-					target.sendDatagram(controller.machine, func() {
-						p.confirmedAddresses = append(p.confirmedAddresses, target.address)
-						controller.accessStore(func(s *store) { p.acknowledgeOrListPending(s.current) })
-					})
+					target.sendDatagram(controller.machine, func() { p.confirmHosts(name) })
 				}
 			})
 		}
 	})
 }
 
-func (p *push) acknowledgeOrListPending(state *storeState) (pending []*host) {
-	for _, name := range state.findShard(p.service.key).listMembers() {
-		if node := state.findNode(name); !node.State.IsFenced() && !slices.Contains(p.confirmedAddresses, node.ClusterAddress) {
-			pending = append(pending, p.cluster.findHost(node.ClusterAddress))
-		}
-	}
-	if len(pending) == 0 && p.service.acknowledgedCount < p.recordCount {
+func (p *push) confirmHosts(names ...string) {
+	p.pendingHosts = removeNames(p.pendingHosts, names...)
+	if len(p.pendingHosts) == 0 && p.service.acknowledgedCount < p.recordCount {
 		p.service.acknowledgedCount = p.recordCount
 		p.cluster.logf("deploy %d of %s is acknowledged", p.recordCount, p.service.key)
 		p.cluster.checkEscrow(p.service)
 	}
-	return pending
 }

@@ -238,11 +238,14 @@ func (h *host) sendMessage(envelope home.Envelope) {
 	if target == nil {
 		return
 	}
-	h.sendDatagram(target.machine, func() {
+	deliver := func() {
 		if c.trace != nil {
 			c.logf("%s receives from %s: %+v", target.address, h.address, envelope.Message)
 		}
 		target.core.Receive(h.name, envelope.Message, target.readClock())
 		target.executeOutput()
-	})
+	}
+	if c.interceptMessage == nil || !c.interceptMessage(envelope, deliver) {
+		h.sendDatagram(target.machine, deliver)
+	}
 }

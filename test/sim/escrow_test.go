@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/home"
+)
+
+func TestWholeCapIsUsableThroughEachReplica(t *testing.T) {
+	s := startScript(t, newSettings(20))
+	s.isFaultFree = true
+	for _, first := range []*host{s.home, s.standby, s.replica} {
+		streams := s.openStreams(25, first)
+		require.Len(t, streams, 20)
+		require.Equal(t, 20, first.openCounts[0])
+		s.closeStreams(streams)
+	}
+}
+
+func TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused(t *testing.T) {
+	for _, serviceCap := range []int{1, 2, 7} {
+		s := startScript(t, newSettings(serviceCap))
+		s.isFaultFree = true
+		for range serviceCap {
+			s.runClient(s.service, 500, 2*time.Millisecond)
+		}
+		s.waitUntil(time.Minute, func() bool { return s.statistics[SuccessCount] == int64(500*serviceCap) })
+	}
+}
+
+func TestQueuedRequestGetsSlotFreedOnAnotherHost(t *testing.T) {
+	settings := newSettings(1)
+	settings.queueTimeout = 30 * time.Second
+	s := startScript(t, settings)
+	streams := s.openStreams(1, s.standby)
+	queued := s.routers[0].startRequest(&request{service: s.service, duration: time.Hour, hints: []string{s.replica.name}})
+	s.runFor(20 * time.Second)
+	s.closeStreams(streams)
+	s.waitUntil(50*time.Millisecond, func() bool { return queued.deliveryCount == 1 })
+
+	start := s.now
+	require.Equal(t, failure.ConcurrencyLimit, s.sendRequest().code)
+	require.InDelta(t, 30, (s.now - start).Seconds(), 2)
+}
+
+// cycleStandingGrant makes the home recall the standing grant and give it again.
+func (s *script) cycleStandingGrant() {
+	s.closeStreams(s.openStreams(int(s.service.getLatestRecord().MaxConcurrency)))
+	s.runFor(time.Second)
+}
+
+func TestDelayedReturnDoesNotCancelLaterGrant(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	replay := s.recordMessages()
+	s.cycleStandingGrant()
+	s.isolateHost(s.standby, []*machine{s.home.machine})
+	require.Len(t, s.openStreams(2, s.standby), 2)
+	replay()
+	require.Len(t, s.openStreams(8), 6)
+}
+
+func TestRestartedHolderIgnoresOldGrants(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	replay := s.recordMessages()
+	s.cycleStandingGrant()
+	s.standby.crash()
+	s.standby.start()
+	s.waitUntilHealthy()
+	require.Len(t, s.openStreams(8), 8)
+	replay()
+	require.Empty(t, s.openStreams(2, s.standby))
+}
+
+func TestOldHomeCannotGrantAfterTakeover(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	s.cycleStandingGrant() // The old home's sequence numbers are now above the new home's.
+	replay := s.recordMessages()
+	s.closeStreams(s.openStreams(3, s.replica))
+	s.home.feedStalledUntil = s.now + 20*time.Second
+	s.moveHome(s.service, s.standby.name)
+	s.runFor(100 * time.Millisecond)
+	require.Zero(t, s.home.core.CountHomes(), "the collect must make the old home step down without its feed")
+	require.Len(t, s.openStreams(8), 8)
+	s.routers[0].startRequest(&request{service: s.service, duration: time.Second, hints: []string{s.replica.name}})
+	for s.replica.core.GetTotals().WaiterCount == 0 && s.violation == nil {
+		s.runFor(10 * time.Microsecond)
+	}
+	replay()
+	require.Empty(t, s.openStreams(2, s.home))
+}
+
+func TestRestartedHomeCollectsItsOwnGrants(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	streams := s.openStreams(5, s.replica)
+	s.home.crash()
+	s.home.start()
+	s.waitUntilHealthy()
+	require.Same(t, s.home, s.findHome(s.service))
+	require.Len(t, s.openStreams(8), 3)
+	s.requireOpen(streams)
+}
+
+func TestGrantsDoNotExpire(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	s.isolateHost(s.standby, s.listMachines(false, false, true))
+	s.runFor(10 * time.Minute)
+	require.Len(t, s.openStreams(8), 6)
+	require.Len(t, s.openStreams(2, s.standby), 2)
+}
+
+func TestLowerCapClosesNothingAndVoidsOlderGrants(t *testing.T) {
+	s := startScript(t, newSettings(16))
+	replay := s.recordMessages()
+	s.cycleStandingGrant()
+	streams := append(s.openStreams(4), s.openStreams(2, s.standby)...)
+	s.deployAndWait(newSettings(4))
+	replay()
+	s.requireOpen(streams)
+	s.closeStreams(streams[:2])
+	require.Empty(t, s.openStreams(1, s.standby))
+	require.Empty(t, s.openStreams(1))
+	s.closeStreams(streams[2:3])
+	require.Len(t, s.openStreams(3, s.replica), 1)
+}
+
+func TestFullReplicasSpillToHolderThatNextHomeCollects(t *testing.T) {
+	s := startScript(t, newSettings(3))
+	for _, h := range []*host{s.home, s.standby, s.replica} {
+		h.setFull(true)
+	}
+	s.interceptMessage = func(envelope home.Envelope, _ func()) bool {
+		require.True(t, s.store.current.shards[0].hasMember(envelope.To), "%s got a message before the store listed it", envelope.To)
+		return false
+	}
+	require.Less(t, s.measureOutage(), 500*time.Millisecond)
+	streams := s.openStreams(2)
+	require.Len(t, streams, 2)
+	require.Contains(t, s.store.current.shards[0].Holders, streams[0].servingHost)
+
+	s.interceptMessage = nil
+	for _, h := range s.hosts {
+		h.setFull(false)
+	}
+	s.cutPower(s.home.machine, s.home.crash, s.home.start)
+	s.runFor(time.Minute)
+	require.Len(t, s.openStreams(3), 1)
+	s.requireOpen(streams)
+}

@@ -1,0 +1,136 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var isRandomOnly = flag.Bool("random-only", false, "TestChecksCatchMutations: search 100,000 random schedules for every bug, in place of its script")
+
+// A mutation adds one bug to a production file. The compiler's -overlay flag
+// substitutes the changed copy, so production code needs no test switch.
+type mutation struct {
+	name, file, original, replacement string
+	// expected matches the Kind of the violation.
+	expected Kind
+	// script names the test that catches a bug too rare for the default number of random schedules.
+	script string
+}
+
+var mutations = []mutation{
+	{
+		name: "gate admits one request above its grant", expected: OverAdmission, file: "gate/admission.go",
+		original: "switch {\n\tcase activity.openCount < service.grant.Slots:", replacement: "switch {\n\tcase activity.openCount <= service.grant.Slots:",
+	},
+	{
+		name: "aborted request keeps its lease", expected: Leak, file: "gate/admission.go",
+		original: "if lease == nil {", replacement: "if lease == nil || outcome == Aborted && lease.instance != nil {",
+	},
+	{
+		name: "exit of an instance rejects its delivered requests", expected: Replay, file: "gate/instance.go",
+		original: "delete(g.instances, id)", replacement: "delete(g.instances, id); g.rejectAll(&instance.leases, 7 /* Unavailable */, now)",
+	},
+	{
+		name: "pushed record is acknowledged before it is applied", expected: StaleRevision + "|" + OverAdmission, file: "home/escrow.go",
+		original: "for _, record := range update.Services {", replacement: "for _, record := range update.Services { if update.ShardCount == 0 { continue }",
+	},
+	{
+		name: "reaper ignores the lease count", expected: CutStream, file: "gate/instance.go",
+		original: "return instance.leases.length == 0 && ", replacement: "return ",
+	},
+	{
+		name: "gate ignores the admission lease", expected: FencingBreach, file: "gate/gate.go",
+		original: "now < g.admissionDeadline", replacement: "0 < g.admissionDeadline",
+	},
+	{
+		name: "every waiter starts a restore", expected: ExcessRestore, file: "gate/restore.go",
+		original: "return p.waiters.length > counts.restoring*concurrency &&", replacement: "return p.waiters.length > counts.restoring || false &&",
+	},
+	{
+		name: "new home does not wait for its holders", expected: OverAdmission, file: "home/link.go",
+		original: "isBounded: !isTakeover", replacement: "isBounded: true",
+	},
+	{
+		name: "fenced host is charged nothing", expected: OverAdmission, file: "home/link.go",
+		original: "case l.host.State == Dead:", replacement: "case l.host.State >= Fenced:",
+	},
+	{
+		name: "grant in flight is not charged", expected: OverAdmission, file: "home/account.go",
+		original: "return max(a.offeredSlots, a.grant.Slots)", replacement: "return a.offeredSlots",
+	},
+	{
+		name: "duplicate grant is applied again", expected: OverAdmission, file: "home/holder.go",
+		original: "grant.Sequence > service.appliedSequence", replacement: "grant.Sequence >= service.appliedSequence",
+	},
+	{
+		name: "holder accepts grants of an old ballot", expected: OverAdmission, file: "home/holder.go",
+		original: "if message.Ballot != s.promise {", replacement: "if false {", script: "TestOldHomeCannotGrantAfterTakeover",
+	},
+	{
+		name: "holder accepts grants to its previous incarnation", expected: OverAdmission, file: "home/holder.go",
+		original: "message.HolderIncarnation != s.escrow.incarnation || ", replacement: "", script: "TestRestartedHolderIgnoresOldGrants",
+	},
+	{
+		name: "lower cap leaves older grants valid", expected: OverAdmission, file: "gate/service.go",
+		original: "record.CapVersion != service.Record.CapVersion", replacement: "false",
+	},
+	{
+		name: "holder with open requests is removed", expected: OverAdmission, file: "home/holder_list.go",
+		original: "if !isCharged {", replacement: "if !isCharged || !link.host.isAvailable() {",
+	},
+	{
+		name: "refusal rests on a sum of current counts", expected: FalseRefusal, file: "home/saturation.go",
+		original: "demand += account.report.MinimumDemand", replacement: "demand += account.report.OpenCount + account.report.QueueLength",
+	},
+	{
+		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",
+		original: "return duration + duration/8", replacement: "return duration", script: "TestFencingToleratesClockDrift",
+	},
+}
+
+func writeOverlay(t *testing.T, mutation mutation) (overlayPath string) {
+	sourcePath, err := filepath.Abs(filepath.Join("../../internal", mutation.file))
+	require.NoError(t, err)
+	source, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.Equal(t, 1, strings.Count(string(source), mutation.original), "%s must contain %q exactly once; update the mutation", mutation.file, mutation.original)
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	require.NoError(t, os.WriteFile(mutatedPath, []byte(strings.Replace(string(source), mutation.original, mutation.replacement, 1)), 0o600))
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{sourcePath: mutatedPath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}
+
+func TestChecksCatchMutations(t *testing.T) {
+	if testing.Short() {
+		t.Skip("compiles the simulator once for each mutation")
+	}
+	for _, mutation := range mutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			t.Parallel()
+			selection := []string{"-run", "^TestRandomSchedules$"}
+			if *isRandomOnly {
+				selection = append(selection, "-schedules", "100000")
+			} else if mutation.script != "" {
+				selection[1] = "^" + mutation.script + "$"
+			}
+			// With one worker, the first violation is that of the lowest seed.
+			arguments := append([]string{"test", "-vet=off", "-overlay", writeOverlay(t, mutation), ".", "-cpu", "1"}, selection...)
+			output, err := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput()
+			require.Error(t, err, "the simulator missed the bug")
+			finding := regexp.MustCompile(`(` + string(mutation.expected) + `) with seed \d+`).Find(output)
+			require.NotEmpty(t, finding, "expected %s, got:\n%s", mutation.expected, output)
+			t.Logf("%s", finding)
+		})
+	}
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runOpenLoop sends evenly spaced requests and returns them when the last has started.
+func (s *script) runOpenLoop(requestCount int, interval, requestDuration time.Duration) (requests []*request) {
+	for index := range requestCount {
+		requests = append(requests, s.routers[index%len(s.routers)].startRequest(&request{service: s.service, duration: requestDuration, isEager: true}))
+		s.runFor(interval)
+	}
+	return requests
+}
+
+func countByHost(requests []*request) map[string]int {
+	counts := map[string]int{}
+	for _, request := range requests {
+		counts[request.servingHost]++
+	}
+	return counts
+}
+
+func TestHotServiceSpreadsWithinOneSecondAndReturnsHome(t *testing.T) {
+	s := startScript(t, newSettings(1000))
+	s.isFaultFree = true
+	requests := s.runOpenLoop(30_000, 100*time.Microsecond, 10*time.Millisecond)
+	s.waitForResults()
+	for _, window := range [][]*request{requests[9000:10_000], requests[29_000:]} {
+		counts := countByHost(window)
+		require.Len(t, counts, 4)
+		for name, count := range counts {
+			require.InDelta(t, 250, count, 60, "share of %s", name)
+		}
+	}
+	requests = s.runOpenLoop(1500, 10*time.Millisecond, time.Millisecond)
+	s.waitForResults()
+	require.Equal(t, map[string]int{s.home.name: 100}, countByHost(requests[1400:]))
+}
+
+func TestSpreadServiceReachesItsCap(t *testing.T) {
+	s := startScript(t, newSettings(200))
+	s.isFaultFree = true
+	s.runOpenLoop(10_000, 100*time.Microsecond, 5*time.Millisecond)
+	// The cap permits 5,000 requests per second at this duration, and twice as many arrive.
+	successCount := s.statistics[SuccessCount]
+	s.runOpenLoop(20_000, 100*time.Microsecond, 40*time.Millisecond)
+	require.Greater(t, s.statistics[SuccessCount]-successCount, int64(9500))
+}
+
+func TestShortBurstStaysOnHome(t *testing.T) {
+	settings := newSettings(1000)
+	s := startScript(t, settings)
+	s.isFaultFree = true
+	s.runOpenLoop(5000, 20*time.Microsecond, 10*time.Millisecond)
+	s.waitForResults()
+	require.LessOrEqual(t, int(s.statistics[RestoreCount]), settings.maxConcurrency/settings.instanceConcurrency+1)
+	require.Len(t, s.home.instances, int(s.statistics[RestoreCount]))
+}
+
+func TestArrivalsSweepAcrossIdleDeadline(t *testing.T) {
+	settings := newSettings(1)
+	settings.idleTimeout = 10 * time.Millisecond
+	s := startScript(t, settings)
+	s.isFaultFree = true
+	var send func(gap time.Duration)
+	send = func(gap time.Duration) {
+		s.routers[0].startRequest(&request{service: s.service, duration: time.Millisecond, handleResult: func() {
+			if gap < 12*time.Millisecond {
+				s.schedule(gap, func() { send(gap + 2*time.Microsecond) })
+			}
+		}})
+	}
+	send(6 * time.Millisecond)
+	s.waitUntil(5*time.Minute, func() bool { return s.statistics[SuccessCount] == 3001 })
+	require.InDelta(t, 1500, s.statistics[RestoreCount], 500, "about half of the arrivals should follow a reap")
+}
