@@ -5,6 +5,7 @@
 package cgroup
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -93,7 +94,10 @@ func writeControl(directory, name string, value any) error {
 	path := filepath.Join(directory, name)
 	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
-		_, err = unix.Write(fd, fmt.Append(nil, value))
+		// A v1 memory limit returns EINTR for any pending signal, despite SA_RESTART.
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			_, err = unix.Write(fd, fmt.Append(nil, value))
+		}
 		unix.Close(fd)
 	}
 	if err != nil {
