@@ -74,6 +74,17 @@ func ParseManifest(content []byte) (*Manifest, error) {
 	return &manifest, nil
 }
 
+func (m *Manifest) encode() ([]byte, error) {
+	if err := m.validate(); err != nil {
+		return nil, err
+	}
+	content, err := json.Marshal(m)
+	if len(content) > MaxBlobSize {
+		return nil, fmt.Errorf("the list of files has %d bytes, above the maximum of %d", len(content), MaxBlobSize)
+	}
+	return content, err
+}
+
 // ComputeSize returns the total size of the files in bytes.
 func (m *Manifest) ComputeSize() int64 {
 	var size int64

@@ -2,7 +2,6 @@ package artifact
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io/fs"
 	"os"
@@ -50,16 +49,10 @@ func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, 
 		return err
 	})
 	if err == nil {
-		err = manifest.validate()
+		source.manifestContent, err = manifest.encode()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read directory %s: %w", directory, err)
-	}
-	if source.manifestContent, err = json.Marshal(manifest); err != nil {
-		return nil, err
-	}
-	if len(source.manifestContent) > MaxBlobSize {
-		return nil, fmt.Errorf("the list of files in %s has %d bytes, above the maximum of %d", directory, len(source.manifestContent), MaxBlobSize)
 	}
 	source.Digest = ComputeDigest(source.manifestContent)
 	return source, nil
@@ -127,16 +120,25 @@ func planBlobs(entries []Entry) []Blob {
 		}
 	}
 	for _, entry := range entries {
-		if entry.Size >= averageChunkSize || pendingSize+entry.Size > maxChunkSize {
+		if hasBoundaryBefore(entry, pendingSize) {
 			flushPending()
 		}
 		pendingSize += entry.Size
-		if int64(xxhash.Sum64String(entry.Path)%averageChunkSize) < max(entry.Size, minimumFileWeight) {
+		if hasBoundaryAfter(entry) {
 			flushPending()
 		}
 	}
 	flushPending()
 	return blobs
+}
+
+func hasBoundaryBefore(entry Entry, pendingSize int64) bool {
+	return entry.Size >= averageChunkSize || pendingSize+entry.Size > maxChunkSize
+}
+
+// hasBoundaryAfter is true with a probability proportional to the entry's size, and always for a large file.
+func hasBoundaryAfter(entry Entry) bool {
+	return int64(xxhash.Sum64String(entry.Path)%averageChunkSize) < max(entry.Size, minimumFileWeight)
 }
 
 func (s *Source) readBlob(index int) ([]byte, error) {

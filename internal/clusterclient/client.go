@@ -17,6 +17,8 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/renewal"
 	"cirrus.example/cirrus/internal/seal"
 )
 
@@ -141,4 +143,13 @@ func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory s
 		return content, err
 	}
 	return artifact.Extract(ctx, fetchBlob, digest, directory)
+}
+
+// RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.
+func RenewCertificates(ctx context.Context, config node.Config) error {
+	client := New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers)
+	return renewal.Run(ctx, config.Identity, func(ctx context.Context, publicKey []byte) ([]byte, error) {
+		response, err := Invoke(ctx, client, clusterv1connect.ClusterServiceClient.RenewCertificate, &clusterv1.RenewCertificateRequest{PublicKey: publicKey})
+		return response.GetCertificatePem(), err
+	})
 }

@@ -1546,7 +1546,7 @@ type Instance struct {
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	LeaseCount    int32                  `protobuf:"varint,5,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
 	StartTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	Pid           int32                  `protobuf:"varint,7,opt,name=pid,proto3" json:"pid,omitempty"`
+	MemoryBytes   int64                  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,9 +1623,9 @@ func (x *Instance) GetStartTime() *timestamppb.Timestamp {
 	return nil
 }
 
-func (x *Instance) GetPid() int32 {
+func (x *Instance) GetMemoryBytes() int64 {
 	if x != nil {
-		return x.Pid
+		return x.MemoryBytes
 	}
 	return 0
 }
@@ -1982,9 +1982,10 @@ func (x *ListLeasesRequest) GetService() string {
 
 type ListLeasesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Oldest first.
+	// Oldest first; at most 20,000 from each host.
 	Leases           []*Lease `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
 	UnreachableHosts []string `protobuf:"bytes,2,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
+	TotalCount       int32    `protobuf:"varint,3,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2031,6 +2032,13 @@ func (x *ListLeasesResponse) GetUnreachableHosts() []string {
 		return x.UnreachableHosts
 	}
 	return nil
+}
+
+func (x *ListLeasesResponse) GetTotalCount() int32 {
+	if x != nil {
+		return x.TotalCount
+	}
+	return 0
 }
 
 type LogEntry struct {
@@ -2858,7 +2866,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12\x18\n" +
 	"\adomains\x18\x06 \x03(\tR\adomains\x12+\n" +
-	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xce\x01\n" +
+	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xdf\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x12\n" +
@@ -2867,8 +2875,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\x05R\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12\x10\n" +
-	"\x03pid\x18\a \x01(\x05R\x03pid\"\xac\x03\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
+	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\"\xac\x03\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -2900,10 +2908,12 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\bdeadline\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"G\n" +
 	"\x11ListLeasesRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"k\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\x8c\x01\n" +
 	"\x12ListLeasesResponse\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.cirrus.v1.LeaseR\x06leases\x12+\n" +
-	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\"\x9a\x01\n" +
+	"\x11unreachable_hosts\x18\x02 \x03(\tR\x10unreachableHosts\x12\x1f\n" +
+	"\vtotal_count\x18\x03 \x01(\x05R\n" +
+	"totalCount\"\x9a\x01\n" +
 	"\bLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x1a\n" +

@@ -10,7 +10,6 @@ package controllerv1
 
 import (
 	v1 "cirrus.example/cirrus/api/cirrus/v1"
-	v11 "cirrus.example/cirrus/api/cluster/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -449,11 +448,16 @@ func (x *TokenRecord) GetSecretHash() []byte {
 
 // UsageRecord is the total of a service since its first deploy. Key: SERVICE_KEY.
 type UsageRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
-	Usage         *v11.ServiceUsage      `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision   int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	RequestCount    int64                  `protobuf:"varint,2,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	WakeCount       int64                  `protobuf:"varint,3,opt,name=wake_count,json=wakeCount,proto3" json:"wake_count,omitempty"`
+	InstanceSeconds float64                `protobuf:"fixed64,4,opt,name=instance_seconds,json=instanceSeconds,proto3" json:"instance_seconds,omitempty"`
+	// The latest wakes, as parallel lists, which take a fifth of the memory of messages.
+	WakeTimesUnixMillis []int64  `protobuf:"varint,5,rep,packed,name=wake_times_unix_millis,json=wakeTimesUnixMillis,proto3" json:"wake_times_unix_millis,omitempty"`
+	WakeLatenciesMicros []uint32 `protobuf:"varint,6,rep,packed,name=wake_latencies_micros,json=wakeLatenciesMicros,proto3" json:"wake_latencies_micros,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UsageRecord) Reset() {
@@ -493,9 +497,37 @@ func (x *UsageRecord) GetStoreRevision() int64 {
 	return 0
 }
 
-func (x *UsageRecord) GetUsage() *v11.ServiceUsage {
+func (x *UsageRecord) GetRequestCount() int64 {
 	if x != nil {
-		return x.Usage
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetWakeCount() int64 {
+	if x != nil {
+		return x.WakeCount
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetInstanceSeconds() float64 {
+	if x != nil {
+		return x.InstanceSeconds
+	}
+	return 0
+}
+
+func (x *UsageRecord) GetWakeTimesUnixMillis() []int64 {
+	if x != nil {
+		return x.WakeTimesUnixMillis
+	}
+	return nil
+}
+
+func (x *UsageRecord) GetWakeLatenciesMicros() []uint32 {
+	if x != nil {
+		return x.WakeLatenciesMicros
 	}
 	return nil
 }
@@ -564,9 +596,8 @@ func (x *UsageCursor) GetSequence() uint64 {
 type AcmeRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision     int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
-	Key               string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	SealedValue       []byte                 `protobuf:"bytes,3,opt,name=sealed_value,json=sealedValue,proto3" json:"sealed_value,omitempty"`
-	ModifiedUnixNanos int64                  `protobuf:"varint,4,opt,name=modified_unix_nanos,json=modifiedUnixNanos,proto3" json:"modified_unix_nanos,omitempty"`
+	SealedValue       []byte                 `protobuf:"bytes,2,opt,name=sealed_value,json=sealedValue,proto3" json:"sealed_value,omitempty"`
+	ModifiedUnixNanos int64                  `protobuf:"varint,3,opt,name=modified_unix_nanos,json=modifiedUnixNanos,proto3" json:"modified_unix_nanos,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -606,13 +637,6 @@ func (x *AcmeRecord) GetStoreRevision() int64 {
 		return x.StoreRevision
 	}
 	return 0
-}
-
-func (x *AcmeRecord) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
 }
 
 func (x *AcmeRecord) GetSealedValue() []byte {
@@ -693,7 +717,7 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\x1a\x18cluster/v1/cluster.proto\"\xc0\x03\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xc0\x03\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x18\n" +
@@ -734,21 +758,25 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12&\n" +
 	"\x05token\x18\x02 \x01(\v2\x10.cirrus.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x03 \x01(\fR\n" +
-	"secretHash\"k\n" +
+	"secretHash\"\x8c\x02\n" +
 	"\vUsageRecord\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x125\n" +
-	"\x05usage\x18\x02 \x01(\v2\x1f.cirrus.cluster.v1.ServiceUsageR\x05usage\"q\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12#\n" +
+	"\rrequest_count\x18\x02 \x01(\x03R\frequestCount\x12\x1d\n" +
+	"\n" +
+	"wake_count\x18\x03 \x01(\x03R\twakeCount\x12)\n" +
+	"\x10instance_seconds\x18\x04 \x01(\x01R\x0finstanceSeconds\x123\n" +
+	"\x16wake_times_unix_millis\x18\x05 \x03(\x03R\x13wakeTimesUnixMillis\x122\n" +
+	"\x15wake_latencies_micros\x18\x06 \x03(\rR\x13wakeLatenciesMicros\"q\n" +
 	"\vUsageCursor\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1f\n" +
 	"\vreporter_id\x18\x02 \x01(\tR\n" +
 	"reporterId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x98\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x86\x01\n" +
 	"\n" +
 	"AcmeRecord\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\x12!\n" +
-	"\fsealed_value\x18\x03 \x01(\fR\vsealedValue\x12.\n" +
-	"\x13modified_unix_nanos\x18\x04 \x01(\x03R\x11modifiedUnixNanos\"u\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12!\n" +
+	"\fsealed_value\x18\x02 \x01(\fR\vsealedValue\x12.\n" +
+	"\x13modified_unix_nanos\x18\x03 \x01(\x03R\x11modifiedUnixNanos\"u\n" +
 	"\n" +
 	"LockRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
@@ -769,22 +797,21 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 
 var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),     // 0: cirrus.controller.v1.RevisionSpec
-	(*OperationLog)(nil),     // 1: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),        // 2: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),   // 3: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),    // 4: cirrus.controller.v1.ProjectRecord
-	(*TokenRecord)(nil),      // 5: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),      // 6: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),      // 7: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),       // 8: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),       // 9: cirrus.controller.v1.LockRecord
-	nil,                      // 10: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                      // 11: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	(*v1.Settings)(nil),      // 12: cirrus.v1.Settings
-	(*v1.Quota)(nil),         // 13: cirrus.v1.Quota
-	(*v1.Token)(nil),         // 14: cirrus.v1.Token
-	(*v11.ServiceUsage)(nil), // 15: cirrus.cluster.v1.ServiceUsage
+	(*RevisionSpec)(nil),   // 0: cirrus.controller.v1.RevisionSpec
+	(*OperationLog)(nil),   // 1: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),      // 2: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil), // 3: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),  // 4: cirrus.controller.v1.ProjectRecord
+	(*TokenRecord)(nil),    // 5: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),    // 6: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),    // 7: cirrus.controller.v1.UsageCursor
+	(*AcmeRecord)(nil),     // 8: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),     // 9: cirrus.controller.v1.LockRecord
+	nil,                    // 10: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                    // 11: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	(*v1.Settings)(nil),    // 12: cirrus.v1.Settings
+	(*v1.Quota)(nil),       // 13: cirrus.v1.Quota
+	(*v1.Token)(nil),       // 14: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
 	12, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
@@ -793,12 +820,11 @@ var file_controller_v1_records_proto_depIdxs = []int32{
 	2,  // 3: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
 	13, // 4: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
 	14, // 5: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	15, // 6: cirrus.controller.v1.UsageRecord.usage:type_name -> cirrus.cluster.v1.ServiceUsage
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }

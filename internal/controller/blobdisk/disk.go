@@ -1,5 +1,5 @@
 // Package blobdisk stores artifact blobs on a controller's disk, as one file for
-// each blob at ROOT/PROJECT/DIGEST. Projects share no blobs, so one tenant cannot
+// each blob at DATA_DIR/blobs-v1/PROJECT/DIGEST. Projects share no blobs, so one tenant cannot
 // learn what another has uploaded.
 package blobdisk
 
@@ -37,8 +37,9 @@ type Disk struct {
 	sizes map[string]int64
 }
 
-// Open creates root if needed. Put fails when it would leave less than reservedBytes free.
-func Open(root string, reservedBytes uint64) (*Disk, error) {
+// Open creates the directory if needed. Put fails when it would leave less than reservedBytes free.
+func Open(dataDir string, reservedBytes uint64) (*Disk, error) {
+	root := filepath.Join(dataDir, "blobs-v1")
 	return &Disk{root: root, reservedBytes: reservedBytes, sizes: map[string]int64{}}, atomicfile.MkdirAll(root, 0o700)
 }
 

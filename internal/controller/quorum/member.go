@@ -138,9 +138,8 @@ func (m *Member) publishStoreAddress(ctx context.Context, server *Server) error 
 
 // Promote returns nil once this member is a voter.
 func (m *Member) Promote(ctx context.Context) error {
-	etcd := m.server.Load().etcd.Server
 	return retryUntilSuccess(ctx, "become a voter", func() error {
-		if self := etcd.Cluster().Member(etcd.MemberID()); self != nil && !self.IsLearner {
+		if !m.server.Load().IsLearner() {
 			return nil
 		}
 		if err := m.requestPromotion(ctx); err != nil {

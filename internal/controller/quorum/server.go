@@ -120,6 +120,12 @@ func (s *Server) IsLeader() bool {
 	return s.etcd.Server.Leader() == s.etcd.Server.MemberID()
 }
 
+// IsLearner reports whether this member has no vote.
+func (s *Server) IsLearner() bool {
+	self := s.etcd.Server.Cluster().Member(s.etcd.Server.MemberID())
+	return self == nil || self.IsLearner
+}
+
 // Close transfers the leadership, if the member has it, and stops the member.
 func (s *Server) Close() {
 	s.Client.Close()

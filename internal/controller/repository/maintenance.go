@@ -21,7 +21,8 @@ const (
 
 // Run repairs this controller's copies and collects garbage. It returns nil when ctx ends.
 func (r *Repository) Run(ctx context.Context) error {
-	lastPassTime, lastScrubTime := time.Now(), time.Now()
+	// The first pass starts at once, and fetches what was deployed while this controller was down.
+	lastPassTime, lastScrubTime := time.Now().Add(-r.config.GarbageRetention), time.Now()
 	for {
 		interval := r.config.GarbageRetention
 		if r.CountIncomplete() > 0 {

@@ -94,6 +94,20 @@ func (t *DiskTable[T]) Delete(txn *Transaction, key string) {
 	txn.writes = append(txn.writes, clientv3.OpDelete(t.prefix+key))
 }
 
+// DeleteKeys deletes records unconditionally, in as many transactions as it needs.
+func (t *DiskTable[T]) DeleteKeys(ctx context.Context, keys []string) error {
+	for batch := range slices.Chunk(keys, MaxOperationCount) {
+		txn := t.store.Begin()
+		for _, key := range batch {
+			t.Delete(txn, key)
+		}
+		if _, err := txn.Commit(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Table is a DiskTable that is mirrored in memory. Its records are shared: clone one before changing it.
 type Table[T Record] struct {
 	*DiskTable[T]

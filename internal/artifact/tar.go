@@ -1,0 +1,135 @@
+package artifact
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+)
+
+const gzipMagic = "\x1f\x8b"
+
+// tarImporter builds a manifest from a stream, and holds one blob in memory.
+type tarImporter struct {
+	manifest    Manifest
+	directories map[string]bool
+	totalSize   int64
+	pending     bytes.Buffer
+	putBlob     func(digest string, data []byte) error
+}
+
+// ImportTar converts a tar archive, plain or gzipped, and returns the artifact's digest.
+// putBlob receives each encoded blob. Nothing is written to the file system.
+func ImportTar(input io.Reader, putBlob func(digest string, data []byte) error) (string, error) {
+	importer := &tarImporter{manifest: Manifest{Version: manifestVersion}, directories: map[string]bool{".": true}, putBlob: putBlob}
+	if err := importer.readArchive(bufio.NewReader(input)); err != nil {
+		return "", fmt.Errorf("read the tar archive: %w", err)
+	}
+	content, err := importer.manifest.encode()
+	if err != nil {
+		return "", err
+	}
+	return ComputeDigest(content), putBlob(ComputeDigest(content), EncodeBlob(content))
+}
+
+func (t *tarImporter) readArchive(input *bufio.Reader) error {
+	archive := tar.NewReader(input)
+	magic, err := input.Peek(len(gzipMagic))
+	if err != nil {
+		return err
+	}
+	if string(magic) == gzipMagic {
+		decompressor, err := gzip.NewReader(input)
+		if err != nil {
+			return err
+		}
+		archive = tar.NewReader(decompressor)
+	}
+	for {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return t.flushBlob()
+		}
+		if err == nil {
+			err = t.addMember(header, archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (t *tarImporter) addMember(header *tar.Header, content io.Reader) error {
+	entry := Entry{Path: path.Clean(header.Name)}
+	switch header.Typeflag {
+	case tar.TypeDir:
+		entry.Type = TypeDirectory
+	case tar.TypeSymlink:
+		entry.Type, entry.Target = TypeSymlink, header.Linkname
+	case tar.TypeReg, tar.TypeGNUSparse:
+		if entry.Type, entry.Size = TypeFile, header.Size; header.Mode&0o111 != 0 {
+			entry.Type = TypeExecutable
+		}
+	case tar.TypeLink:
+		return fmt.Errorf("%.200q is a hard link; create the archive with tar --hard-dereference", header.Name)
+	default:
+		return nil
+	}
+	if err := t.addEntry(entry); err != nil {
+		return err
+	}
+	return t.addContent(entry, content)
+}
+
+// addEntry also adds the parent directories that the archive does not list.
+func (t *tarImporter) addEntry(entry Entry) error {
+	if entry.Type == TypeDirectory && t.directories[entry.Path] {
+		return nil
+	}
+	if err := entry.validate(); err != nil {
+		return err
+	}
+	if err := t.addEntry(Entry{Path: path.Dir(entry.Path), Type: TypeDirectory}); err != nil {
+		return err
+	}
+	if entry.Type == TypeDirectory {
+		t.directories[entry.Path] = true
+	}
+	t.manifest.Entries = append(t.manifest.Entries, entry)
+	t.totalSize += entry.Size
+	return checkLimits(len(t.manifest.Entries), t.totalSize)
+}
+
+func (t *tarImporter) addContent(entry Entry, content io.Reader) error {
+	if hasBoundaryBefore(entry, int64(t.pending.Len())) {
+		if err := t.flushBlob(); err != nil {
+			return err
+		}
+	}
+	for remaining := entry.Size; ; {
+		length := min(remaining, maxChunkSize)
+		if _, err := io.CopyN(&t.pending, content, length); err != nil {
+			return err
+		}
+		if remaining -= length; remaining == 0 && !hasBoundaryAfter(entry) {
+			return nil
+		}
+		if err := t.flushBlob(); err != nil || remaining == 0 {
+			return err
+		}
+	}
+}
+
+func (t *tarImporter) flushBlob() error {
+	if t.pending.Len() == 0 {
+		return nil
+	}
+	defer t.pending.Reset()
+	blob := Blob{Digest: ComputeDigest(t.pending.Bytes()), Size: int64(t.pending.Len())}
+	t.manifest.Blobs = append(t.manifest.Blobs, blob)
+	return t.putBlob(blob.Digest, EncodeBlob(t.pending.Bytes()))
+}

@@ -1,0 +1,124 @@
+// Package backup writes and restores an archive of everything that cannot be
+// recomputed: the cluster's keys, the users' records and their artifacts.
+//
+// The archive is a Zstandard stream of a tar file with the entries header.json,
+// records/KEY, blobs/PROJECT/DIGEST, artifacts/PROJECT/DIGEST and end.
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/klauspost/compress/zstd"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/credentials"
+	"cirrus.example/cirrus/internal/controller/repository"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+const formatVersion = 1
+
+// The first components of the entries' names.
+const (
+	entryHeader    = "header.json"
+	entryRecords   = "records"
+	entryBlobs     = "blobs"
+	entryArtifacts = "artifacts"
+	entryEnd       = "end"
+)
+
+type header struct {
+	FormatVersion      int               `json:"format_version"`
+	StoreFormatVersion int               `json:"store_format_version"`
+	Domain             string            `json:"domain"`
+	ShardCount         uint32            `json:"shard_count"`
+	Credentials        credentials.Files `json:"credentials"`
+}
+
+type entry struct {
+	name    string
+	content []byte
+}
+
+type artifactName struct{ project, digest string }
+
+// Write writes the archive of one store revision to output.
+func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *repository.Repository, files credentials.Files) error {
+	entries, artifacts, err := readRecords(ctx, s, files)
+	if err != nil {
+		return err
+	}
+	// Without concurrency, the encoder writes to output only on this goroutine.
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	archive := tar.NewWriter(compressor)
+	for _, next := range entries {
+		if err := writeEntry(archive, next); err != nil {
+			return err
+		}
+	}
+	isWritten := map[string]bool{}
+	for name := range artifacts {
+		if err := writeArtifact(ctx, archive, blobs, name, isWritten); err != nil {
+			return fmt.Errorf("back up artifact %s of project %s: %w", name.digest, name.project, err)
+		}
+	}
+	return errors.Join(writeEntry(archive, entry{name: entryEnd}), archive.Close(), compressor.Close())
+}
+
+// readRecords reads into memory, so that compaction cannot overtake a slow client.
+func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName]bool, error) {
+	cluster, revision := s.Cluster.Get(store.SingletonKey), s.GetRevision()
+	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, cluster.ShardCount, files})
+	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName]bool{}
+	exportError := s.Export(ctx, revision, func(key string, value []byte) error {
+		entries = append(entries, entry{entryRecords + "/" + key, value})
+		return nil
+	})
+	scanError := s.Services.Scan(ctx, "", revision, func(key string, record *clusterv1.ServiceRecord) error {
+		project, _ := naming.SplitKey(key)
+		for _, retained := range record.Revisions {
+			artifacts[artifactName{project, retained.ArtifactDigest}] = true
+		}
+		return nil
+	})
+	return entries, artifacts, errors.Join(headerError, exportError, scanError)
+}
+
+func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *repository.Repository, name artifactName, isWritten map[string]bool) error {
+	digests, _, err := blobs.ListBlobs(ctx, name.project, name.digest)
+	if err != nil {
+		return err
+	}
+	for _, digest := range digests {
+		entryName := entryBlobs + "/" + name.project + "/" + digest
+		if isWritten[entryName] {
+			continue
+		}
+		isWritten[entryName] = true
+		data, _, err := blobs.GetBlob(ctx, name.project, digest)
+		if err == nil {
+			err = writeEntry(archive, entry{entryName, data})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return writeEntry(archive, entry{name: entryArtifacts + "/" + store.FormatArtifactKey(name.project, name.digest)})
+}
+
+func writeEntry(archive *tar.Writer, next entry) error {
+	if err := archive.WriteHeader(&tar.Header{Name: next.name, Mode: 0o600, Size: int64(len(next.content))}); err != nil {
+		return err
+	}
+	_, err := archive.Write(next.content)
+	return err
+}

@@ -1,0 +1,145 @@
+// Package clusterapi serves the RPCs that hosts and routers call on a controller.
+package clusterapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/credentials"
+	"cirrus.example/cirrus/internal/controller/deploy"
+	"cirrus.example/cirrus/internal/controller/domains"
+	"cirrus.example/cirrus/internal/controller/feed"
+	"cirrus.example/cirrus/internal/controller/repository"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/usage"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// allowedRoles has every procedure. One that is missing is not served.
+var allowedRoles = map[string][]pki.Role{
+	clusterv1connect.ClusterServiceWatchFeedProcedure:        {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceGetStoreRevisionProcedure: {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceRenewCertificateProcedure: {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceUpdateHoldersProcedure:    {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetBootSpecProcedure:      {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetDataKeyProcedure:       {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetBlobProcedure:          {pki.RoleHost},
+	clusterv1connect.ClusterServiceReportUsageProcedure:      {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetAcmeValueProcedure:     {pki.RoleRouter},
+	clusterv1connect.ClusterServicePutAcmeValueProcedure:     {pki.RoleRouter},
+	clusterv1connect.ClusterServiceDeleteAcmeValueProcedure:  {pki.RoleRouter},
+	clusterv1connect.ClusterServiceListAcmeKeysProcedure:     {pki.RoleRouter},
+	clusterv1connect.ClusterServiceSetAcmeLockProcedure:      {pki.RoleRouter},
+}
+
+// Server implements clusterv1connect.ClusterServiceHandler.
+type Server struct {
+	*domains.AcmeStorage
+	Store       *store.Store
+	Credentials *credentials.Credentials
+	Hub         *feed.Hub
+	Deployer    *deploy.Deployer
+	Repository  *repository.Repository
+	Usage       *usage.Ledger
+}
+
+// Register adds the procedures to the mux of the cluster listener.
+func (s *Server) Register(mux *http.ServeMux) {
+	_, handler := clusterv1connect.NewClusterServiceHandler(s)
+	for procedure, roles := range allowedRoles {
+		mux.Handle(procedure, node.RequireRole(s.rejectRemovedNodes(handler), roles...))
+	}
+}
+
+func (s *Server) rejectRemovedNodes(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.Store.Nodes.Get(node.GetCaller(r.Context()).Name).GetState() == clusterv1.NodeState_NODE_STATE_REMOVED {
+			http.Error(w, "this node was removed from the cluster", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// WatchFeed streams the caller's feed.
+func (s *Server) WatchFeed(ctx context.Context, request *connect.Request[clusterv1.WatchFeedRequest], stream *connect.ServerStream[clusterv1.FeedUpdate]) error {
+	return s.Hub.Serve(ctx, node.GetCaller(ctx), request.Msg, stream.Send)
+}
+
+// GetStoreRevision is a linearizable read.
+func (s *Server) GetStoreRevision(ctx context.Context, _ *connect.Request[clusterv1.GetStoreRevisionRequest]) (*connect.Response[clusterv1.GetStoreRevisionResponse], error) {
+	revision, err := s.Store.Sync(ctx)
+	s.Hub.ReportProgress(node.GetCaller(ctx))
+	return connect.NewResponse(&clusterv1.GetStoreRevisionResponse{StoreRevision: revision}), err
+}
+
+// RenewCertificate signs a new key for the caller.
+func (s *Server) RenewCertificate(ctx context.Context, request *connect.Request[clusterv1.RenewCertificateRequest]) (*connect.Response[clusterv1.RenewCertificateResponse], error) {
+	certificatePEM, err := s.Credentials.SignNodeKey(node.GetCaller(ctx), request.Msg.PublicKey)
+	return connect.NewResponse(&clusterv1.RenewCertificateResponse{CertificatePem: certificatePEM}), err
+}
+
+// UpdateHolders changes the holders of a shard on behalf of its home.
+func (s *Server) UpdateHolders(ctx context.Context, message *connect.Request[clusterv1.UpdateHoldersRequest]) (*connect.Response[clusterv1.UpdateHoldersResponse], error) {
+	request, caller, key := message.Msg, node.GetCaller(ctx).Name, store.FormatShardKey(message.Msg.Shard)
+	// The caller's feed may come from a controller whose mirror is ahead of this one.
+	if err := s.Store.WaitForRevision(ctx, max(request.ExpectedStoreRevision, request.Incarnation)); err != nil {
+		return nil, err
+	}
+	revision, err := s.Store.Update(ctx, func(txn *store.Transaction) error {
+		shard, home := proto.CloneOf(s.Store.Shards.Get(key)), s.Store.Nodes.Get(caller)
+		if shard.GetHome() != caller || shard.StoreRevision != request.ExpectedStoreRevision || home.GetIncarnation() != request.Incarnation {
+			return rpcerror.NewFailedPrecondition("host %q in incarnation %d is not the home of shard %d at store revision %d",
+				caller, request.Incarnation, request.Shard, request.ExpectedStoreRevision)
+		}
+		shard.Holders = slices.DeleteFunc(shard.Holders, func(host string) bool { return slices.Contains(request.Remove, host) })
+		for _, host := range request.Add {
+			if !slices.Contains(store.ListShardHosts(shard), host) {
+				shard.Holders = append(shard.Holders, host)
+			}
+		}
+		s.Store.Nodes.Expect(txn, caller, home.GetStoreRevision())
+		s.Store.Shards.Expect(txn, key, shard.StoreRevision)
+		s.Store.Shards.Put(txn, key, shard)
+		return nil
+	})
+	return connect.NewResponse(&clusterv1.UpdateHoldersResponse{StoreRevision: revision}), err
+}
+
+// GetBootSpec returns the spec of a retained revision.
+func (s *Server) GetBootSpec(ctx context.Context, request *connect.Request[clusterv1.GetBootSpecRequest]) (*connect.Response[hostv1.BootSpec], error) {
+	key, revision := request.Msg.ServiceKey, request.Msg.Revision
+	// Specs are immutable, so only the answer "not found" needs the quorum.
+	if deploy.FindRevision(s.Store.Services.Get(key), revision) == nil {
+		if _, err := s.Store.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	spec, err := s.Deployer.ReadBootSpec(ctx, s.Store.Services.Get(key), revision)
+	return connect.NewResponse(spec), err
+}
+
+// GetDataKey returns the key that opens secrets and seals snapshots.
+func (s *Server) GetDataKey(context.Context, *connect.Request[clusterv1.GetDataKeyRequest]) (*connect.Response[clusterv1.GetDataKeyResponse], error) {
+	return connect.NewResponse(&clusterv1.GetDataKeyResponse{Material: s.Credentials.DataKeyMaterial}), nil
+}
+
+// GetBlob returns one blob of an artifact.
+func (s *Server) GetBlob(ctx context.Context, request *connect.Request[clusterv1.GetBlobRequest]) (*connect.Response[clusterv1.GetBlobResponse], error) {
+	data, _, err := s.Repository.GetBlob(ctx, request.Msg.Project, request.Msg.Digest)
+	return connect.NewResponse(&clusterv1.GetBlobResponse{Data: data}), err
+}
+
+// ReportUsage counts the caller's report.
+func (s *Server) ReportUsage(ctx context.Context, request *connect.Request[clusterv1.ReportUsageRequest]) (*connect.Response[clusterv1.ReportUsageResponse], error) {
+	return connect.NewResponse(&clusterv1.ReportUsageResponse{}), s.Usage.AddReport(ctx, node.GetCaller(ctx).Name, request.Msg)
+}

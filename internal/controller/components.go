@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/blobdisk"
+	"cirrus.example/cirrus/internal/controller/bucket"
+	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/clusterapi"
+	"cirrus.example/cirrus/internal/controller/deploy"
+	"cirrus.example/cirrus/internal/controller/domains"
+	"cirrus.example/cirrus/internal/controller/feed"
+	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/controller/members"
+	"cirrus.example/cirrus/internal/controller/publicapi"
+	"cirrus.example/cirrus/internal/controller/repository"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/usage"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// newComponents returns the API server, whose fields are the components. None of them runs yet.
+func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err error) {
+	services, hosts := catalog.New(s), hostpool.New(s, c.config.Identity)
+	storage := repository.Config{Identity: c.config.Identity, Store: s, Catalog: services, ListMembers: c.member.ListMembers, GarbageRetention: c.config.GarbageRetention}
+	if storage.Disk, err = blobdisk.Open(c.config.DataDir, c.config.ReservedDiskBytes); err != nil {
+		return nil, err
+	}
+	if c.config.BucketURL != "" {
+		if storage.Bucket, err = bucket.Open(c.config.BucketURL, c.credentials.Fingerprint); err != nil {
+			return nil, fmt.Errorf("--artifact-bucket: %w", err)
+		}
+	}
+	artifacts := repository.New(storage)
+	return &publicapi.Server{
+		Manager:     access.NewManager(s, services, c.credentials),
+		Store:       s,
+		Catalog:     services,
+		Credentials: c.credentials,
+		Deployer: deploy.New(deploy.Config{
+			Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
+			DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
+		}),
+		Domains:      domains.NewRegistry(s, c.credentials.DataKey),
+		Hosts:        hosts,
+		Members:      members.New(s, members.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, Metrics: c.metrics}),
+		Quorum:       c.member,
+		Repository:   artifacts,
+		Usage:        usage.NewLedger(s),
+		PublicScheme: c.config.PublicScheme,
+		PublicPort:   c.config.PublicPort,
+	}, nil
+}
+
+// registerHandlers starts serving the components, and returns their background loops.
+func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Context) error {
+	hub := feed.NewHub(parts.Store, parts.Domains.DecryptRecord)
+	clusterServer := &clusterapi.Server{
+		AcmeStorage: domains.NewAcmeStorage(parts.Store, c.credentials.DataKey),
+		Store:       parts.Store,
+		Credentials: c.credentials,
+		Hub:         hub,
+		Deployer:    parts.Deployer,
+		Repository:  parts.Repository,
+		Usage:       parts.Usage,
+	}
+	clusterMux, apiMux := http.NewServeMux(), http.NewServeMux()
+	clusterServer.Register(clusterMux)
+	parts.Members.Register(clusterMux)
+	path, handler := controllerv1connect.NewRepositoryServiceHandler(parts.Repository)
+	clusterMux.Handle(path, node.RequireRole(handler, pki.RoleController))
+	parts.Register(apiMux)
+	c.clusterRPCs.mux.Store(clusterMux)
+	c.api.mux.Store(apiMux)
+
+	c.registerGauge("services", "Number of deployed services.", func() int { return parts.Catalog.CountServices("") })
+	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
+	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
+	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
+	return []func(context.Context) error{hub.Run, parts.Members.Run, parts.Repository.Run}
+}
+
+func (c *controller) registerGauge(name, help string, read func() int) {
+	options := prometheus.GaugeOpts{Name: "cirrus_controller_" + name, Help: help}
+	c.metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read()) }))
+}
+
+// deferredHandler answers "unavailable" until it has a mux, so that clients move to another controller at once.
+type deferredHandler struct {
+	mux atomic.Pointer[http.ServeMux]
+}
+
+func (h *deferredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if mux := h.mux.Load(); mux != nil {
+		mux.ServeHTTP(w, r)
+		return
+	}
+	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errStarting))
+}

@@ -1,0 +1,188 @@
+// Package controller runs the controller role. It starts the store, connects the
+// components in its subpackages, and serves them on the cluster and API listeners.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/controller/credentials"
+	"cirrus.example/cirrus/internal/controller/quorum"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/renewal"
+)
+
+const (
+	readinessTimeout = 2 * time.Second
+	creationInterval = 10 * time.Millisecond
+)
+
+var errStarting = errors.New("the controller is starting, or waiting for the other controllers")
+
+// controller holds what exists before the store has started.
+type controller struct {
+	config      Config
+	credentials *credentials.Credentials
+	member      *quorum.Member
+	metrics     *prometheus.Registry
+	clusterRPCs deferredHandler
+	api         deferredHandler
+	// readyStore is nil until the API is served.
+	readyStore atomic.Pointer[store.Store]
+}
+
+// Run runs a controller until ctx ends. Calls in progress then fail, and their clients repeat them elsewhere.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	secrets, err := credentials.Load(config.DataDir)
+	if err != nil {
+		return err
+	}
+	c := &controller{config: config, credentials: secrets, metrics: prometheus.NewRegistry()}
+	clusterListener, err := net.Listen("tcp", config.ClusterListen)
+	if err != nil {
+		return fmt.Errorf("--cluster-listen: %w", err)
+	}
+	defer clusterListener.Close()
+	apiListener, err := c.listenForAPI()
+	if err != nil {
+		return err
+	}
+	defer apiListener.Close()
+	quorumConfig, err := config.buildQuorumConfig(config.Advertise(clusterListener.Addr()))
+	if err != nil {
+		return err
+	}
+	c.member = quorum.NewMember(quorumConfig)
+	if err := c.serve(ctx, clusterListener, apiListener); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (c *controller) listenForAPI() (net.Listener, error) {
+	listener, err := net.Listen("tcp", c.config.APIListen)
+	if err != nil {
+		return nil, fmt.Errorf("--api-listen: %w", err)
+	}
+	address := listener.Addr().(*net.TCPAddr).IP
+	if c.config.APIPlaintext || (address.IsLoopback() && c.config.APICertificateFile == "") {
+		return listener, nil
+	}
+	hosts := []string{c.config.AdvertiseHost, address.String(), "localhost", "127.0.0.1"}
+	tlsConfig, err := c.credentials.NewAPITLSConfig(hosts, c.config.APICertificateFile, c.config.APIKeyFile)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return tls.NewListener(listener, tlsConfig), nil
+}
+
+func (c *controller) serve(ctx context.Context, clusterListener, apiListener net.Listener) error {
+	mux := http.NewServeMux()
+	path, handler := controllerv1connect.NewQuorumServiceHandler(c.member)
+	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
+	mux.Handle("/", &c.clusterRPCs)
+	signOwnKey := func(_ context.Context, publicKey []byte) ([]byte, error) {
+		return c.credentials.SignNodeKey(c.config.Identity.Peer, publicKey)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return node.ServeRPC(ctx, clusterListener, c.config.Identity, mux) })
+	group.Go(func() error { return node.ServeHTTP(ctx, apiListener, &c.api) })
+	group.Go(func() error { return c.config.ServeAdmin(ctx, c.metrics, c.checkReady) })
+	group.Go(func() error { return renewal.Run(ctx, c.config.Identity, signOwnKey) })
+	group.Go(func() error { return c.runStore(ctx) })
+	return group.Wait()
+}
+
+func (c *controller) checkReady() error {
+	s := c.readyStore.Load()
+	if s == nil {
+		return errStarting
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
+	defer cancel()
+	_, err := s.Sync(ctx)
+	return err
+}
+
+// runStore starts the store, and runs everything that depends on it.
+func (c *controller) runStore(ctx context.Context) error {
+	server, err := c.member.Start(ctx)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	s, err := store.Open(ctx, server.Client, server.IsLeader)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.member.Run(ctx) })
+	group.Go(func() error { return c.startComponents(ctx, group, server, s) })
+	return group.Wait()
+}
+
+func (c *controller) startComponents(ctx context.Context, group *errgroup.Group, server *quorum.Server, s *store.Store) error {
+	parts, err := c.newComponents(s)
+	if err != nil {
+		return err
+	}
+	// A voter counts as a copy of every artifact, so a learner fetches them first.
+	if server.IsLearner() {
+		if err := parts.Repository.Maintain(ctx, false); err != nil {
+			slog.Warn("cannot copy the artifacts before becoming a voter", "error", err)
+		}
+	}
+	if err := c.member.Promote(ctx); err != nil {
+		return err
+	}
+	if err := c.waitForCluster(ctx, s); err != nil {
+		return err
+	}
+	for _, run := range c.registerHandlers(parts) {
+		group.Go(func() error { return run(ctx) })
+	}
+	c.readyStore.Store(s)
+	slog.Info("controller is ready", "api", c.config.APIListen, "store_revision", s.GetRevision())
+	return nil
+}
+
+// waitForCluster creates the cluster record once every initial controller is a
+// voter, so that no deploy is acknowledged with fewer copies than intended.
+func (c *controller) waitForCluster(ctx context.Context, s *store.Store) error {
+	for s.Cluster.Get(store.SingletonKey) == nil {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if quorum.CountVoters(c.member.ListMembers()) < len(c.config.InitialCluster) ||
+			s.CreateCluster(ctx, cmp.Or(c.config.Domain, DefaultDomain), cmp.Or(c.config.ShardCount, DefaultShardCount)) != nil {
+			time.Sleep(creationInterval)
+		}
+	}
+	switch cluster := s.Cluster.Get(store.SingletonKey); {
+	case cluster.FormatVersion != store.FormatVersion:
+		return fmt.Errorf("the store has format version %d; this build reads version %d", cluster.FormatVersion, store.FormatVersion)
+	case cmp.Or(c.config.Domain, cluster.Domain) != cluster.Domain:
+		return fmt.Errorf("--domain %q differs from %q, with which the cluster was created", c.config.Domain, cluster.Domain)
+	case cmp.Or(c.config.ShardCount, cluster.ShardCount) != cluster.ShardCount:
+		return fmt.Errorf("--shards %d differs from %d, with which the cluster was created", c.config.ShardCount, cluster.ShardCount)
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package publicapi
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/internal/controller/backup"
+)
+
+// SetProject creates a project or changes its quota.
+func (s *Server) SetProject(ctx context.Context, request *cirrusv1.SetProjectRequest) (*cirrusv1.Project, error) {
+	if err := s.PutProject(ctx, request.Name, request.Quota); err != nil {
+		return nil, err
+	}
+	return s.describeProject(request.Name), nil
+}
+
+// ListProjects returns every project.
+func (s *Server) ListProjects(context.Context, *cirrusv1.ListProjectsRequest) (*cirrusv1.ListProjectsResponse, error) {
+	response := &cirrusv1.ListProjectsResponse{}
+	for _, name := range s.ListProjectNames() {
+		response.Projects = append(response.Projects, s.describeProject(name))
+	}
+	return response, nil
+}
+
+func (s *Server) describeProject(name string) *cirrusv1.Project {
+	return &cirrusv1.Project{
+		Name:         name,
+		Quota:        s.Store.Projects.Get(name).GetQuota(),
+		ServiceCount: int32(s.Catalog.CountServices(name)),
+		StorageBytes: s.Repository.GetStorageSize(name),
+	}
+}
+
+// CreateBackup streams an archive that `cirrus restore` reads.
+func (s *Server) CreateBackup(ctx context.Context, _ *cirrusv1.CreateBackupRequest, stream *connect.ServerStream[cirrusv1.BackupChunk]) error {
+	return backup.Write(ctx, chunkWriter{stream}, s.Store, s.Repository, s.Credentials.Files)
+}
+
+type chunkWriter struct {
+	stream *connect.ServerStream[cirrusv1.BackupChunk]
+}
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	return len(data), w.stream.Send(&cirrusv1.BackupChunk{Data: data})
+}

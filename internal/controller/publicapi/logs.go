@@ -1,0 +1,153 @@
+package publicapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/hostpool"
+)
+
+const (
+	defaultTailLength = 1000
+	maxTailLength     = 10_000
+	// followCheckInterval is how often FollowLogs looks for new hosts and a revoked token.
+	followCheckInterval = 500 * time.Millisecond
+)
+
+// logReader merges the logs that the hosts of one service store.
+type logReader struct {
+	server     *Server
+	serviceKey string
+	tailLength int
+	// lastTimes has, by host, the time of the last entry that was read.
+	lastTimes map[string]*timestamppb.Timestamp
+}
+
+func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequest) (*logReader, error) {
+	record, err := s.readService(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	tailLength, err := resolveCount("tail", request.Tail, defaultTailLength, maxTailLength)
+	return &logReader{server: s, serviceKey: record.Key, tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}}, err
+}
+
+// GetLogs returns the latest output of a service without waking it.
+func (s *Server) GetLogs(ctx context.Context, request *cirrusv1.GetLogsRequest) (*cirrusv1.GetLogsResponse, error) {
+	reader, err := s.newLogReader(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return reader.readTail(ctx), nil
+}
+
+// FollowLogs streams the latest output of a service and then its new output.
+func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsRequest, stream *connect.ServerStream[cirrusv1.GetLogsResponse]) error {
+	reader, err := s.newLogReader(ctx, request)
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(reader.readTail(ctx)); err != nil {
+		return err
+	}
+	return reader.followHosts(ctx, stream.Send)
+}
+
+func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
+	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listServiceHosts(r.serviceKey),
+		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
+			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, TailLineCount: uint32(r.tailLength)}
+			err = readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })
+			return entries, err
+		})
+	var merged []*cirrusv1.LogEntry
+	for _, entries := range entriesByHost {
+		r.recordProgress(entries)
+		merged = append(merged, entries...)
+	}
+	sortByTime(merged, (*cirrusv1.LogEntry).GetTime)
+	return &cirrusv1.GetLogsResponse{Entries: merged[max(0, len(merged)-r.tailLength):], UnreachableHosts: unreachable}
+}
+
+// recordProgress takes consecutive entries of one host.
+func (r *logReader) recordProgress(entries []*cirrusv1.LogEntry) {
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		r.lastTimes[last.Host] = last.Time
+	}
+}
+
+// followHosts keeps one stream open to each host of the service, as hosts restart and the service spills or moves.
+func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogsResponse) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	batches, streams := make(chan []*cirrusv1.LogEntry), map[string]context.Context{}
+	check := time.NewTicker(followCheckInterval)
+	defer check.Stop()
+	for {
+		for _, host := range r.server.listServiceHosts(r.serviceKey) {
+			if streams[host] == nil || streams[host].Err() != nil {
+				streams[host] = r.startStream(ctx, host, batches)
+			}
+		}
+		var entries []*cirrusv1.LogEntry
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-check.C:
+		case entries = <-batches:
+			r.recordProgress(entries)
+		}
+		err := errors.Join(r.server.Reauthenticate(ctx), catalog.CheckLive(r.serviceKey, r.server.Store.Services.Get(r.serviceKey)))
+		if err == nil && len(entries) > 0 {
+			err = send(&cirrusv1.GetLogsResponse{Entries: entries})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// startStream returns a context that ends after the stream's last batch has been received from batches.
+func (r *logReader) startStream(ctx context.Context, host string, batches chan<- []*cirrusv1.LogEntry) context.Context {
+	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, Follow: true, Since: r.lastTimes[host], TailLineCount: maxTailLength}
+	streamContext, finish := context.WithCancel(ctx)
+	go func() {
+		defer finish()
+		// After a failure, followHosts starts another stream.
+		_ = r.server.Hosts.Call(streamContext, host, func(callContext context.Context, client hostpool.Client) error {
+			return readHostLogs(callContext, host, client, request, func(batch []*cirrusv1.LogEntry) {
+				select {
+				case batches <- batch:
+				case <-ctx.Done():
+				}
+			})
+		})
+	}()
+	return streamContext
+}
+
+func readHostLogs(ctx context.Context, host string, client hostpool.Client, request *hostv1.ReadLogsRequest, receive func([]*cirrusv1.LogEntry)) error {
+	stream, err := client.ReadLogs(ctx, connect.NewRequest(request))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		var batch []*cirrusv1.LogEntry
+		for _, entry := range stream.Msg().Entries {
+			batch = append(batch, &cirrusv1.LogEntry{Time: entry.Time, Revision: formatRevision(entry.Revision), Instance: entry.InstanceId, Host: host, Text: entry.Text})
+		}
+		if len(batch) > 0 {
+			receive(batch)
+		}
+	}
+	return stream.Err()
+}

@@ -1,0 +1,121 @@
+package publicapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+const stateActive = "active"
+
+// ListNodes returns the nodes that have not been removed.
+func (s *Server) ListNodes(ctx context.Context, _ *cirrusv1.ListNodesRequest) (*cirrusv1.ListNodesResponse, error) {
+	shardCount := int32(s.getCluster().ShardCount)
+	response := &cirrusv1.ListNodesResponse{Nodes: s.describeNodes(ctx), ShardCount: shardCount, UnavailableShardCount: shardCount}
+	homeCounts, replicaCounts := map[string]int32{}, map[string]int32{}
+	for _, shard := range s.Store.Shards.List() {
+		homeCounts[shard.Home]++
+		for _, replica := range shard.Replicas {
+			replicaCounts[replica]++
+		}
+	}
+	for _, node := range response.Nodes {
+		node.HomeShardCount, node.ReplicaShardCount = homeCounts[node.Name], replicaCounts[node.Name]
+		if node.State == stateActive {
+			response.UnavailableShardCount -= node.HomeShardCount
+		}
+	}
+	return response, nil
+}
+
+func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
+	var nodes []*cirrusv1.Node
+	statuses := s.Quorum.PollPeers(ctx, false)
+	for _, member := range s.Quorum.ListMembers() {
+		node := &cirrusv1.Node{Name: member.Name, Role: string(pki.RoleController), State: "unreachable", Address: member.ClusterAddress}
+		if status := statuses[member.Name]; status != nil {
+			node.State, node.Machine, node.Zone, node.Version, node.Leader = stateActive, status.Machine, status.Zone, status.Version, status.IsLeader
+			if member.IsLearner {
+				node.State = "learner"
+			}
+		}
+		nodes = append(nodes, node)
+	}
+	for _, record := range s.Store.Nodes.List() {
+		if record.State == clusterv1.NodeState_NODE_STATE_REMOVED {
+			continue
+		}
+		nodes = append(nodes, &cirrusv1.Node{
+			Name:     record.Name,
+			Role:     strings.ToLower(strings.TrimPrefix(record.Role.String(), "NODE_ROLE_")),
+			State:    strings.ToLower(strings.TrimPrefix(record.State.String(), "NODE_STATE_")),
+			Draining: record.Draining,
+			Machine:  record.Machine,
+			Zone:     record.Zone,
+			Address:  record.ClusterAddress,
+			Version:  record.Version,
+		})
+	}
+	slices.SortFunc(nodes, func(a, b *cirrusv1.Node) int {
+		return cmp.Or(strings.Compare(a.Role, b.Role), strings.Compare(a.Name, b.Name))
+	})
+	return nodes
+}
+
+func (s *Server) findController(name string) *controllerv1.Member {
+	for _, member := range s.Quorum.ListMembers() {
+		if member.Name == name {
+			return member
+		}
+	}
+	return nil
+}
+
+// DrainNode starts or cancels the drain of a host or router.
+func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeRequest) (*cirrusv1.DrainNodeResponse, error) {
+	if s.findController(request.Name) != nil {
+		return nil, rpcerror.NewFailedPrecondition("controller %q carries no requests and needs no drain; stop it with SIGTERM", request.Name)
+	}
+	return &cirrusv1.DrainNodeResponse{}, s.Members.DrainNode(ctx, request.Name, !request.Cancel)
+}
+
+// RemoveNode removes a node of any role.
+func (s *Server) RemoveNode(ctx context.Context, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
+	if member := s.findController(request.Name); member != nil {
+		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
+	}
+	return &cirrusv1.RemoveNodeResponse{}, s.Members.RemoveNode(ctx, request.Name)
+}
+
+// Join issues the credentials of a new node, or of one that replaces a node that is not running.
+func (s *Server) Join(ctx context.Context, request *cirrusv1.JoinRequest) (*cirrusv1.JoinResponse, error) {
+	scope := access.GetPrincipal(ctx).Scope
+	if string(scope) != "join-"+request.Role {
+		return nil, rpcerror.New(connect.CodePermissionDenied, "the token has scope %q, so it cannot join a node with role %.20q", scope, request.Role)
+	}
+	response := &cirrusv1.JoinResponse{AuthorityCertificatePem: s.Credentials.AuthorityCertificatePEM}
+	for _, node := range s.describeNodes(ctx) {
+		if node.Name == request.Name && (node.Role != request.Role || node.State == stateActive) {
+			return nil, rpcerror.New(connect.CodeAlreadyExists, "name %q belongs to a %s that is %s; choose another name", node.Name, node.Role, node.State)
+		}
+		if node.Role == string(pki.RoleController) && node.Address != "" {
+			response.Controllers = append(response.Controllers, node.Address)
+		}
+	}
+	if scope == access.ScopeJoinController {
+		response.AuthorityKeyPem, response.AdminToken = s.Credentials.AuthorityKeyPEM, s.Credentials.AdminToken
+	}
+	var err error
+	response.CertificatePem, err = s.Credentials.SignNodeKey(pki.Peer{Role: pki.Role(request.Role), Name: request.Name}, request.PublicKey)
+	return response, err
+}

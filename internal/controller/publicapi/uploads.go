@@ -1,0 +1,70 @@
+package publicapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/dustin/go-humanize"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+)
+
+// FindMissingBlobs returns the blobs that the caller must upload.
+func (s *Server) FindMissingBlobs(ctx context.Context, request *cirrusv1.FindMissingBlobsRequest) (*cirrusv1.FindMissingBlobsResponse, error) {
+	project, err := s.AuthorizeProject(ctx, request.Project, access.ScopeDeploy)
+	if err != nil {
+		return nil, err
+	}
+	missing, err := s.Repository.FindMissingBlobs(ctx, project, request.Digests)
+	return &cirrusv1.FindMissingBlobsResponse{Digests: missing}, err
+}
+
+// UploadBlob stores one blob until a deploy uses it.
+func (s *Server) UploadBlob(ctx context.Context, request *cirrusv1.UploadBlobRequest) (*cirrusv1.UploadBlobResponse, error) {
+	project, err := s.AuthorizeProject(ctx, request.Project, access.ScopeDeploy)
+	if err != nil {
+		return nil, err
+	}
+	return &cirrusv1.UploadBlobResponse{}, s.putBlob(project, request.Digest, request.Data)
+}
+
+func (s *Server) putBlob(project, digest string, data []byte) error {
+	limit := s.Store.Projects.Get(project).GetQuota().GetMaxStorageBytes()
+	if limit > 0 && s.Repository.GetStorageSize(project)+int64(len(data)) > limit {
+		return rpcerror.New(connect.CodeResourceExhausted, "the upload would exceed the storage quota of project %q, which is %s", project, humanize.IBytes(uint64(limit)))
+	}
+	return s.Repository.PutBlob(project, digest, data)
+}
+
+// uploadArchive converts a tar archive to an artifact, for clients such as curl that cannot build a manifest.
+func (s *Server) uploadArchive(w http.ResponseWriter, r *http.Request) {
+	digest, err := s.importArchive(r)
+	if err != nil {
+		r.Header.Set("Content-Type", "application/json") // The request's type selects the format of the error.
+		_ = connect.NewErrorWriter().Write(w, r, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(map[string]string{"artifactDigest": digest})
+}
+
+func (s *Server) importArchive(r *http.Request) (string, error) {
+	project, err := s.AuthorizeProject(r.Context(), r.URL.Query().Get("project"), access.ScopeDeploy)
+	if err != nil {
+		return "", err
+	}
+	var storeError error
+	digest, err := artifact.ImportTar(r.Body, func(digest string, data []byte) error {
+		storeError = s.putBlob(project, digest, data)
+		return storeError
+	})
+	if storeError != nil {
+		return "", storeError
+	}
+	return digest, rpcerror.CheckArguments(err)
+}

@@ -1,0 +1,142 @@
+// Package usage adds up the hosts' usage reports for each service, each project and the cluster.
+package usage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/naming"
+)
+
+// The numbers of latest wakes that are kept.
+const (
+	serviceSampleCount = 32
+	projectSampleCount = 1000
+)
+
+type wakeSample struct {
+	timeUnixMillis int64
+	latencyMicros  uint32
+}
+
+// total is the usage of one service or the sum over several.
+type total struct {
+	requestCount, wakeCount int64
+	instanceSeconds         float64
+	samples                 []wakeSample
+}
+
+func parseRecord(record *controllerv1.UsageRecord) total {
+	result := total{requestCount: record.GetRequestCount(), wakeCount: record.GetWakeCount(), instanceSeconds: record.GetInstanceSeconds()}
+	for index, sampleTime := range record.GetWakeTimesUnixMillis() {
+		result.samples = append(result.samples, wakeSample{sampleTime, record.WakeLatenciesMicros[index]})
+	}
+	return result
+}
+
+// selectLatest sorts samples in place.
+func selectLatest(samples []wakeSample, count int) []wakeSample {
+	slices.SortFunc(samples, func(a, b wakeSample) int { return cmp.Compare(a.timeUnixMillis, b.timeUnixMillis) })
+	return samples[max(0, len(samples)-count):]
+}
+
+// Ledger is safe for concurrent use.
+type Ledger struct {
+	store *store.Store
+	// totals, by project and under "" for the cluster, is accessed only by an observer and inside store.View.
+	totals map[string]total
+}
+
+// NewLedger returns the ledger of the usage records in s.
+func NewLedger(s *store.Store) *Ledger {
+	l := &Ledger{store: s, totals: map[string]total{}}
+	s.Usage.Observe(l.observeRecord)
+	return l
+}
+
+func (l *Ledger) observeRecord(key string, previousRecord, currentRecord *controllerv1.UsageRecord) {
+	previous, current := parseRecord(previousRecord), parseRecord(currentRecord)
+	newSamples := slices.DeleteFunc(current.samples, func(sample wakeSample) bool { return slices.Contains(previous.samples, sample) })
+	project, _ := naming.SplitKey(key)
+	for _, name := range []string{project, ""} {
+		sum := l.totals[name]
+		sum.requestCount += current.requestCount - previous.requestCount
+		sum.wakeCount += current.wakeCount - previous.wakeCount
+		sum.instanceSeconds += current.instanceSeconds - previous.instanceSeconds
+		if sum.samples = append(sum.samples, newSamples...); len(sum.samples) > 2*projectSampleCount {
+			sum.samples = selectLatest(sum.samples, projectSampleCount)
+		}
+		l.totals[name] = sum
+	}
+}
+
+// AddReport counts a host's report once, however often the host repeats it.
+func (l *Ledger) AddReport(ctx context.Context, host string, report *clusterv1.ReportUsageRequest) error {
+	s := l.store
+	_, err := s.Update(ctx, func(txn *store.Transaction) error {
+		cursor, err := s.UsageCursors.Read(ctx, host)
+		s.UsageCursors.Expect(txn, host, cursor.GetStoreRevision())
+		if err != nil || (cursor.GetReporterId() == report.ReporterId && cursor.GetSequence() >= report.Sequence) {
+			return err
+		}
+		s.UsageCursors.Put(txn, host, &controllerv1.UsageCursor{ReporterId: report.ReporterId, Sequence: report.Sequence})
+		for _, increment := range report.Services {
+			record := s.Usage.Get(increment.ServiceKey)
+			s.Usage.Expect(txn, increment.ServiceKey, record.GetStoreRevision())
+			s.Usage.Put(txn, increment.ServiceKey, addIncrement(parseRecord(record), increment))
+		}
+		return nil
+	})
+	return err
+}
+
+func addIncrement(previous total, increment *clusterv1.ServiceUsage) *controllerv1.UsageRecord {
+	record := &controllerv1.UsageRecord{
+		RequestCount:    previous.requestCount + int64(increment.RequestCount),
+		WakeCount:       previous.wakeCount + int64(increment.WakeCount),
+		InstanceSeconds: previous.instanceSeconds + increment.InstanceSeconds,
+	}
+	samples := previous.samples
+	for _, sample := range increment.WakeSamples {
+		samples = append(samples, wakeSample{sample.TimeUnixMillis, sample.LatencyMicros})
+	}
+	for _, sample := range selectLatest(samples, serviceSampleCount) {
+		record.WakeTimesUnixMillis = append(record.WakeTimesUnixMillis, sample.timeUnixMillis)
+		record.WakeLatenciesMicros = append(record.WakeLatenciesMicros, sample.latencyMicros)
+	}
+	return record
+}
+
+// GetServiceUsage returns the total of one service.
+func (l *Ledger) GetServiceUsage(serviceKey string) *cirrusv1.GetUsageResponse {
+	return describeTotal(parseRecord(l.store.Usage.Get(serviceKey)))
+}
+
+// GetProjectUsage sums over a project, or over the cluster if project is empty. It includes deleted services.
+func (l *Ledger) GetProjectUsage(project string) *cirrusv1.GetUsageResponse {
+	var sum total
+	l.store.View(func(int64) {
+		sum = l.totals[project]
+		sum.samples = slices.Clone(sum.samples)
+	})
+	return describeTotal(sum)
+}
+
+func describeTotal(sum total) *cirrusv1.GetUsageResponse {
+	response := &cirrusv1.GetUsageResponse{RequestCount: sum.requestCount, WakeCount: sum.wakeCount, InstanceSeconds: max(0, sum.instanceSeconds)}
+	for _, sample := range selectLatest(sum.samples, projectSampleCount) {
+		response.WakeSamples = append(response.WakeSamples, &cirrusv1.WakeSample{
+			Time:          timestamppb.New(time.UnixMilli(sample.timeUnixMillis)),
+			LatencyMillis: float64(sample.latencyMicros) / 1000,
+		})
+	}
+	return response
+}
