@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/console"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
 	"cirrus.example/cirrus/internal/controller/bucket"
@@ -79,6 +80,7 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	path, handler := controllerv1connect.NewRepositoryServiceHandler(parts.Repository)
 	clusterMux.Handle(path, node.RequireRole(handler, pki.RoleController))
 	parts.Register(apiMux)
+	apiMux.Handle("/", console.Handler())
 	c.clusterRPCs.mux.Store(clusterMux)
 	c.api.mux.Store(apiMux)
 

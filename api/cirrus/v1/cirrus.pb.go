@@ -1546,7 +1546,6 @@ type Instance struct {
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	LeaseCount    int32                  `protobuf:"varint,5,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
 	StartTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
-	MemoryBytes   int64                  `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1621,13 +1620,6 @@ func (x *Instance) GetStartTime() *timestamppb.Timestamp {
 		return x.StartTime
 	}
 	return nil
-}
-
-func (x *Instance) GetMemoryBytes() int64 {
-	if x != nil {
-		return x.MemoryBytes
-	}
-	return 0
 }
 
 type Revision struct {
@@ -2866,7 +2858,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12\x18\n" +
 	"\adomains\x18\x06 \x03(\tR\adomains\x12+\n" +
-	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xdf\x01\n" +
+	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xbc\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x12\n" +
@@ -2875,8 +2867,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\x05R\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12!\n" +
-	"\fmemory_bytes\x18\a \x01(\x03R\vmemoryBytes\"\xac\x03\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xac\x03\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +

@@ -14,7 +14,6 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
-	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/naming"
 )

@@ -104,13 +104,12 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 
 func describeInstance(host string, instance *hostv1.Instance) *cirrusv1.Instance {
 	return &cirrusv1.Instance{
-		Id:          instance.Id,
-		Revision:    formatRevision(instance.Revision),
-		Host:        host,
-		State:       instance.State,
-		LeaseCount:  int32(instance.LeaseCount),
-		StartTime:   instance.StartTime,
-		MemoryBytes: int64(instance.MemoryBytes),
+		Id:         instance.Id,
+		Revision:   formatRevision(instance.Revision),
+		Host:       host,
+		State:      instance.State,
+		LeaseCount: int32(instance.LeaseCount),
+		StartTime:  instance.StartTime,
 	}
 }
 
