@@ -37,23 +37,24 @@ func startBrowser(t *testing.T) browser {
 	return browser{t, ctx}
 }
 
-func (b browser) run(actions ...chromedp.Action) {
+func (b browser) run(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	require.NoError(b.t, chromedp.Run(b.ctx, actions...))
+	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
 func (b browser) waitForText(selector, text string) {
 	b.t.Helper()
-	harness.WaitUntil(b.t, fmt.Sprintf("%s shows %q", selector, text), func() (isShown bool) {
-		b.run(chromedp.Evaluate(fmt.Sprintf("[...document.querySelectorAll(%q)].some(element => element.textContent.includes(%q))", selector, text), &isShown))
+	harness.WaitUntil(b.t, fmt.Sprintf("%s shows %q", selector, text), func() bool {
+		isShown, err := chromedp.Run(b.ctx, chromedp.Evaluate[bool](fmt.Sprintf("[...document.querySelectorAll(%q)].some(element => element.textContent.includes(%q))", selector, text)))
+		require.NoError(b.t, err)
 		return isShown
 	})
 }
 
 func (b browser) saveScreenshot(name string) {
 	if directory := os.Getenv("CIRRUS_SCREENSHOT_DIRECTORY"); directory != "" {
-		var image []byte
-		b.run(chromedp.FullScreenshot(&image, 100))
+		image, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		require.NoError(b.t, err)
 		require.NoError(b.t, os.WriteFile(filepath.Join(directory, name+".png"), image, 0o644))
 	}
 }
