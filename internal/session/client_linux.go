@@ -152,8 +152,7 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 	return true
 }
 
-func (c *Client) handleInput()          { c.silence.recordInput() }
-func (c *Client) isAwaitingInput() bool { return c.IsSilent() }
+func (c *Client) handleInput() { c.silence.recordInput() }
 
 func (c *Client) handleClose(err error, streams map[uint32]*stream) {
 	c.cancelDial()

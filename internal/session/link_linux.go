@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/failure"
@@ -23,7 +24,6 @@ type linkOwner interface {
 	// nil if the stream is not open.
 	handleFrame(received frame, target *stream) (ok bool)
 	handleInput()
-	isAwaitingInput() bool
 	handleClose(err error, streams map[uint32]*stream)
 }
 
@@ -37,7 +37,8 @@ type link struct {
 	streams map[uint32]*stream
 	// congested lists the streams that wait for the connection to drain.
 	congested     []*stream
-	scratch       []byte // for encoding payloads
+	pongHandlers  []func() // one for each unanswered ping, oldest first
+	scratch       []byte   // for encoding payloads
 	lastInputTime time.Duration
 	liveness      livenessMonitor
 	isClosed      bool
@@ -65,6 +66,14 @@ func (l *link) Peer() Hello { return l.peer }
 
 // StreamCount returns the number of open streams.
 func (l *link) StreamCount() int { return len(l.streams) }
+
+// Ping calls onPong, if not nil, once the peer has processed every frame written
+// before this call. There is no call if the session closes first.
+func (l *link) Ping(onPong func()) {
+	l.pongHandlers = append(l.pongHandlers, onPong)
+	l.writeFrame(framePing, 0, nil, nil)
+	l.liveness.start()
+}
 
 // Close ends the session. The callbacks for its streams, and then OnClosed,
 // follow later in this iteration.
@@ -127,6 +136,13 @@ func (l *link) dispatch(received frame) (ok bool) {
 	case framePing:
 		l.writeFrame(framePong, 0, nil, nil)
 	case framePong:
+		if len(l.pongHandlers) == 0 {
+			return false
+		}
+		onPong := l.pongHandlers[0]
+		if l.pongHandlers = slices.Delete(l.pongHandlers, 0, 1); onPong != nil {
+			onPong()
+		}
 	case frameData:
 		if target != nil {
 			return target.receiveData(received.payload)

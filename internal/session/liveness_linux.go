@@ -42,8 +42,9 @@ const (
 	ticksUntilPing        = 4
 )
 
-// livenessMonitor watches a session while it has open streams. It counts ticks
-// and not elapsed time, so a pause of this process is not blamed on the peer.
+// livenessMonitor watches a session while it has open streams or an unanswered
+// ping. It counts ticks and not elapsed time, so a pause of this process is not
+// blamed on the peer.
 type livenessMonitor struct {
 	link            *link
 	timeouts        Timeouts
@@ -62,16 +63,14 @@ func (m *livenessMonitor) start() {
 }
 
 func (m *livenessMonitor) OnTimer() {
-	// A router resets its streams on a silent host, so the monitor also continues
-	// while input is overdue.
-	if len(m.link.streams) == 0 && m.silentTickCount < ticksUntilPing && !m.link.owner.isAwaitingInput() {
+	if len(m.link.streams) == 0 && len(m.link.pongHandlers) == 0 {
 		m.silentTickCount = 0
 		return
 	}
 	m.silentTickCount++
 	switch {
 	case m.silentTickCount == ticksUntilPing:
-		m.link.writeFrame(framePing, 0, nil, nil)
+		m.link.Ping(nil)
 	case m.silentTickCount > ticksUntilUnreachable && lacksAcknowledgement(m.link.conn.FD(), m.timeouts.Unreachable):
 		m.link.closeWithError(fmt.Errorf("%w for %v", ErrPeerUnreachable, m.timeouts.Unreachable))
 	case time.Duration(m.silentTickCount)*m.getTickInterval() > m.timeouts.Unresponsive:

@@ -77,8 +77,7 @@ func (s *Server) handleFrame(received frame, target *stream) (ok bool) {
 	return true
 }
 
-func (s *Server) handleInput()          {}
-func (s *Server) isAwaitingInput() bool { return false }
+func (s *Server) handleInput() {}
 
 func (s *Server) handleClose(err error, streams map[uint32]*stream) {
 	for _, open := range streams {

@@ -182,6 +182,17 @@ func TestWriterBlocksAtTheWindowUntilTheReaderConsumes(t *testing.T) {
 	pair.serverEvents.expect(t, "writable")
 }
 
+func TestPongProvesThatEarlierFramesWereProcessed(t *testing.T) {
+	pair := connectPair(t, noSilence, Timeouts{})
+	clientStream, _ := pair.openStream(t)
+	pair.client.loop.Call(func() {
+		clientStream.Reset()
+		pair.client.Ping(func() { pair.clientEvents.record(len(pair.serverEvents)) })
+	})
+	pair.clientEvents.expect(t, 1)
+	pair.serverEvents.expect(t, failure.None)
+}
+
 func TestFailedDialRejectsItsStreams(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

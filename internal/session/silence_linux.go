@@ -62,7 +62,7 @@ func (m *silenceMonitor) OnTimer() {
 		client.loop.StartTimer(&m.timer, remaining, m)
 	case m.state == silenceNone:
 		m.state = silencePinged
-		client.writeFrame(framePing, 0, nil, nil)
+		client.Ping(nil)
 		client.loop.StartTimer(&m.timer, m.getInterval(), m)
 	default:
 		m.state = silenceReported
