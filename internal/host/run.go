@@ -63,6 +63,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.driver.Close()) }()
+	for _, gap := range h.driver.ListIsolationGaps() {
+		slog.Warn(gap.String())
+	}
 
 	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))

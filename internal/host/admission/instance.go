@@ -78,7 +78,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	i.meteredUntil = readyTime
 	s.core.FinishRestore(i.id, failure.None, readyTime)
 	s.unlockCore(readyTime)
-	s.metrics.restores.WithLabelValues("ready").Inc()
+	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe((readyTime - startTime).Seconds())
 	s.config.Usage.AddWake(i.serviceKey, readyTime-startTime)
 
@@ -162,7 +162,7 @@ func (s *Shell) reportRestoreFailure(ctx context.Context, i *instance, err error
 		s.config.FreeMemory()
 	}
 	if ctx.Err() != nil {
-		s.metrics.restores.WithLabelValues("canceled").Inc()
+		s.metrics.restores.WithLabelValues(resultCanceled).Inc()
 	} else {
 		s.metrics.restores.WithLabelValues(code.String()).Inc()
 		err = provision.OmitAppOutput(err)

@@ -4,7 +4,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/gate"
+)
+
+// Results of a restore that are not failure codes.
+const (
+	resultReady    = "ready"
+	resultCanceled = "canceled"
 )
 
 // metrics has no label for a service, so its size is constant.
@@ -24,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 	addGauge("cirrus_host_instances", "Instances in any state.", func() int { return getTotals().InstanceCount })
 	addGauge("cirrus_host_leases", "Open requests and streams.", func() int { return getTotals().LeaseCount })
 	addGauge("cirrus_host_waiting_requests", "Requests that wait for a slot or an instance.", func() int { return getTotals().WaiterCount })
-	return metrics{
+	result := metrics{
 		rejections: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cirrus_host_rejections_total", Help: "Requests that this host did not admit. A router may have tried another host.",
 		}, []string{"code"}),
@@ -40,4 +47,12 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 			Name: "cirrus_host_instance_crashes_total", Help: "Instances that exited without being stopped.",
 		}),
 	}
+	// A series that starts at zero lets rate() see its first increase.
+	for _, label := range []string{resultReady, resultCanceled, failure.RestoreFailed.String(), failure.NoCapacity.String()} {
+		result.restores.WithLabelValues(label)
+	}
+	for code := failure.ServiceNotFound; code <= failure.Unavailable; code++ {
+		result.rejections.WithLabelValues(code.String())
+	}
+	return result
 }

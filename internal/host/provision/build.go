@@ -60,7 +60,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		return &driver.BuildError{Cause: errors.New(sanitizeText(buildError.Cause.Error())), Output: sanitizeText(buildError.Output)}
 	}
 	if err == nil {
-		p.obtainedCounter.WithLabelValues("build").Inc()
+		p.buildCounter.Inc()
 	}
 	return err
 }

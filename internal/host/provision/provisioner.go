@@ -73,7 +73,8 @@ type Provisioner struct {
 	prefetchQueue   prefetchQueue
 	catalogChanged  chan struct{}
 	mayHaveGarbage  atomic.Bool
-	obtainedCounter *prometheus.CounterVec
+	downloadCounter prometheus.Counter
+	buildCounter    prometheus.Counter
 }
 
 // Request names the files of one revision.
@@ -103,15 +104,17 @@ func (f Files) Release() {
 
 // New returns a provisioner whose background work ends with ctx.
 func New(ctx context.Context, config Config) *Provisioner {
+	obtained := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
+		Name: "cirrus_host_snapshots_obtained_total",
+		Help: "Snapshots that this host lacked, by how it obtained them.",
+	}, []string{"method"})
 	return &Provisioner{
-		config:         config,
-		ctx:            ctx,
-		catalogChanged: make(chan struct{}, 1),
-		buildSlots:     fairqueue.New(max(minBuildSlotCount, runtime.NumCPU())),
-		obtainedCounter: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "cirrus_host_snapshots_obtained_total",
-			Help: "Snapshots that this host lacked, by how it obtained them.",
-		}, []string{"method"}),
+		config:          config,
+		ctx:             ctx,
+		catalogChanged:  make(chan struct{}, 1),
+		buildSlots:      fairqueue.New(max(minBuildSlotCount, runtime.NumCPU())),
+		downloadCounter: obtained.WithLabelValues("download"),
+		buildCounter:    obtained.WithLabelValues("build"),
 	}
 }
 
@@ -172,7 +175,7 @@ func (p *Provisioner) downloadSnapshot(request Request) (isStored bool, err erro
 			err = p.verifySnapshot(key)
 		}
 		if err == nil {
-			p.obtainedCounter.WithLabelValues("download").Inc()
+			p.downloadCounter.Inc()
 			return true, nil
 		}
 		if IsDiskFull(err) {
