@@ -112,10 +112,11 @@ func (p *Pool) Acquire(ctx context.Context, limits cgroup.Limits) (*Sandbox, err
 	if err != nil {
 		return nil, err
 	}
-	if sandbox.setLimits(limits) == nil {
+	if !sandbox.process.waitForExit(0) && sandbox.setLimits(limits) == nil {
 		return sandbox, nil
 	}
-	// Earlier tenants' page cache can keep a cgroup above a lower limit. A new one has none.
+	// The sandbox was killed while idle, or earlier tenants' page cache keeps its
+	// cgroup above the new limit.
 	p.destroySandbox(sandbox)
 	return p.createWithLimits(limits, p.prepareSandbox)
 }

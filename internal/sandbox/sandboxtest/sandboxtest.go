@@ -27,6 +27,13 @@ func NewChildCommand(t *testing.T) *exec.Cmd {
 	return command
 }
 
+// AddUserNamespace makes a child root in a new user namespace.
+func AddUserNamespace(attributes *syscall.SysProcAttr) {
+	attributes.Cloneflags |= syscall.CLONE_NEWUSER
+	attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+	attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+}
+
 // RunChild runs command, and fails t with its output if it fails.
 func RunChild(t *testing.T, command *exec.Cmd) {
 	t.Helper()
@@ -46,9 +53,7 @@ func EnterPrivateNetwork(t *testing.T) bool {
 	command := NewChildCommand(t)
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if os.Geteuid() != 0 {
-		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
-		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+		AddUserNamespace(command.SysProcAttr)
 	}
 	RunChild(t, command)
 	return false
