@@ -161,7 +161,7 @@ func (l *detectorLoop) startActions(ctx context.Context, actions membership.Acti
 		if len(l.pending) >= maxPendingOperations {
 			break
 		}
-		l.startOperation(ctx, operationKey{"write node", record.Name}, func() error { return l.writeNode(ctx, record) }, func() {
+		l.startOperation(ctx, operationKey{"write node", record.Name}, func() error { return l.nodes.writeRecord(ctx, record) }, func() {
 			if record.OpenRequestsKnown {
 				slog.Info("routers reported their requests on a fenced host", "name", record.Name, "services", len(record.OpenRequests))
 				return

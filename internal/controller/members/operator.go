@@ -70,7 +70,7 @@ func (s *Service) updateNode(ctx context.Context, name string, update func(*memb
 		err := update(&record)
 		// Rewriting a Suspect record restarts the wait before the host is fenced.
 		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested {
-			s.putNode(txn, record)
+			s.nodes.putRecord(txn, record)
 		}
 		return err
 	})

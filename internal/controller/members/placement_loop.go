@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// initialPlacementDelay lets hosts that start together register before the first plan.
-	initialPlacementDelay = 150 * time.Millisecond
+	// The first placement and all balancing wait until no new host has registered
+	// for growthQuietPeriod, but at most maxGrowthDelay. Otherwise each shard of
+	// a starting cluster would move many times.
+	growthQuietPeriod = 250 * time.Millisecond
+	maxGrowthDelay    = 10 * time.Second
 	// minPlanInterval combines changes that arrive together into one plan.
 	minPlanInterval      = 10 * time.Millisecond
 	shardsPerTransaction = 512
@@ -28,6 +31,8 @@ type placementLoop struct {
 	// hosts is the input of the last plan, and nodeRevisions the revision of each host's record in it.
 	hosts         []placement.Host
 	nodeRevisions map[string]int64
+	// growthStart and growthEnd delimit the current or last wait for new hosts.
+	growthStart, growthEnd time.Time
 }
 
 func (s *Service) observePlacementInputs() {
@@ -54,6 +59,7 @@ func newPlacementLoop(s *Service) *placementLoop {
 
 func (l *placementLoop) run(ctx context.Context) {
 	for ctx.Err() == nil {
+		start := time.Now()
 		planDuration, err := l.updatePlacement(ctx)
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot update the shard placement", "error", err)
@@ -61,10 +67,14 @@ func (l *placementLoop) run(ctx context.Context) {
 		}
 		// Planning takes at most a third of one core.
 		waitForTimeout(ctx, max(minPlanInterval, 2*planDuration))
+		timeout := l.config.Timing.RenewInterval
+		if start.Before(l.growthEnd) {
+			timeout = time.Until(l.growthEnd)
+		}
 		select {
 		case <-ctx.Done():
 		case <-l.placementSignal:
-		case <-time.After(l.config.Timing.RenewInterval):
+		case <-time.After(timeout):
 		}
 	}
 }
@@ -75,11 +85,16 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	if shardCount == 0 {
 		return 0, nil
 	}
-	if l.store.Shards.Get(store.FormatShardKey(0)) == nil && len(l.listHosts()) > 0 {
-		waitForTimeout(ctx, initialPlacementDelay)
-	}
 	start := time.Now()
-	hosts := l.listHosts()
+	hosts := l.listHosts(start)
+	if start.Before(l.growthEnd) {
+		if l.store.Shards.Get(store.FormatShardKey(0)) == nil {
+			return time.Since(start), nil
+		}
+		for index := range hosts {
+			hosts[index].Condition = max(hosts[index].Condition, placement.Recovering)
+		}
+	}
 	if !l.hasShardChanged.Swap(false) && slices.Equal(hosts, l.hosts) {
 		return time.Since(start), nil
 	}
@@ -109,8 +124,7 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	return planDuration, nil
 }
 
-func (l *placementLoop) listHosts() []placement.Host {
-	now := time.Now()
+func (l *placementLoop) listHosts(now time.Time) []placement.Host {
 	hosts := make([]placement.Host, 0, len(l.hosts))
 	for _, record := range l.store.Nodes.List() {
 		if record.Role != clusterv1.NodeRole_NODE_ROLE_HOST {
@@ -118,12 +132,22 @@ func (l *placementLoop) listHosts() []placement.Host {
 		}
 		if l.histories[record.Name] == nil {
 			l.histories[record.Name] = &hostHistory{}
+			l.extendGrowth(now)
 		}
 		l.nodeRevisions[record.Name] = record.StoreRevision
 		hosts = append(hosts, l.histories[record.Name].describeHost(wire.DecodeRecord(record), now))
 	}
 	slices.SortFunc(hosts, func(a, b placement.Host) int { return cmp.Compare(a.Name, b.Name) })
 	return hosts
+}
+
+func (l *placementLoop) extendGrowth(now time.Time) {
+	if now.Sub(l.growthEnd) > growthQuietPeriod {
+		l.growthStart = now
+	}
+	if now.Sub(l.growthStart) < maxGrowthDelay {
+		l.growthEnd = now.Add(growthQuietPeriod)
+	}
 }
 
 // writeShards stores those of shards whose inputs are still current. planned holds the input records by index.

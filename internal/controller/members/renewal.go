@@ -45,7 +45,7 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 		if write == nil {
 			return connect.NewResponse(wire.EncodeRenewReply(reply)), nil
 		}
-		if err := s.writeNode(ctx, *write); err == nil {
+		if err := s.nodes.writeRecord(ctx, *write); err == nil {
 			slog.Info("node reported", "name", write.Name, "state", write.State, "draining", write.IsDraining(), "new_incarnation", write.Incarnation == 0)
 		} else if !errors.Is(err, store.ErrConflict) {
 			return nil, convertError(err)
@@ -67,17 +67,4 @@ func validateRenewRequest(message *membershipv1.RenewRequest) error {
 		return fmt.Errorf("cluster_address %q: %w", message.ClusterAddress, err)
 	}
 	return nil
-}
-
-// writeNode replaces the stored record if it still has record.Revision.
-func (s *Service) writeNode(ctx context.Context, record membership.Record) error {
-	txn := s.store.Begin()
-	s.putNode(txn, record)
-	_, err := txn.Commit(ctx)
-	return err
-}
-
-func (s *Service) putNode(txn *store.Transaction, record membership.Record) {
-	s.store.Nodes.Expect(txn, record.Name, record.Revision)
-	s.store.Nodes.Put(txn, record.Name, wire.EncodeRecord(record))
 }

@@ -40,6 +40,7 @@ type Service struct {
 	config     Config
 	store      *store.Store
 	reads      *readBatcher
+	nodes      *nodeWriter
 	heartbeats heartbeatTable
 	// placementSignal wakes the placement loop, and hasShardChanged tells it that a plan is due.
 	placementSignal chan struct{}
@@ -58,6 +59,7 @@ func New(records *store.Store, config Config) *Service {
 		config:          config,
 		store:           records,
 		reads:           newReadBatcher(records.Sync),
+		nodes:           newNodeWriter(records),
 		placementSignal: make(chan struct{}, 1),
 		renewalCount: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "cirrus_controller_lease_renewals_total", Help: "Lease renewals that this controller received.",
@@ -86,9 +88,10 @@ func (s *Service) Run(ctx context.Context) error {
 	if err := s.config.Timing.Validate(); err != nil {
 		return err
 	}
-	var batcher sync.WaitGroup
-	defer batcher.Wait()
-	batcher.Go(func() { s.reads.run(ctx) })
+	var batchers sync.WaitGroup
+	defer batchers.Wait()
+	batchers.Go(func() { s.reads.run(ctx) })
+	batchers.Go(func() { s.nodes.run(ctx) })
 	for s.waitForLeadership(ctx, true) {
 		termContext, endTerm := context.WithCancel(ctx)
 		var loops sync.WaitGroup

@@ -64,16 +64,20 @@ func (a *Agent) renewWithControllers(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	interval := a.config.Timing.RenewInterval
+	retryPeriod := interval * 3 / 5
 	// The period starts short, so that the nodes of a starting cluster register
 	// and learn the witness set without delay.
-	for period := interval / 20; ctx.Err() == nil; period = min(period*5/4, interval) {
-		var isAnswered atomic.Bool
-		calls.Go(func() { isAnswered.Store(a.renewOnce(ctx, a.config.Timing.AdmissionLease) == nil) })
-		retryPeriod := min(period, interval*3/5)
-		start := time.Now()
-		waitForSignal(ctx, a.renewSignal, retryPeriod)
-		if isAnswered.Load() && time.Since(start) >= retryPeriod {
-			waitForSignal(ctx, a.renewSignal, period-time.Since(start))
+	for period := interval / 10; ctx.Err() == nil; period = min(period*3/2, interval) {
+		start, result := time.Now(), make(chan error, 1)
+		calls.Go(func() { result <- a.renewOnce(ctx, a.config.Timing.AdmissionLease) })
+		select {
+		case err := <-result:
+			delay := period
+			if err != nil {
+				delay = min(period, retryPeriod)
+			}
+			waitForSignal(ctx, a.renewSignal, delay-time.Since(start))
+		case <-time.After(retryPeriod):
 		}
 	}
 }
