@@ -34,8 +34,8 @@ type Config struct {
 	Hello     session.Hello
 	// GetHostTLS returns the client configuration that verifies the named host.
 	GetHostTLS func(hostName string) *tls.Config
-	// RecordLostRequest is told of each sent request that ends in the router
-	// while its host is unresponsive, and so may still run there.
+	// RecordLostRequest is told of each sent request whose session timed out,
+	// and which may therefore still run on its host.
 	RecordLostRequest func(hostName, service string)
 	// SessionBudget is how many sessions stay open ahead of need. Every host gets
 	// at least one, and at most one per loop.
@@ -91,10 +91,14 @@ func (g *Group) CountRequests(ctx context.Context, hostName string) (map[string]
 	counts := map[string]uint32{}
 	err := g.visitDispatchers(ctx, func(dispatcher *Dispatcher) {
 		for open := range dispatcher.sessions {
-			if open.host.Name == hostName {
-				for _, exchange := range open.exchanges {
-					counts[exchange.service]++
-				}
+			if open.host.Name != hostName {
+				continue
+			}
+			for _, exchange := range open.exchanges {
+				counts[exchange.service]++
+			}
+			for _, service := range open.unconfirmedResets {
+				counts[service]++
 			}
 		}
 	})

@@ -139,6 +139,7 @@ func (e *Exchange) Consume(byteCount int) {
 func (e *Exchange) Cancel() {
 	if e.IsActive() {
 		e.dispatcher.counters.canceledRequests++
+		e.abandonStream()
 		e.finish("client_closed")
 	}
 }
@@ -146,6 +147,7 @@ func (e *Exchange) Cancel() {
 // RejectBody ends an active exchange whose request body is malformed or incomplete.
 func (e *Exchange) RejectBody(refusal gateway.Refusal) {
 	e.dispatcher.counters.invalidRequests++
+	e.abandonStream()
 	if e.admission == nil {
 		e.finish(refusal.Name).OnAborted()
 		return
@@ -202,13 +204,18 @@ func (e *Exchange) finish(outcome string) Client {
 	return client
 }
 
+// abandonStream resets a stream whose request may be running in an instance.
+func (e *Exchange) abandonStream() {
+	if open := e.session; e.isSent {
+		e.closeStream()
+		open.trackReset(e.service)
+	}
+}
+
 // closeStream resets the stream, if there is one and it has not ended.
 func (e *Exchange) closeStream() {
 	if e.stream == nil {
 		return
-	}
-	if e.session.client.IsSilent() && !e.session.isClosed {
-		e.session.recordLostRequest(e)
 	}
 	e.stream.Reset()
 	e.stream = nil

@@ -34,12 +34,13 @@ type hostSession struct {
 	record     *clusterv1.NodeRecord // as it was when the session was dialed
 	client     *session.Client
 	exchanges  []*Exchange // indexed by Exchange.sessionIndex
+	// unconfirmedResets holds service keys, oldest first.
+	unconfirmedResets []string
 
 	lastOpenTime time.Duration
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
-	isClosed           bool
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -96,7 +97,7 @@ func (d *Dispatcher) maintainSessions() {
 	for open := range d.sessions {
 		isReplaced := d.getHostState(open.host).session != open
 		isSurplus := !d.keepsSession(open.host) && d.loop.Now()-open.lastOpenTime > extraSessionIdleTimeout
-		if len(open.exchanges) == 0 && (isReplaced || isSurplus) {
+		if len(open.exchanges)+len(open.unconfirmedResets) == 0 && (isReplaced || isSurplus) {
 			d.removeSession(open, 0)
 			open.client.Close()
 		}
@@ -129,10 +130,11 @@ func (s *hostSession) removeExchange(exchange *Exchange) {
 	s.exchanges, exchange.session = s.exchanges[:lastIndex], nil
 }
 
-func (s *hostSession) recordLostRequest(exchange *Exchange) {
-	if exchange.isSent {
-		s.dispatcher.config.RecordLostRequest(s.host.Name, exchange.service)
-	}
+// trackReset counts a request that was just reset until the host is known to
+// have processed the reset. On a paused host it keeps running, and keeps its slot.
+func (s *hostSession) trackReset(service string) {
+	s.unconfirmedResets = append(s.unconfirmedResets, service)
+	s.client.Ping(func() { s.unconfirmedResets = s.unconfirmedResets[1:] })
 }
 
 func (s *hostSession) OnConnected(session.Hello) {
@@ -154,13 +156,17 @@ func (s *hostSession) OnDrain() { s.isDraining = true }
 
 func (s *hostSession) OnClosed(err error) {
 	d := s.dispatcher
-	s.isClosed = true
 	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getSessionRank(s.host) == 0) {
 		slog.Info("session ended", "host", s.host.Name, "open_requests", len(s.exchanges), "error", err)
 	}
 	if isClosedByHost := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); !isClosedByHost {
 		for _, exchange := range s.exchanges {
-			s.recordLostRequest(exchange)
+			if exchange.isSent {
+				d.config.RecordLostRequest(s.host.Name, exchange.service)
+			}
+		}
+		for _, service := range s.unconfirmedResets {
+			d.config.RecordLostRequest(s.host.Name, service)
 		}
 	}
 }

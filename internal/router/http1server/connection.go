@@ -20,8 +20,6 @@ const (
 	// reset the connection, and the client could lose the response.
 	lingerTimeout     = 5 * time.Second
 	maxLingerDuration = 30 * time.Second
-	// halfCloseTimeout is explained at OnHangup.
-	halfCloseTimeout = 50 * time.Millisecond
 )
 
 // state is the phase of a connection. The exchange is active from
@@ -64,13 +62,14 @@ type connection struct {
 	partialHeadLength   int32
 	unconsumedBytes     int32 // response bytes not yet reported to the exchange
 
-	state       state
-	framing     responseFraming
-	request     requestFlags
-	hasRequests bool
-	hasMoved    bool // to this loop, for the request being parsed
-	isEOF       bool
-	isProbeSent bool // the first byte of the next response head has been written
+	state        state
+	framing      responseFraming
+	request      requestFlags
+	hasRequests  bool
+	hasMoved     bool // to this loop, for the request being parsed
+	isEOF        bool
+	isHalfClosed bool  // a FIN has arrived, possibly behind unread input
+	probeLength  uint8 // bytes of the next response head that have been written as probes
 }
 
 // requestFlags are the properties of the current request that its response depends on.
@@ -136,8 +135,10 @@ func (c *connection) OnTimer() {
 			"the request head was not complete within the header timeout of "+c.worker.server.config.HeaderTimeout.String()))
 	case stateClosing:
 		c.close()
-	default:
-		c.abort()
+	case stateAwaitingResponse:
+		c.writeProbe()
+	case stateResponding:
+		c.abortIfIdle()
 	}
 }
 
@@ -149,6 +150,8 @@ func (c *connection) OnDrained() {
 	switch {
 	case c.state == stateIdle:
 		c.conn.ResumeRead()
+	case c.state == stateResponding:
+		c.extendHalfCloseTimer()
 	case c.state == stateClosing && c.isEOF:
 		c.close()
 	case c.state == stateClosing || c.state == stateDiscardingBody:
@@ -166,21 +169,6 @@ func (c *connection) OnEOF() {
 		c.exchange.RejectBody(gateway.NewInvalidRequest(http.StatusBadRequest, "the connection ended before the request body did"))
 	default:
 		c.OnHangup()
-	}
-}
-
-// OnHangup handles a FIN during a request. It comes both from a client that has
-// gone, whose lease must be released now, and from one that half-closed and
-// still reads. Only a write tells them apart: a closed socket answers with a
-// reset. Before a response, that write is the first byte of its status line.
-// During one it is the app's next data, and without any the client counts as gone.
-func (c *connection) OnHangup() {
-	switch {
-	case c.state == stateAwaitingResponse && !c.isProbeSent:
-		c.isProbeSent = true
-		c.writeString("H")
-	case c.state == stateResponding && c.conn.Buffered() == 0:
-		c.startTimer(halfCloseTimeout)
 	}
 }
 

@@ -22,6 +22,7 @@ func (c *connection) OnResponseHead(head *session.ResponseHead) {
 	case !head.IsInterim():
 		c.writeHeadText(head.Text)
 		c.writeFramingFields(head.BodyLength)
+		c.extendHalfCloseTimer()
 	case c.request.isHTTP10:
 		return
 	default:
@@ -32,10 +33,8 @@ func (c *connection) OnResponseHead(head *session.ResponseHead) {
 }
 
 func (c *connection) writeHeadText(text []byte) {
-	if c.isProbeSent {
-		c.isProbeSent, text = false, text[1:]
-	}
-	c.conn.Write(text)
+	c.conn.Write(text[c.probeLength:])
+	c.probeLength = 0
 }
 
 func (c *connection) startTunnel() {
@@ -83,7 +82,7 @@ func (c *connection) setResetOnClose(isEnabled bool) {
 }
 
 func (c *connection) OnResponseData(data []byte) {
-	c.worker.loop.StopTimer(&c.timer)
+	c.extendHalfCloseTimer()
 	c.unconsumedBytes += int32(len(data))
 	if c.framing != framingChunked {
 		c.conn.Write(data)

@@ -142,18 +142,23 @@ func TestFencedHostKeepsItsStreamsAndGetsNoNewRequest(t *testing.T) {
 	require.NoError(t, readResult(response, nil).err)
 }
 
-func TestAbortOnASilentSessionIsReportedAsLost(t *testing.T) {
-	f := startFixture(t, echoFullDuplex, useShortSilence)
-	f.hosts[1].closeServer()
-	f.hosts[2].closeServer()
+func TestAbortedRequestCountsUntilItsHostConfirms(t *testing.T) {
+	f := startFixture(t, echoFullDuplex)
+	countRequests := func() uint32 {
+		counts, _ := f.ingress.config.Dispatchers.CountRequests(t.Context(), "host-0")
+		return counts["app"]
+	}
 	open := f.sendRaw(postPrefix + "Content-Length: 1\r\n\r\n")
 	f.waitForMetric("responses_total", 1)
-	f.hosts[0].pauseLoop(t)
-	silenceCount := f.readMetric("session_silences_total")
-	f.sendRaw(getRequest)
-	f.waitForMetric("session_silences_total", silenceCount+1)
+	resume := f.hosts[0].pauseLoop(t)
+	f.newClient("http1").startRequests("other", 1)
+	f.waitForCount(&f.hosts[0].acquireCount, 2)
 	open.Close()
-	f.waitForCount(&f.lostCount, 1)
+	f.waitForMetric("open_requests", 1)
+	require.EqualValues(t, 1, countRequests())
+	resume()
+	require.Eventually(t, func() bool { return countRequests() == 0 }, waitTimeout, time.Millisecond)
+	require.Zero(t, f.lostCount.Load())
 }
 
 func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
