@@ -16,7 +16,7 @@ command = ["node", "server.js"]
 idle_timeout = "5s"
 max_concurrency = 20
 memory = "1GiB"
-warmup = ["/", "post /render 5"]
+warmup = ["/", "/render 5"]
 
 [env]
 MODE = "a=b"
@@ -44,7 +44,7 @@ func TestFileSetsTheRequest(t *testing.T) {
 		require.EqualValues(t, 1<<30, settings.GetMemoryBytes())
 		require.Nil(t, settings.InstanceConcurrency, "an absent key must keep the previous revision's value")
 		warmup := settings.GetWarmup().GetRequests()[1]
-		require.Equal(t, []any{"POST", "/render", int32(5)}, []any{warmup.GetMethod(), warmup.GetPath(), warmup.GetCount()})
+		require.Equal(t, []any{"/render", int32(5)}, []any{warmup.GetPath(), warmup.GetCount()})
 		require.Contains(t, file.Locate("idle_timeout 5s is too short"), "cirrus.toml:4: ")
 	}
 }

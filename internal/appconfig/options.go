@@ -68,7 +68,7 @@ var Options = []Option{
 		set: func(r *request, text string) error { r.Settings.ReadinessPath = &text; return nil }},
 	{Flag: "after-restore-path", Usage: "`path` that receives a POST after each restore, before any request",
 		set: func(r *request, text string) error { r.Settings.AfterRestorePath = &text; return nil }},
-	{Flag: "warmup", Usage: "`request` sent before the snapshot, as \"[METHOD] PATH [COUNT]\"; repeatable; empty for none", IsRepeatable: true,
+	{Flag: "warmup", Usage: "GET `request` sent before the snapshot, as \"PATH [COUNT]\"; repeatable; empty for none", IsRepeatable: true,
 		reset: func(r *request) { r.Settings.Warmup = &cirrusv1.Warmup{} }, set: addWarmupRequest},
 	{Flag: "env", Usage: "environment variable, as `KEY=VALUE`; repeatable", IsRepeatable: true, set: addVariable},
 	{Flag: "secret", Usage: "secret environment variable, as `KEY=VALUE`, or KEY to copy it from this environment; repeatable", IsRepeatable: true, set: addSecret},
@@ -114,16 +114,11 @@ func addWarmupRequest(r *request, text string) error {
 	if len(fields) == 0 {
 		return nil
 	}
-	warmup := &cirrusv1.WarmupRequest{}
-	if !strings.HasPrefix(fields[0], "/") {
-		warmup.Method, fields = strings.ToUpper(fields[0]), fields[1:]
-	}
 	count := new(int32(1))
-	if len(fields) == 0 || len(fields) > 2 || (len(fields) == 2 && ParseCount(fields[1], &count) != nil) {
-		return fmt.Errorf("%q is not of the form \"[METHOD] /PATH [COUNT]\"", text)
+	if len(fields) > 2 || (len(fields) == 2 && ParseCount(fields[1], &count) != nil) {
+		return fmt.Errorf("%q is not of the form \"/PATH [COUNT]\"", text)
 	}
-	warmup.Path, warmup.Count = fields[0], *count
-	r.Settings.Warmup.Requests = append(r.Settings.Warmup.Requests, warmup)
+	r.Settings.Warmup.Requests = append(r.Settings.Warmup.Requests, &cirrusv1.WarmupRequest{Path: fields[0], Count: *count})
 	return nil
 }
 

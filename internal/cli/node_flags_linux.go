@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 )
@@ -51,5 +52,12 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 		return err
 	}
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Name))
+	if role != pki.RoleController { // A controller signs its own certificates.
+		go func() {
+			if err := clusterclient.RenewCertificates(command.Context(), *config); err != nil && command.Context().Err() == nil {
+				slog.Error("certificate renewal stopped", "error", err)
+			}
+		}()
+	}
 	return errors.Join(run(command.Context()), unlock())
 }

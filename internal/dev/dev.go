@@ -41,7 +41,7 @@ type Config struct {
 	Restart bool
 	// ExtraArguments are appended to the command line of each node of a role.
 	ExtraArguments map[pki.Role][]string
-	// Output receives a line for each node exit.
+	// Output receives warnings and a line for each node exit.
 	Output io.Writer
 	// OnReady is called once, when the cluster accepts deploys. An error stops the cluster.
 	OnReady func(context.Context, *clusterfile.Cluster) error

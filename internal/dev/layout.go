@@ -178,6 +178,7 @@ func (l *Layout) BuildArguments(spec NodeSpec) []string {
 	case pki.RoleController:
 		return append(arguments,
 			"--api-listen", spec.formatAddress(spec.Port),
+			"--api-plaintext",
 			"--store-listen", spec.formatAddress(spec.SecondaryPort),
 			"--initial-cluster", strings.Join(members, ","),
 			"--domain", domain,

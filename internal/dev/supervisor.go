@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -17,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/pki"
 )
 
 const (
@@ -44,6 +47,10 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	description := s.layout.Describe()
+	hostLog, hostLogOffset := description.ListNodes(pki.RoleHost)[0].LogFile, 0
+	if info, err := os.Stat(hostLog); err == nil {
+		hostLogOffset = int(info.Size())
+	}
 	for index, node := range description.Nodes {
 		group.Go(func() error { return s.superviseNode(groupContext, executable, index, node) })
 	}
@@ -54,12 +61,24 @@ func (s *supervisor) run(ctx context.Context) error {
 		if err := s.updateCluster(func() { s.isReady = true }); err != nil {
 			return err
 		}
+		s.printIsolationGaps(hostLog, hostLogOffset)
 		return s.config.OnReady(groupContext, description)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
 	return nil
+}
+
+var isolationGapPattern = regexp.MustCompile(`msg=("cannot enforce (?:[^"\\]|\\.)*")`)
+
+// printIsolationGaps repeats the warnings that a host has logged after offset.
+func (s *supervisor) printIsolationGaps(hostLog string, offset int) {
+	data, _ := os.ReadFile(hostLog)
+	for _, match := range isolationGapPattern.FindAllSubmatch(data[min(offset, len(data)):], -1) {
+		gap, _ := strconv.Unquote(string(match[1]))
+		fmt.Fprintln(s.config.Output, "warning:", gap)
+	}
 }
 
 // updateCluster runs change under the mutex and publishes the result if the cluster is ready.

@@ -160,7 +160,7 @@ func testProjectLogin(t *testing.T, cluster *harness.Cluster) {
 	require.NoError(t, err)
 	require.Equal(t, "acme", cluster.GetAppInfo(t, "site.acme").Version)
 	_, err = runAsTenant("deploy", "second", harness.BuildTestApp(t), "--", "./testapp")
-	require.ErrorContains(t, err, "max_services")
+	require.ErrorContains(t, err, "quota of 1 services")
 	_, err = runAsTenant("services", "--project", "default")
 	require.ErrorContains(t, err, "permission_denied")
 
