@@ -59,6 +59,9 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		Spec:           spec,
 		Sources:        request.GetSources(),
 	})
+	if provision.IsDiskFull(err) {
+		err = connect.NewError(connect.CodeResourceExhausted, err)
+	}
 	if err != nil {
 		return nil, err
 	}

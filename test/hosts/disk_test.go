@@ -66,11 +66,11 @@ func TestHostsWithOldOrEmptyDisksServeOnlyCurrentRevisions(t *testing.T) {
 	cluster.RunCommand(t, "delete", "deleted")
 	expectedBootID := cluster.GetAppInfo(t, "web").BootID
 
-	cluster.Stop(syscall.SIGTERM)
 	emptied := cluster.GetNode("host-0")
 	if emptied.Name == home.Name {
 		emptied = cluster.GetNode("host-1")
 	}
+	cluster.Stop(syscall.SIGTERM)
 	require.NoError(t, errors.Join(os.RemoveAll(emptied.DataDir), os.RemoveAll(home.DataDir), os.Rename(backup, home.DataDir)))
 	cluster.Start()
 

@@ -130,7 +130,7 @@ func (c *Cache) newTemporaryPath() string {
 }
 
 // Collect deletes each directory that has no open handle and for which
-// isGarbage is true. isGarbage runs under the cache's mutex.
+// isGarbage is true. isGarbage runs for every directory, under the cache's mutex.
 func (c *Cache) Collect(isGarbage func(key string, modified time.Time) bool) error {
 	entries, err := os.ReadDir(c.root)
 	for _, entry := range entries {
@@ -141,7 +141,7 @@ func (c *Cache) Collect(isGarbage func(key string, modified time.Time) bool) err
 		// finds the directory missing. The slow deletion happens outside.
 		var temporary string
 		c.mutex.Lock()
-		if info, statError := entry.Info(); statError == nil && c.handleCounts[entry.Name()] == 0 && isGarbage(entry.Name(), info.ModTime()) {
+		if info, statError := entry.Info(); statError == nil && isGarbage(entry.Name(), info.ModTime()) && c.handleCounts[entry.Name()] == 0 {
 			temporary = c.newTemporaryPath()
 			err = errors.Join(err, os.Rename(filepath.Join(c.root, entry.Name()), temporary))
 		}

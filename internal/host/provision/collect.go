@@ -42,11 +42,8 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		if isReferenced {
 			return false
 		}
-		if now.Sub(lastUse) < p.config.GarbageDelay {
-			p.mayHaveGarbage.Store(true)
-			return false
-		}
-		return true
+		p.mayHaveGarbage.Store(true) // The file stays if it is young or an instance uses it.
+		return now.Sub(lastUse) >= p.config.GarbageDelay
 	}
 	return errors.Join(
 		p.config.Snapshots.Collect(func(key string, lastUse time.Time) bool { return isGarbage(snapshotKeys[key], lastUse) }),

@@ -83,7 +83,7 @@ func (s *Store) formatPath(key string) string { return s.classDirectory + "/" + 
 
 // Collect deletes each snapshot that is not in use and for which isGarbage is
 // true. touched is the later of the file's creation and the last Handle.Touch.
-// isGarbage runs under the store's mutex.
+// isGarbage runs for every snapshot, under the store's mutex.
 func (s *Store) Collect(isGarbage func(key string, touched time.Time) bool) error {
 	entries, err := os.ReadDir(s.classDirectory)
 	for _, entry := range entries {
@@ -96,7 +96,7 @@ func (s *Store) Collect(isGarbage func(key string, touched time.Time) bool) erro
 			if handle != nil && handle.touched.After(touched) {
 				touched = handle.touched
 			}
-			return (handle == nil || handle.referenceCount == 0) && isGarbage(key, touched)
+			return isGarbage(key, touched) && (handle == nil || handle.referenceCount == 0)
 		}))
 	}
 	return err
