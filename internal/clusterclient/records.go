@@ -12,13 +12,12 @@ import (
 type Update struct {
 	// StoreRevision is the revision up to which the node is complete after this update.
 	StoreRevision int64
-	// Cluster and Witnesses are nil when unchanged.
-	Cluster   *clusterv1.ClusterRecord
-	Witnesses *clusterv1.WitnessRecord
-	Nodes     []*clusterv1.NodeRecord
-	Shards    []*clusterv1.ShardRecord
-	Services  []*clusterv1.ServiceRecord
-	Domains   []*clusterv1.DomainRecord
+	// Cluster is nil when unchanged.
+	Cluster  *clusterv1.ClusterRecord
+	Nodes    []*clusterv1.NodeRecord
+	Shards   []*clusterv1.ShardRecord
+	Services []*clusterv1.ServiceRecord
+	Domains  []*clusterv1.DomainRecord
 	// DroppedShards have left a host's scope and get no further updates.
 	// DroppedServices are their services. Apply both last.
 	DroppedShards   []uint32
@@ -27,19 +26,18 @@ type Update struct {
 
 func (u *Update) isEmpty() bool {
 	recordCount := len(u.Nodes) + len(u.Shards) + len(u.Services) + len(u.Domains) + len(u.DroppedShards) + len(u.DroppedServices)
-	return recordCount == 0 && u.Cluster == nil && u.Witnesses == nil
+	return recordCount == 0 && u.Cluster == nil
 }
 
 // records is a node's copy of its feed. It performs no I/O and no locking.
 type records struct {
 	// hostName is empty in a router, whose scope has every shard.
-	hostName  string
-	revision  int64
-	cluster   *clusterv1.ClusterRecord
-	witnesses *clusterv1.WitnessRecord
-	nodes     map[string]*clusterv1.NodeRecord
-	domains   map[string]*clusterv1.DomainRecord
-	shards    map[uint32]*shardState
+	hostName string
+	revision int64
+	cluster  *clusterv1.ClusterRecord
+	nodes    map[string]*clusterv1.NodeRecord
+	domains  map[string]*clusterv1.DomainRecord
+	shards   map[uint32]*shardState
 }
 
 type shardState struct {
@@ -74,11 +72,8 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 	if message.Cluster.GetStoreRevision() > r.cluster.GetStoreRevision() {
 		r.cluster, update.Cluster = message.Cluster, message.Cluster
 	}
-	if message.Witnesses.GetStoreRevision() > r.witnesses.GetStoreRevision() {
-		r.witnesses, update.Witnesses = message.Witnesses, message.Witnesses
-	}
-	update.Nodes = append(update.Nodes, mergeNamed(r.nodes, message.Nodes)...)
-	update.Domains = append(update.Domains, mergeNamed(r.domains, message.Domains)...)
+	update.Nodes = mergeNamed(r.nodes, message.Nodes)
+	update.Domains = mergeNamed(r.domains, message.Domains)
 	for _, shard := range message.Shards {
 		r.mergeShard(shard, update)
 	}
@@ -157,7 +152,6 @@ func (r *records) export() *clusterv1.FeedUpdate {
 	message := &clusterv1.FeedUpdate{
 		StoreRevision: r.revision,
 		Cluster:       r.cluster,
-		Witnesses:     r.witnesses,
 		Nodes:         slices.Collect(maps.Values(r.nodes)),
 		Domains:       slices.Collect(maps.Values(r.domains)),
 	}

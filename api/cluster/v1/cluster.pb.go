@@ -83,7 +83,6 @@ type FeedUpdate struct {
 	// continues this update.
 	StoreRevision int64            `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	Cluster       *ClusterRecord   `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Witnesses     *WitnessRecord   `protobuf:"bytes,3,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Nodes         []*NodeRecord    `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards        []*ShardRecord   `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Services      []*ServiceRecord `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
@@ -132,13 +131,6 @@ func (x *FeedUpdate) GetStoreRevision() int64 {
 func (x *FeedUpdate) GetCluster() *ClusterRecord {
 	if x != nil {
 		return x.Cluster
-	}
-	return nil
-}
-
-func (x *FeedUpdate) GetWitnesses() *WitnessRecord {
-	if x != nil {
-		return x.Witnesses
 	}
 	return nil
 }
@@ -1388,12 +1380,11 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10WatchFeedRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x95\x03\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xd5\x02\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
-	"\acluster\x18\x02 \x01(\v2 .cirrus.cluster.v1.ClusterRecordR\acluster\x12>\n" +
-	"\twitnesses\x18\x03 \x01(\v2 .cirrus.cluster.v1.WitnessRecordR\twitnesses\x123\n" +
+	"\acluster\x18\x02 \x01(\v2 .cirrus.cluster.v1.ClusterRecordR\acluster\x123\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x1d.cirrus.cluster.v1.NodeRecordR\x05nodes\x126\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1e.cirrus.cluster.v1.ShardRecordR\x06shards\x12<\n" +
 	"\bservices\x18\x06 \x03(\v2 .cirrus.cluster.v1.ServiceRecordR\bservices\x129\n" +
@@ -1524,53 +1515,51 @@ var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*SetAcmeLockRequest)(nil),       // 25: cirrus.cluster.v1.SetAcmeLockRequest
 	(*SetAcmeLockResponse)(nil),      // 26: cirrus.cluster.v1.SetAcmeLockResponse
 	(*ClusterRecord)(nil),            // 27: cirrus.cluster.v1.ClusterRecord
-	(*WitnessRecord)(nil),            // 28: cirrus.cluster.v1.WitnessRecord
-	(*NodeRecord)(nil),               // 29: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),              // 30: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),            // 31: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),             // 32: cirrus.cluster.v1.DomainRecord
-	(*v1.BootSpec)(nil),              // 33: cirrus.host.v1.BootSpec
+	(*NodeRecord)(nil),               // 28: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),              // 29: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),            // 30: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),             // 31: cirrus.cluster.v1.DomainRecord
+	(*v1.BootSpec)(nil),              // 32: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
 	27, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	28, // 1: cirrus.cluster.v1.FeedUpdate.witnesses:type_name -> cirrus.cluster.v1.WitnessRecord
-	29, // 2: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	30, // 3: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	31, // 4: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	32, // 5: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
-	14, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	15, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 8: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	2,  // 9: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	4,  // 10: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	6,  // 11: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	8,  // 12: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	9,  // 13: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	11, // 14: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	13, // 15: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	17, // 16: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	19, // 17: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	21, // 18: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	23, // 19: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	25, // 20: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 21: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	3,  // 22: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	5,  // 23: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	7,  // 24: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	33, // 25: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	10, // 26: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	12, // 27: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	16, // 28: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	18, // 29: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	20, // 30: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	22, // 31: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	24, // 32: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	26, // 33: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	28, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	29, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	30, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	31, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	14, // 5: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	15, // 6: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 7: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	2,  // 8: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	4,  // 9: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	6,  // 10: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	8,  // 11: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	9,  // 12: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	11, // 13: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	13, // 14: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	17, // 15: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	19, // 16: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	21, // 17: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	23, // 18: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	25, // 19: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 20: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	3,  // 21: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	5,  // 22: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	7,  // 23: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	32, // 24: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	10, // 25: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	12, // 26: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	16, // 27: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	18, // 28: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	20, // 29: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	22, // 30: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	24, // 31: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	26, // 32: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	20, // [20:33] is the sub-list for method output_type
+	7,  // [7:20] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }

@@ -47,12 +47,6 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
 		h.forEachSubscriber(func(target *subscriber) { enqueue(target, &target.pending.Nodes, record) })
 	})
-	s.Witnesses.Observe(func(_ string, _, record *clusterv1.WitnessRecord) {
-		h.forEachSubscriber(func(target *subscriber) {
-			target.pending.Witnesses = record
-			target.notify()
-		})
-	})
 	return h
 }
 
@@ -128,7 +122,7 @@ func (h *Hub) appendShard(update *clusterv1.FeedUpdate, index uint32) {
 
 // buildFirstUpdate needs no history of changes, because none of these records is ever deleted.
 func (h *Hub) buildFirstUpdate(caller pki.Peer, request *clusterv1.WatchFeedRequest) *clusterv1.FeedUpdate {
-	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Witnesses: h.store.Witnesses.Get(store.SingletonKey)}
+	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey)}
 	afterRevision := request.AfterRevision
 	if request.ClusterId != update.Cluster.ClusterId {
 		afterRevision = 0

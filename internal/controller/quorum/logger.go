@@ -12,6 +12,13 @@ import (
 // because it repeats them many times a second while a peer is down.
 type etcdLogCore struct{ zapcore.LevelEnabler }
 
+// routineErrors occur in every normal join or shutdown.
+var routineErrors = map[string]bool{
+	"failed to update storage version":                true,
+	"rejecting promote learner: learner is not ready": true,
+	"setting up serving from embedded etcd failed.":   true,
+}
+
 func newEtcdLogger() *zap.Logger {
 	return zap.New(etcdLogCore{zapcore.WarnLevel})
 }
@@ -29,7 +36,7 @@ func (c etcdLogCore) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *
 
 func (c etcdLogCore) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	level := slog.LevelError
-	if entry.Level == zapcore.WarnLevel {
+	if entry.Level == zapcore.WarnLevel || routineErrors[entry.Message] {
 		level = slog.LevelDebug
 	}
 	encoder := zapcore.NewMapObjectEncoder()

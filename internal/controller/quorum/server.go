@@ -15,6 +15,9 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"cirrus.example/cirrus/internal/atomicfile"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -34,8 +37,9 @@ var errStopped = errors.New("the store member has stopped")
 // Server is a running etcd member. It has no client port.
 type Server struct {
 	// Client calls the member in process.
-	Client *clientv3.Client
-	etcd   *embed.Etcd
+	Client     *clientv3.Client
+	etcd       *embed.Etcd
+	isNewStore bool
 }
 
 func getStoreDirectory(dataDir string) string {
@@ -65,19 +69,18 @@ func startServer(config *embed.Config) (*Server, error) {
 	if err := atomicfile.MkdirAll(datadir.ToSnapDir(config.Dir), 0o700); err != nil {
 		return nil, err
 	}
+	isNewStore := config.IsNewCluster() && !wal.Exist(datadir.ToWALDir(config.Dir))
 	etcd, err := embed.StartEtcd(config)
 	if err != nil {
 		return nil, fmt.Errorf("start the store in %s: %w", config.Dir, err)
 	}
-	return &Server{Client: v3client.New(etcd.Server), etcd: etcd}, nil
+	return &Server{Client: v3client.New(etcd.Server), etcd: etcd, isNewStore: isNewStore}, nil
 }
 
 // StartStandalone creates a store in dataDir whose only member is name, and serves it without a listener.
 func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error) {
 	// Member.Start corrects the address.
-	config := newEtcdConfig(dataDir, name, "127.0.0.1:0")
-	config.TickMs, config.ElectionMs = 10, 50
-	server, err := startServer(config)
+	server, err := startServer(newEtcdConfig(dataDir, name, "127.0.0.1:0"))
 	if err != nil {
 		return nil, err
 	}
@@ -90,13 +93,20 @@ func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error)
 
 // waitUntilReady returns nil once the member has committed a write of its own, so it has caught up.
 func (s *Server) waitUntilReady(ctx context.Context) error {
-	select {
-	case <-s.etcd.Server.ReadyNotify():
-		return nil
-	case <-s.etcd.Server.StopNotify():
-		return errStopped
-	case <-ctx.Done():
-		return ctx.Err()
+	for {
+		select {
+		case <-s.etcd.Server.ReadyNotify():
+			return nil
+		case <-s.etcd.Server.StopNotify():
+			return errStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(minRetryDelay):
+			// The only member of a new store need not wait for a random election timeout of up to a second.
+			if id := uint64(s.etcd.Server.MemberID()); s.isNewStore && s.etcd.Server.Lead() == raft.None {
+				_ = s.etcd.Server.Process(ctx, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &id, To: &id})
+			}
+		}
 	}
 }
 

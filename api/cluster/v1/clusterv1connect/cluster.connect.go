@@ -76,8 +76,8 @@ const (
 
 // ClusterServiceClient is a client for the cirrus.cluster.v1.ClusterService service.
 type ClusterServiceClient interface {
-	// Streams the records in the caller's scope. All nodes receive the cluster,
-	// node and witness records. A router receives all shards and domains. A host
+	// Streams the records in the caller's scope. All nodes receive the cluster
+	// and node records. A router receives all shards and domains. A host
 	// receives the shards that list it as a replica or holder, with all their services.
 	// Each update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest]) (*connect.ServerStreamForClient[v1.FeedUpdate], error)
@@ -281,8 +281,8 @@ func (c *clusterServiceClient) SetAcmeLock(ctx context.Context, req *connect.Req
 
 // ClusterServiceHandler is an implementation of the cirrus.cluster.v1.ClusterService service.
 type ClusterServiceHandler interface {
-	// Streams the records in the caller's scope. All nodes receive the cluster,
-	// node and witness records. A router receives all shards and domains. A host
+	// Streams the records in the caller's scope. All nodes receive the cluster
+	// and node records. A router receives all shards and domains. A host
 	// receives the shards that list it as a replica or holder, with all their services.
 	// Each update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest], *connect.ServerStream[v1.FeedUpdate]) error

@@ -1,0 +1,150 @@
+// Package controllertest has a simulated host for tests and benchmarks of the controllers.
+package controllertest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/membership/agent"
+	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// NewLoopbackIP returns a random loopback address, on which a node can keep fixed
+// ports across restarts while other tests run.
+func NewLoopbackIP() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+}
+
+// Hooks let a test delay or fail a host's calls. Each may be nil.
+type Hooks struct {
+	OnBuild func(ctx context.Context, host *Host, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
+	OnApply func(ctx context.Context, host *Host) error
+}
+
+// Host registers, renews its lease and follows its feed with the production code.
+// It has no gate and no instances, and it reports that every snapshot exists.
+type Host struct {
+	hostv1connect.UnimplementedHostServiceHandler
+	Config   node.Config
+	Client   *clusterclient.Client
+	Follower *clusterclient.Follower
+	Agent    *agent.Agent
+	// Stop ends the host without deregistering it, as a crash does.
+	Stop func()
+
+	hooks    Hooks
+	mutex    sync.Mutex
+	services map[string]*clusterv1.ServiceRecord
+}
+
+// StartHost runs a host until the test ends. config needs Identity, DataDir and Controllers.
+func StartHost(t testing.TB, config node.Config, hooks Hooks) *Host {
+	config.Name, config.Machine = config.Identity.Name, config.Identity.Name
+	listener, err := net.Listen("tcp", NewLoopbackIP()+":0")
+	require.NoError(t, err)
+	h := &Host{Config: config, hooks: hooks, services: map[string]*clusterv1.ServiceRecord{}}
+	httpClient := node.NewRPCClient(config.Identity, pki.RoleController, "")
+	h.Client = clusterclient.New(httpClient, config.Controllers)
+	h.Follower = clusterclient.NewFollower(h.Client, clusterclient.FollowerConfig{HostName: config.Name, Apply: h.applyUpdate})
+	h.Agent, err = agent.New(agent.Config{Node: config, ClusterAddress: listener.Addr().String(), SessionAddress: listener.Addr().String()})
+	require.NoError(t, err)
+	_, handler := hostv1connect.NewHostServiceHandler(h)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return node.ServeRPC(ctx, listener, config.Identity, handler) })
+	group.Go(func() error { return h.Follower.Run(ctx) })
+	group.Go(func() error { return h.Agent.Run(ctx) })
+	h.Stop = sync.OnceFunc(func() {
+		cancel()
+		if err := group.Wait(); err != nil {
+			t.Logf("host %s exited: %v", config.Name, err)
+		}
+		httpClient.CloseIdleConnections()
+	})
+	t.Cleanup(h.Stop)
+	return h
+}
+
+func (h *Host) applyUpdate(update *clusterclient.Update) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, service := range update.Services {
+		h.services[service.Key] = service
+	}
+	for _, key := range update.DroppedServices {
+		delete(h.services, key)
+	}
+	for _, shard := range update.Shards {
+		if slices.Contains(shard.Joining, h.Config.Name) {
+			h.Agent.ConfirmReplica(shard.Index)
+		}
+	}
+}
+
+// WaitUntilReady returns nil once the host has a lease and its records.
+func (h *Host) WaitUntilReady(ctx context.Context) error {
+	select {
+	case <-h.Agent.Registered():
+		return h.Follower.Sync(ctx)
+	case <-ctx.Done():
+		return errors.Join(fmt.Errorf("host %s has not registered", h.Config.Name), ctx.Err())
+	}
+}
+
+// GetService returns the host's record of a service, or nil.
+func (h *Host) GetService(key string) *clusterv1.ServiceRecord {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.services[key]
+}
+
+// CountServices returns the number of records in the host's scope.
+func (h *Host) CountServices() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return len(h.services)
+}
+
+// BuildSnapshot calls Hooks.OnBuild.
+func (h *Host) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (_ *connect.Response[hostv1.BuildSnapshotResponse], err error) {
+	response := &hostv1.BuildSnapshotResponse{}
+	if h.hooks.OnBuild != nil {
+		response.Failure, err = h.hooks.OnBuild(ctx, h, request.Msg)
+	}
+	return connect.NewResponse(response), err
+}
+
+// ReplicateSnapshot succeeds.
+func (h *Host) ReplicateSnapshot(context.Context, *connect.Request[hostv1.ReplicateSnapshotRequest]) (*connect.Response[hostv1.ReplicateSnapshotResponse], error) {
+	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), nil
+}
+
+// ApplyRecord calls Hooks.OnApply, and then applies the record.
+func (h *Host) ApplyRecord(ctx context.Context, request *connect.Request[hostv1.ApplyRecordRequest]) (*connect.Response[hostv1.ApplyRecordResponse], error) {
+	record := &clusterv1.ServiceRecord{}
+	err := proto.Unmarshal(request.Msg.Record, record)
+	if err == nil && h.hooks.OnApply != nil {
+		err = h.hooks.OnApply(ctx, h)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), h.Follower.ApplyService(ctx, record)
+}

@@ -1,0 +1,127 @@
+package controller_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/test/harness"
+)
+
+// refusalPeriod exceeds several election timeouts and the wait for an absent peer.
+const refusalPeriod = 9 * time.Second
+
+func (c *testCluster) requireUnavailable() {
+	for deadline := time.Now().Add(refusalPeriod); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		for _, config := range c.configs {
+			_, err := c.newClient(c.secrets.AdminToken, config).ListServices(c.t.Context(), &cirrusv1.ListServicesRequest{})
+			requireError(c.t, err, connect.CodeUnavailable, "")
+		}
+	}
+}
+
+// readDurableIndex returns the log index that one controller has recorded for another.
+func (c *testCluster) readDurableIndex(observer, subject int) uint64 {
+	state := &controllerv1.PeerState{}
+	data, _ := os.ReadFile(filepath.Join(c.configs[observer].DataDir, "peers.json"))
+	_ = protojson.Unmarshal(data, state)
+	for _, member := range state.Members {
+		if member.Name == c.configs[subject].Name {
+			return state.DurableIndexes[member.Id]
+		}
+	}
+	return 0
+}
+
+func (c *testCluster) hasDiscardedStore(index int) bool {
+	_, err := os.Stat(filepath.Join(c.configs[index].DataDir, "store-discarded"))
+	return err == nil
+}
+
+// Controllers 0 and 1 acknowledge a deploy that controller 2 misses. If controller 0
+// then voted with an empty disk, it and controller 2 would elect a leader without the deploy.
+func TestEmptyDiskDoesNotVote(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	c.stops[2]()
+	c.deployApp("web", "one")
+	c.stops[0]()
+	c.stops[1]()
+	require.NoError(t, os.RemoveAll(c.configs[0].DataDir))
+	c.startController(0)
+	c.startController(2)
+	c.requireUnavailable()
+
+	c.startController(1)
+	c.waitForController(0)
+	require.Len(t, c.listBlobPaths(0), 2, "a learner copies the artifacts before it votes")
+	c.waitForController(2)
+	c.stops[1]()
+	require.Equal(t, "one", c.fetchApp("web"))
+	require.Equal(t, "r2", c.deployApp("web", "two"))
+}
+
+func TestOldDiskDoesNotVote(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	c.deployApp("web", "one")
+	c.stops[1]()
+	oldDisk := filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(c.configs[1].DataDir)))
+	c.startController(1)
+	c.waitForController(1)
+	const entryCount = 200 // Far more than the log had when it was copied.
+	for range entryCount {
+		require.NoError(t, getError(c.api.DeployRevision(t.Context(), &cirrusv1.DeployRequest{Service: "web"}, nil)))
+	}
+	harness.WaitUntil(t, "controller 2 has recorded the progress", func() bool { return c.readDurableIndex(2, 1) > entryCount })
+	for index := range c.configs {
+		c.stops[index]()
+	}
+	require.NoError(t, os.RemoveAll(c.configs[1].DataDir))
+	require.NoError(t, os.Rename(oldDisk, c.configs[1].DataDir))
+	c.startController(1)
+	c.startController(2)
+	c.requireUnavailable()
+
+	c.startController(0)
+	c.waitForController(1)
+	require.True(t, c.hasDiscardedStore(1))
+	require.Equal(t, "r201", c.getService("web").Service.Revision)
+}
+
+func TestMajorityRestartsWithoutThirdController(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	c.deployApp("web", "one")
+	c.waitForBlobCount(2)
+	for index := range c.configs {
+		c.stops[index]()
+	}
+	c.startController(1)
+	c.startController(2)
+	require.Equal(t, "one", c.fetchApp("web"))
+	require.False(t, c.hasDiscardedStore(1) || c.hasDiscardedStore(2))
+
+	c.waitForController(1)
+	c.waitForController(2)
+	requireError(t, getError(c.api.RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: "controller-2"})), connect.CodeFailedPrecondition, "is running")
+	require.Equal(t, "unreachable", c.getNodeState("controller-0"))
+	require.NoError(t, getError(c.api.RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: "controller-0"})))
+	require.Empty(t, c.getNodeState("controller-0"))
+}
+
+func TestStorePortAcceptsOnlyControllers(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	for role, isAllowed := range map[pki.Role]bool{pki.RoleController: true, pki.RoleHost: false} {
+		transport := &http.Transport{TLSClientConfig: c.provisionNode(role, "caller").Identity.ClientTLS(pki.RoleController, ""), DisableKeepAlives: true}
+		_, err := harness.Fetch(&http.Client{Transport: transport}, "https://"+c.configs[0].StoreListen+"/members")
+		require.Equal(t, isAllowed, err == nil, "role %s: %v", role, err)
+	}
+}
