@@ -39,7 +39,7 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 // BenchmarkWake measures complete cycles of restore, request, SIGTERM and exit
 // in a closed loop. Its latency is from Restore to the end of the response.
 func BenchmarkWake(b *testing.B) {
-	for _, workerCount := range []int{1, runtime.NumCPU()} {
+	for _, workerCount := range []int{1, 4 * runtime.NumCPU()} {
 		b.Run(fmt.Sprintf("workers=%d", workerCount), func(b *testing.B) {
 			d, specs := startBenchmark(b, 2*workerCount, 16)
 			latencies := make([]time.Duration, b.N)

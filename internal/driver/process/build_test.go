@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
 )
@@ -73,7 +74,14 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(os.Getenv(artifactVariable))))
 		return directory
 	}
-	const script = "echo boot >> data/file; rm -r deleted replaced; mkdir replaced; ln -s /etc/hostname replaced/link; echo scratch > /tmp/file; exec ./probe"
+	script := "echo boot >> data/file; rm deleted replaced/old; "
+	memoryFile, err := unix.MemfdCreate("xattr-probe", unix.MFD_CLOEXEC)
+	require.NoError(t, err)
+	defer unix.Close(memoryFile)
+	if unix.Fsetxattr(memoryFile, "user.probe", []byte("y"), 0) == nil {
+		script += "rmdir replaced; mkdir replaced; " // overlayfs needs user attributes on tmpfs, from Linux 6.6
+	}
+	script += "ln -s /etc/hostname replaced/link; echo scratch > /tmp/file; exec ./probe"
 	spec := completeSpec(t, driver.BuildSpec{Command: []string{"sh", "-ec", script}, ArtifactDirectory: copyArtifact()})
 	require.NoError(t, startDriver(t, Config{}).BuildSnapshot(t.Context(), spec))
 

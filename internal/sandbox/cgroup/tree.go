@@ -16,7 +16,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const treePrefix = "cirrus-sandboxes-"
+const (
+	treePrefix   = "cirrus-sandboxes-"
+	hostLeafName = "cirrus-host"
+)
 
 // Tree is the parent cgroup of one host's sandboxes. Its owner holds a lock on
 // each of its directories, so an unlocked tree belongs to a dead host.
@@ -66,11 +69,11 @@ func prepareUnifiedParent(own location) (location, error) {
 	if err != nil {
 		return own, err
 	}
-	if strings.TrimSpace(string(members)) != strconv.Itoa(os.Getpid()) {
+	if filepath.Base(own.memory) == hostLeafName || strings.TrimSpace(string(members)) != strconv.Itoa(os.Getpid()) {
 		parent := own.joinPath("..")
 		return parent, enableControllers(parent)
 	}
-	leaf := filepath.Join(own.memory, "host")
+	leaf := filepath.Join(own.memory, hostLeafName)
 	if err := os.MkdirAll(leaf, 0o755); err != nil {
 		return own, err
 	}
