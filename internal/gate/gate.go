@@ -99,7 +99,7 @@ func (g *Gate) SetDraining(isDraining bool, now time.Duration) {
 		return
 	}
 	g.isDraining = isDraining
-	for _, instance := range g.sortInstances() {
+	for _, instance := range g.selectInstances("") {
 		g.updateService(instance.pool.service, now)
 	}
 }

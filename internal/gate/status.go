@@ -2,7 +2,6 @@ package gate
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
@@ -38,18 +37,22 @@ func (g *Gate) ListLeases(key string) []LeaseInfo {
 // ListInstances returns the instances of the service key, or of all services if key is empty, oldest first.
 func (g *Gate) ListInstances(key string) []InstanceInfo {
 	var infos []InstanceInfo
-	for _, instance := range g.sortInstances() {
-		if service := instance.pool.service.Record.Key; key == "" || service == key {
-			infos = append(infos, InstanceInfo{
-				Instance: instance.id, Service: service, Revision: instance.pool.revision.Number, State: instance.state,
-				LeaseCount: instance.leases.length, RequestCount: instance.requestCount,
-				StartedAt: instance.startedAt, IdleDeadline: g.computeIdleDeadline(instance),
-			})
-		}
+	for _, instance := range g.selectInstances(key) {
+		infos = append(infos, InstanceInfo{
+			Instance: instance.id, Service: instance.pool.service.Record.Key, Revision: instance.pool.revision.Number,
+			State: instance.state, LeaseCount: instance.leases.length, RequestCount: instance.requestCount,
+			StartedAt: instance.startedAt, IdleDeadline: g.computeIdleDeadline(instance),
+		})
 	}
 	return infos
 }
 
-func (g *Gate) sortInstances() []*instance {
-	return slices.SortedFunc(maps.Values(g.instances), func(a, b *instance) int { return cmp.Compare(a.id, b.id) })
+func (g *Gate) selectInstances(key string) (selected []*instance) {
+	for _, instance := range g.instances {
+		if key == "" || instance.pool.service.Record.Key == key {
+			selected = append(selected, instance)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *instance) int { return cmp.Compare(a.id, b.id) })
+	return selected
 }

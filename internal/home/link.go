@@ -145,8 +145,8 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 		l.shard.balanceAll()
 	}
 	l.silentAt = 0
-	// An earlier home may have reused the slots of a fenced host.
-	canRecover := isInventory && !l.isBounded && l.host.State < Fenced
+	// If the host record already bounds the holder, an earlier home may have reused its slots.
+	canRecover := isInventory && !l.isBounded
 	if isInventory {
 		l.close()
 		l.isCollected, l.isBounded = true, true

@@ -15,6 +15,9 @@ const (
 	rateSmoothing = 0.4
 	// minimumSlotsPerHost keeps a service with a small cap on few hosts, where it needs no recalls.
 	minimumSlotsPerHost = 8
+	// A home that is short of CPU spreads this many times earlier. A CPU-bound
+	// service shows as open requests more than as a high rate.
+	busyRateFactor, busyInstanceFactor = 2, 8
 	// overflowExclusion is how long a host that redirected a request is no spread target.
 	overflowExclusion = 3 * time.Second
 )
@@ -137,13 +140,12 @@ func (s *service) computeNeededHosts() int {
 			concurrency = max(concurrency, int(revision.InstanceConcurrency))
 		}
 	}
-	load := max(
-		s.ledger.scaler.requestRate/float64(escrow.config.RequestRatePerHost),
-		float64(s.sumDemand())/float64(concurrency*escrow.config.InstancesPerHost))
+	rateLoad := s.ledger.scaler.requestRate / float64(escrow.config.RequestRatePerHost)
+	instanceLoad := float64(s.sumDemand()) / float64(concurrency*escrow.config.InstancesPerHost)
 	if escrow.gate.GetLoad() == gate.LoadBusy {
-		load *= 2
+		rateLoad, instanceLoad = rateLoad*busyRateFactor, instanceLoad*busyInstanceFactor
 	}
-	neededCount := min(int(math.Ceil(load)), escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
+	neededCount := min(int(math.Ceil(max(rateLoad, instanceLoad))), escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
 	if neededCount <= 1 {
 		return 0
 	}

@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/membership"
 )
 
 func TestWholeCapIsUsableThroughEachReplica(t *testing.T) {
@@ -22,11 +23,25 @@ func TestWholeCapIsUsableThroughEachReplica(t *testing.T) {
 }
 
 func TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused(t *testing.T) {
-	for _, serviceCap := range []int{1, 2, 7} {
+	for _, serviceCap := range []int{1, 2, 4, 12} {
 		s := startScript(t, newSettings(serviceCap))
 		s.isFaultFree = true
+		// Clients move between hosts faster than reports travel.
+		s.interceptMessage = func(_ home.Envelope, deliver func()) bool {
+			s.schedule(s.drawDuration(20*time.Millisecond), deliver)
+			return true
+		}
+		var runClient func(requestCount int)
+		runClient = func(requestCount int) {
+			if requestCount > 0 {
+				s.routers[0].startRequest(&request{
+					service: s.service, duration: s.drawDuration(20 * time.Millisecond), isEager: true,
+					hints: []string{drawElement(s.cluster, s.home, s.standby, s.replica).name}, handleResult: func() { runClient(requestCount - 1) },
+				})
+			}
+		}
 		for range serviceCap {
-			s.runClient(s.service, 500, 2*time.Millisecond)
+			runClient(500)
 		}
 		s.waitUntil(time.Minute, func() bool { return s.statistics[SuccessCount] == int64(500*serviceCap) })
 	}
@@ -67,10 +82,10 @@ func TestRestartedHolderIgnoresOldGrants(t *testing.T) {
 	s := startScript(t, newSettings(8))
 	replay := s.recordMessages()
 	s.cycleStandingGrant()
+	require.Len(t, s.openStreams(8), 8)
 	s.standby.crash()
 	s.standby.start()
 	s.waitUntilHealthy()
-	require.Len(t, s.openStreams(8), 8)
 	replay()
 	require.Empty(t, s.openStreams(2, s.standby))
 }
@@ -127,26 +142,14 @@ func TestLowerCapClosesNothingAndVoidsOlderGrants(t *testing.T) {
 	require.Len(t, s.openStreams(3, s.replica), 1)
 }
 
-func TestFullReplicasSpillToHolderThatNextHomeCollects(t *testing.T) {
-	s := startScript(t, newSettings(3))
-	for _, h := range []*host{s.home, s.standby, s.replica} {
-		h.setFull(true)
-	}
-	s.interceptMessage = func(envelope home.Envelope, _ func()) bool {
-		require.True(t, s.store.current.shards[0].hasMember(envelope.To), "%s got a message before the store listed it", envelope.To)
-		return false
-	}
-	require.Less(t, s.measureOutage(), 500*time.Millisecond)
-	streams := s.openStreams(2)
-	require.Len(t, streams, 2)
-	require.Contains(t, s.store.current.shards[0].Holders, streams[0].servingHost)
-
-	s.interceptMessage = nil
-	for _, h := range s.hosts {
-		h.setFull(false)
-	}
-	s.cutPower(s.home.machine, s.home.crash, s.home.start)
-	s.runFor(time.Minute)
-	require.Len(t, s.openStreams(3), 1)
-	s.requireOpen(streams)
+func TestNewHomeDoesNotRecoverSlotsOfFencedHolder(t *testing.T) {
+	s := startScript(t, newSettings(16))
+	s.isolateHost(s.standby, append(s.listMachines(true, false, false), s.home.machine))
+	s.waitForState(s.standby, membership.Fenced)
+	s.runFor(3 * time.Second)
+	require.Len(t, s.openStreams(16), 16, "the home reuses the standing grant that the fenced standby still believes it has")
+	s.isolateHost(s.home, s.listMachines(false, false, true))
+	s.moveHome(s.service, s.replica.name)
+	s.runFor(time.Second)
+	require.Empty(t, s.openStreams(1))
 }

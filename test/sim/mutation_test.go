@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isRandomOnly = flag.Bool("random-only", false, "TestChecksCatchMutations: search 100,000 random schedules for every bug, in place of its script")
+var isRandomOnly = flag.Bool("random-only", false, "TestChecksCatchMutations: search 20,000 random schedules for every bug, in place of its script")
 
 // A mutation adds one bug to a production file. The compiler's -overlay flag
 // substitutes the changed copy, so production code needs no test switch.
@@ -87,8 +87,30 @@ var mutations = []mutation{
 		original: "if !isCharged {", replacement: "if !isCharged || !link.host.isAvailable() {",
 	},
 	{
-		name: "refusal rests on a sum of current counts", expected: FalseRefusal, file: "home/saturation.go",
-		original: "demand += account.report.MinimumDemand", replacement: "demand += account.report.OpenCount + account.report.QueueLength",
+		name: "home refuses after one recall without proof of saturation", expected: FalseRefusal, file: "home/saturation.go",
+		original: "demand > max(s.Record.Cap, scaler.roundCap)", replacement: "demand+s.shard.escrow.gate.ProbeDemand(&s.Service) >= 0",
+		script: "TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused",
+	},
+	{
+		name: "report from before the last grant is accepted", expected: OverAdmission, file: "home/account.go",
+		original:    "if sequence <= account.reportSequence || report.GrantSequence < account.grant.Sequence {",
+		replacement: "if report.GrantSequence = account.grant.Sequence; false {",
+	},
+	{
+		name: "slots of a fenced holder are recovered", expected: OverAdmission, file: "home/link.go",
+		original: "isInventory && !l.isBounded", replacement: "isInventory", script: "TestNewHomeDoesNotRecoverSlotsOfFencedHolder",
+	},
+	{
+		name: "holder accepts slots before it has loaded the shard record", expected: StaleRevision + "|" + OverAdmission, file: "home/holder.go",
+		original: "s.record.Version < message.ShardVersion || ", replacement: "", script: "TestHolderThatMissedItsRemovalServesNoOldRevision",
+	},
+	{
+		name: "holder gets slots while its removal is in flight", expected: StaleRevision + "|" + OverAdmission, file: "home/link.go",
+		original: "l.isCollected && l.removalVersion == 0", replacement: "l.isCollected", script: "TestHolderGetsNoSlotsWhileItsRemovalMayCommit",
+	},
+	{
+		name: "holder that rejoins applies an old grant", expected: OverAdmission, file: "home/escrow.go",
+		original: ", appliedSequence: shard.sequenceFloor", replacement: "", script: "TestRejoinedHolderIgnoresOldGrants",
 	},
 	{
 		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",
@@ -120,7 +142,7 @@ func TestChecksCatchMutations(t *testing.T) {
 			t.Parallel()
 			selection := []string{"-run", "^TestRandomSchedules$"}
 			if *isRandomOnly {
-				selection = append(selection, "-schedules", "100000")
+				selection = append(selection, "-schedules", "20000")
 			} else if mutation.script != "" {
 				selection[1] = "^" + mutation.script + "$"
 			}

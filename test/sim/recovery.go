@@ -92,7 +92,7 @@ func (c *cluster) checkStandingGrants() {
 func (c *cluster) checkFullCap() {
 	firstIndex := len(c.requests)
 	for _, service := range c.services {
-		duration := time.Duration(service.getLatestRecord().QueueTimeoutNanos) + time.Second
+		duration := 2*time.Duration(service.getLatestRecord().QueueTimeoutNanos) + time.Second
 		for range service.getLatestRecord().MaxConcurrency + 1 {
 			drawElement(c, c.routers...).startRequest(&request{service: service, duration: duration, hints: c.drawStaleHint(service)})
 		}

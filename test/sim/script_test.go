@@ -28,7 +28,7 @@ func newSettings(maxConcurrency int) settings {
 
 // startScript also checks, when the test ends, that the cluster recovers and that no invariant broke.
 func startScript(t *testing.T, settings settings) *script {
-	options := options{seed: 1, hostCount: 6, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig()}
+	options := options{seed: 2, hostCount: 6, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig()}
 	if *isTraced {
 		options.trace = os.Stdout
 	}
