@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"time"
 
 	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/router/dispatch"
@@ -54,10 +55,30 @@ func (c *connection) serveStream(w http.ResponseWriter, r *http.Request) {
 		served.exchange.Begin(served.dispatcher, request, served)
 		served.exchange.Start()
 	})
-	if head.HasBody() {
-		go served.relayRequestBody(r)
+	if !head.HasBody() {
+		served.writeResponse(r.Context(), w)
+		return
 	}
-	served.writeResponse(r.Context(), w)
+	upload, endUpload := context.WithCancel(r.Context())
+	go func() {
+		defer endUpload()
+		served.relayRequestBody(r)
+	}()
+	if served.writeResponse(r.Context(), w); served.status >= http.StatusMultipleChoices {
+		waitForUpload(upload, w)
+	}
+}
+
+// waitForUpload lets a client read a refusal before its unfinished upload is
+// reset. curl discards a response body that arrives together with the reset.
+func waitForUpload(upload context.Context, w http.ResponseWriter) {
+	const timeout = 250 * time.Millisecond
+	if upload.Err() == nil && http.NewResponseController(w).Flush() == nil {
+		select {
+		case <-upload.Done():
+		case <-time.After(timeout):
+		}
+	}
 }
 
 // waitForPin completes request with the connection's pin. If there is none, it

@@ -47,6 +47,9 @@ type stream struct {
 	// outputSignal wakes the handler, and writableSignal the request body's goroutine.
 	outputSignal, writableSignal chan struct{}
 
+	// status is that of the last head written. It belongs to the handler goroutine.
+	status int
+
 	// These belong to the dispatcher's loop.
 	exchange   dispatch.Exchange
 	first      *firstStream
@@ -163,6 +166,7 @@ func (s *stream) writeQueued(w http.ResponseWriter) responseState {
 	needsFlush := false
 	for index := range part.heads {
 		writeHead(w, &part.heads[index], part.sendsGoAway)
+		s.status = part.heads[index].Status
 		// A head without a body waits for END_STREAM, as a gRPC error requires.
 		needsFlush = !part.heads[index].IsInterim() && part.heads[index].BodyLength != 0
 	}
@@ -226,6 +230,7 @@ func (s *stream) relayRequestBody(r *http.Request) {
 
 func (s *stream) writeBody(data, trailers []byte, readErr error) {
 	if !s.exchange.IsActive() {
+		s.OnWritable() // the rest is discarded
 		return
 	}
 	if len(data) == 0 || s.exchange.WriteBody(data) {

@@ -1,0 +1,79 @@
+// Command app is the HTTP and gRPC server that the protocol tests deploy.
+// With the argument "grpc" it serves gRPC, and otherwise HTTP/1.1.
+package main
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	testpb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	"cirrus.example/cirrus/bench/payload"
+)
+
+func main() {
+	listener, err := net.Listen("tcp", ":"+os.Getenv("PORT"))
+	if err != nil {
+		log.Fatal(err)
+	}
+	if slices.Contains(os.Args, "grpc") {
+		server := grpc.NewServer()
+		testpb.RegisterTestServiceServer(server, testService{})
+		reflection.Register(server)
+		log.Fatal(server.Serve(listener))
+	}
+	log.Fatal(http.Serve(listener, http.HandlerFunc(serveTransfer)))
+}
+
+// serveTransfer verifies a body of `upload` bytes and sends one of `download`
+// bytes. Each request field is repeated with the prefix Seen-.
+func serveTransfer(w http.ResponseWriter, r *http.Request) {
+	uploadSize, _ := strconv.ParseInt(r.URL.Query().Get("upload"), 10, 64)
+	downloadSize, _ := strconv.ParseInt(r.URL.Query().Get("download"), 10, 64)
+	if err := payload.Verify(r.Body, "", uploadSize); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	for name, values := range r.Header {
+		w.Header()["Seen-"+name] = values
+	}
+	_, _ = payload.NewBody("", downloadSize).WriteTo(w)
+}
+
+type testService struct {
+	testpb.UnimplementedTestServiceServer
+}
+
+// UnaryCall answers with a trailers-only response.
+func (testService) UnaryCall(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
+	return nil, status.Error(codes.FailedPrecondition, "error from the app")
+}
+
+// FullDuplexCall echoes each message at once, and sends a trailer.
+func (testService) FullDuplexCall(stream testpb.TestService_FullDuplexCallServer) error {
+	stream.SetTrailer(metadata.Pairs("app-trailer", "present"))
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = stream.Send(&testpb.StreamingOutputCallResponse{Payload: request.GetPayload()})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package protocols
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/harness"
+)
+
+// waitForStatus waits until curl prints expectedStatus, since routers learn of domains asynchronously.
+func waitForStatus(t *testing.T, expectedStatus, address string, arguments ...string) {
+	t.Helper()
+	harness.WaitUntil(t, fmt.Sprint("curl ", arguments, " gets status ", expectedStatus), func() bool {
+		output, _ := newCurl(t, address, append(arguments, "-w", "%{http_code}")...).Output()
+		return strings.HasSuffix(string(output), expectedStatus)
+	})
+}
+
+func TestCustomDomainWithASuppliedCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	router := cluster.GetNode("router-0")
+	for range 2 { // the second certificate replaces the first
+		certificateFile, keyFile := createCertificate(t, "DNS:shop.test")
+		cluster.RunCommand(t, "domain", "add", "app", "shop.test", "--certificate", certificateFile, "--key", keyFile)
+		waitForStatus(t, "200", router.TLSAddress, "--cacert", certificateFile, "https://Shop.Test/")
+	}
+	cluster.RunCommand(t, "domain", "remove", "shop.test")
+	waitForStatus(t, "404", router.Address, "http://shop.test/")
+}
+
+func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {
+	t.Parallel()
+	directoryAddress, managementAddress, dnsAddress, dnsManagementAddress := findFreeAddress(t), findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)
+	trustFile, keyFile := createCertificate(t, "IP:127.0.0.1")
+	cluster := startCluster(t, "--acme-email=admin@shop.test", "--acme-directory=https://"+directoryAddress+"/dir", "--acme-trust-file="+trustFile)
+	ordering, validating := cluster.GetNode("router-0"), cluster.GetNode("router-1")
+	_, validationPort, _ := net.SplitHostPort(validating.TLSAddress)
+
+	startServer(t, exec.Command("pebble-challtestsrv", "-dns01", dnsAddress, "-management", dnsManagementAddress,
+		"-defaultIPv4=127.0.0.1", "-defaultIPv6=", "-http01=", "-https01=", "-tlsalpn01="), dnsManagementAddress)
+	startServer(t, exec.Command("env", "PEBBLE_VA_NOSLEEP=1", "PEBBLE_WFE_NONCEREJECT=0", "pebble", "-dnsserver", dnsAddress, "-config", writeFile(t, fmt.Sprintf(
+		`{"pebble": {"listenAddress": %q, "managementListenAddress": %q, "certificate": %q, "privateKey": %q, "tlsPort": %s}}`,
+		directoryAddress, managementAddress, trustFile, keyFile, validationPort))), managementAddress)
+	rootFile := writeFile(t, runCurl(t, managementAddress, "--cacert", trustFile, "https://127.0.0.1/roots/0"))
+
+	cluster.RunCommand(t, "domain", "add", "app", "shop.test")
+	waitForStatus(t, "200", ordering.Address, "http://shop.test/")
+	waitForStatus(t, "200", validating.Address, "http://shop.test/")
+	fetchCertificates := func(address string) string {
+		return runCurl(t, address, "--fail", "--cacert", rootFile, "-w", "%{certs}", "https://shop.test/")
+	}
+	issued := fetchCertificates(ordering.TLSAddress)
+	require.Contains(t, issued, "Pebble")
+	require.Equal(t, issued, fetchCertificates(validating.TLSAddress))
+	require.Error(t, newCurl(t, ordering.TLSAddress, "--cacert", rootFile, "https://unregistered.test/").Run())
+
+	cluster.SignalNode("controller-0", syscall.SIGSTOP)
+	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
+	cluster.SignalNode(ordering.Name, syscall.SIGKILL)
+	harness.WaitUntil(t, "the router has restarted", func() bool {
+		return cluster.GetNode(ordering.Name).PID != ordering.PID && isListening(ordering.TLSAddress)
+	})
+	require.Equal(t, issued, fetchCertificates(ordering.TLSAddress))
+}

@@ -1,0 +1,64 @@
+package protocols
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/payload"
+	"cirrus.example/cirrus/test/harness"
+)
+
+func TestDrainingRouterTakesNothingNewAndCutsNoStream(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.DeployTestApp(t, "chat")
+	t.Run("SIGTERM", func(t *testing.T) {
+		pid := cluster.GetNode("router-0").PID
+		checkDrain(t, cluster, "router-0", func() { cluster.SignalNode("router-0", syscall.SIGTERM) })
+		harness.WaitUntil(t, "the router has exited", func() bool { return syscall.Kill(pid, 0) != nil })
+	})
+	t.Run("node drain", func(t *testing.T) {
+		checkDrain(t, cluster, "router-1", func() { cluster.RunCommand(t, "node", "drain", "router-1") })
+		cluster.RunCommand(t, "node", "drain", "router-1", "--cancel")
+		waitForStatus(t, "200", cluster.GetNode("router-1").Address, "http://app.localhost/")
+	})
+}
+
+// checkDrain keeps a silent WebSocket, a stalled download and a stalled upload open across startDrain.
+func checkDrain(t *testing.T, cluster *harness.Cluster, routerName string, startDrain func()) {
+	const size = 32 << 20
+	router, client := cluster.GetNode(routerName), cluster.NewHTTPClient(routerName)
+	socket, err := harness.OpenWebSocket(t.Context(), client, "chat", "drain")
+	require.NoError(t, err)
+	download, err := client.Get(harness.FormatURL("app", fmt.Sprint("/?download=", size)))
+	require.NoError(t, err)
+	defer download.Body.Close()
+	upload, idle := harness.Connect(t, router), harness.Connect(t, router)
+	defer upload.Close()
+	fmt.Fprintf(upload, "PUT /?upload=%d HTTP/1.1\r\nHost: app.localhost\r\nContent-Length: %d\r\n\r\n", size, size)
+	cluster.WaitForLeaseCount(t, "app", 2)
+	_, err = idle.Get("app", "/")
+	require.NoError(t, err)
+
+	startDrain()
+	_, err = idle.Reader.ReadByte()
+	require.ErrorIs(t, err, io.EOF)
+	require.False(t, isListening(router.Address))
+	waitForStatus(t, "503", router.AdminAddress, "http://admin/readyz")
+
+	require.NoError(t, socket.ExchangeMessage(t.Context()))
+	require.NoError(t, socket.CloseNow())
+	_, err = payload.NewBody("", size).WriteTo(upload)
+	require.NoError(t, err)
+	response, err := http.ReadResponse(upload.Reader, nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	require.True(t, response.Close)
+	require.NoError(t, upload.Close())
+	require.NoError(t, payload.Verify(download.Body, "", size))
+}
