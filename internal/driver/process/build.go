@@ -37,8 +37,7 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 	if err != nil {
 		return err
 	}
-	// The checkpoint stays in memory, because it may contain secrets.
-	descriptor, err := unix.MemfdCreate("cirrus-checkpoint", unix.MFD_CLOEXEC)
+	descriptor, err := d.layers.createTemporaryFile(spec.OutputPath)
 	if err != nil {
 		return classifyError(fmt.Errorf("create the checkpoint file: %w", err))
 	}

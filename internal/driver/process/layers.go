@@ -56,6 +56,22 @@ func (s *layerStore) extractLayer(archive io.Reader, snapshotPath string) (strin
 	return directory, nil
 }
 
+// createTemporaryFile creates the snapshot file at outputPath, and returns the
+// descriptor of an unnamed file on the same kind of storage.
+func (s *layerStore) createTemporaryFile(outputPath string) (int, error) {
+	if err := os.WriteFile(outputPath, nil, 0o600); err != nil {
+		return -1, err
+	}
+	parent, err := s.selectParent(outputPath)
+	if err != nil {
+		return -1, err
+	}
+	if parent != s.diskDirectory {
+		return unix.MemfdCreate("cirrus-checkpoint", unix.MFD_CLOEXEC) // /dev/shm may be noexec
+	}
+	return unix.Open(parent, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+}
+
 func (s *layerStore) selectParent(snapshotPath string) (string, error) {
 	var filesystem unix.Statfs_t
 	if err := unix.Statfs(snapshotPath, &filesystem); err != nil || filesystem.Type != unix.TMPFS_MAGIC {
