@@ -6,7 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +20,7 @@ import (
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/controllerlist"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/renewal"
@@ -32,20 +37,65 @@ var errNoControllers = errors.New("--controllers lists no address")
 
 // Client calls one controller until it fails, then the next. It is safe for concurrent use.
 type Client struct {
-	controllers []clusterv1connect.ClusterServiceClient
+	httpClient *http.Client
+	dataDir    string
+	configured []string
 	// cursor, modulo len(controllers), selects the current controller.
 	cursor atomic.Uint64
+
+	mutex       sync.RWMutex
+	addresses   []string
+	controllers []clusterv1connect.ClusterServiceClient
+}
+
+// NewForNode returns a client for the controllers in config and those that the node's feed has announced.
+func NewForNode(config node.Config) *Client {
+	client := New(node.NewRPCClient(config.Identity, pki.RoleController, ""), controllerlist.Load(config.DataDir, config.Controllers))
+	client.dataDir, client.configured = config.DataDir, config.Controllers
+	return client
 }
 
 // New returns a client for the controllers' cluster listeners at addresses.
-func New(httpClient connect.HTTPClient, addresses []string) *Client {
-	client := &Client{}
-	for _, address := range addresses {
-		client.controllers = append(client.controllers, clusterv1connect.NewClusterServiceClient(
-			httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil)))
-	}
+func New(httpClient *http.Client, addresses []string) *Client {
+	client := &Client{httpClient: httpClient}
+	client.setAddresses(addresses)
 	client.cursor.Store(uint64(rand.Uint32()))
 	return client
+}
+
+// Close closes the connections that have no call in progress.
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+}
+
+func (c *Client) setAddresses(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.Equal(addresses, c.addresses) {
+		return
+	}
+	c.addresses, c.controllers = addresses, nil
+	for _, address := range addresses {
+		c.controllers = append(c.controllers, clusterv1connect.NewClusterServiceClient(
+			c.httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+}
+
+// learnControllers keeps the configured addresses too, because the advertised ones may not be reachable from here.
+func (c *Client) learnControllers(advertised []string) {
+	if c.dataDir == "" {
+		return
+	}
+	if err := controllerlist.Save(c.dataDir, advertised); err != nil {
+		slog.Warn("cannot store the controllers' addresses", "error", err)
+	}
+	c.setAddresses(controllerlist.Load(c.dataDir, slices.Concat(c.configured, advertised)))
+}
+
+func (c *Client) countControllers() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.controllers)
 }
 
 // CallFunc makes one attempt of an idempotent call.
@@ -59,7 +109,7 @@ func (c *Client) Call(ctx context.Context, call CallFunc) error {
 func (c *Client) callWithTimeout(ctx context.Context, timeout time.Duration, call CallFunc) error {
 	err := errNoControllers
 	cursor := c.cursor.Load()
-	for range c.controllers {
+	for range c.countControllers() {
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		err = call(attemptContext, c.getController(cursor))
 		cancel()
@@ -73,6 +123,8 @@ func (c *Client) callWithTimeout(ctx context.Context, timeout time.Duration, cal
 }
 
 func (c *Client) getController(cursor uint64) clusterv1connect.ClusterServiceClient {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	return c.controllers[cursor%uint64(len(c.controllers))]
 }
 
@@ -147,7 +199,7 @@ func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory s
 
 // RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.
 func RenewCertificates(ctx context.Context, config node.Config) error {
-	client := New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers)
+	client := NewForNode(config)
 	return renewal.Run(ctx, config.Identity, func(ctx context.Context, publicKey []byte) ([]byte, error) {
 		response, err := Invoke(ctx, client, clusterv1connect.ClusterServiceClient.RenewCertificate, &clusterv1.RenewCertificateRequest{PublicKey: publicKey})
 		return response.GetCertificatePem(), err

@@ -53,9 +53,9 @@ type FollowerConfig struct {
 type Follower struct {
 	client *Client
 	config FollowerConfig
-	// streamCursor selects the controller of the current stream.
-	streamCursor atomic.Uint64
-	cacheDirty   chan struct{}
+	// streamController serves the current stream. It is nil before the first one.
+	streamController atomic.Pointer[clusterv1connect.ClusterServiceClient]
+	cacheDirty       chan struct{}
 
 	// applyMutex is held from the merge of an update until config.Apply has returned.
 	applyMutex sync.Mutex
@@ -90,7 +90,7 @@ func (f *Follower) Run(ctx context.Context) error {
 }
 
 func (f *Follower) followControllers(ctx context.Context) error {
-	if len(f.client.controllers) == 0 {
+	if f.client.countControllers() == 0 {
 		return errNoControllers
 	}
 	var cacheWriter sync.WaitGroup
@@ -104,8 +104,9 @@ func (f *Follower) followControllers(ctx context.Context) error {
 	delay, timeout := minReconnectDelay, silenceTimeout
 	for {
 		cursor := f.client.cursor.Load()
-		f.streamCursor.Store(cursor)
-		hasApplied, err := f.followStream(ctx, f.client.getController(cursor), timeout)
+		controller := f.client.getController(cursor)
+		f.streamController.Store(&controller)
+		hasApplied, err := f.followStream(ctx, controller, timeout)
 		if errors.Is(err, ErrClusterReplaced) {
 			return err
 		}
@@ -151,6 +152,9 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 		}
 		if request.ClusterId != "" && message.Cluster != nil && message.Cluster.ClusterId != request.ClusterId {
 			return false, ErrClusterReplaced
+		}
+		if len(message.Controllers) > 0 {
+			f.client.learnControllers(message.Controllers)
 		}
 		if message.StoreRevision != 0 {
 			f.applyMessage(message, !hasApplied)
@@ -214,7 +218,7 @@ func (f *Follower) ApplyService(ctx context.Context, record *clusterv1.ServiceRe
 func (f *Follower) WaitForRevision(ctx context.Context, revision int64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	requestProgress := time.After(progressRequestDelay)
+	progressDue := time.After(progressRequestDelay)
 	for {
 		f.mutex.RLock()
 		appliedRevision, advanced := f.appliedRevision, f.advanced
@@ -226,13 +230,17 @@ func (f *Follower) WaitForRevision(ctx context.Context, revision int64) error {
 		case <-ctx.Done():
 			return fmt.Errorf("wait for store revision %d at revision %d: %w", revision, appliedRevision, ctx.Err())
 		case <-advanced:
-		case <-requestProgress:
-			// A write outside the node's scope causes no message. If this call fails,
-			// the periodic heartbeat reports the progress.
-			go func() {
-				_, _ = f.client.getController(f.streamCursor.Load()).GetStoreRevision(ctx, connect.NewRequest(&clusterv1.GetStoreRevisionRequest{}))
-			}()
+		case <-progressDue:
+			go f.requestProgress(ctx)
 		}
+	}
+}
+
+// requestProgress is needed because a write outside the node's scope causes no
+// message. If it fails, the periodic heartbeat reports the progress.
+func (f *Follower) requestProgress(ctx context.Context) {
+	if controller := f.streamController.Load(); controller != nil {
+		_, _ = (*controller).GetStoreRevision(ctx, connect.NewRequest(&clusterv1.GetStoreRevisionRequest{}))
 	}
 }
 

@@ -63,7 +63,7 @@ func TestDeployDoesNotCommitCollectedArtifact(t *testing.T) {
 	var buildCount atomic.Int32
 	c := startCluster(t, clusterOptions{configure: shortenRetention, hooks: controllertest.Hooks{
 		// The first boot lasts until the collector has deleted the artifact.
-		OnBuild: func(ctx context.Context, _ *controllertest.Host, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+		OnBuild: func(ctx context.Context, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
 			for isFirst := buildCount.Add(1) == 1; isFirst && ctx.Err() == nil && len(cluster.Load().listBlobPaths(0)) > 0; {
 				time.Sleep(10 * time.Millisecond)
 			}

@@ -64,7 +64,7 @@ func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err err
 
 // registerHandlers starts serving the components, and returns their background loops.
 func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Context) error {
-	hub := feed.NewHub(parts.Store, parts.Domains.DecryptRecord)
+	hub := feed.NewHub(parts.Store, parts.Domains.DecryptRecord, c.member.ListAddresses)
 	clusterServer := &clusterapi.Server{
 		AcmeStorage: domains.NewAcmeStorage(parts.Store, c.credentials.DataKey),
 		Store:       parts.Store,

@@ -46,7 +46,7 @@ func TestRedeployKeepsUnsetSettingsAndReusesSnapshot(t *testing.T) {
 
 func TestRejectedDeployChangesNothing(t *testing.T) {
 	c := startCluster(t, clusterOptions{hooks: controllertest.Hooks{
-		OnBuild: func(_ context.Context, _ *controllertest.Host, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+		OnBuild: func(_ context.Context, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
 			switch request.Spec.Command[0] {
 			case "crash":
 				return &hostv1.BuildFailure{Message: "the app exited", Output: "panic: boom\n"}, nil
@@ -168,10 +168,10 @@ func TestAnotherControllerFinishesInterruptedDeploy(t *testing.T) {
 				return ctx.Err()
 			}
 			c := startCluster(t, clusterOptions{controllerCount: 3, hooks: controllertest.Hooks{
-				OnBuild: func(ctx context.Context, _ *controllertest.Host, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+				OnBuild: func(ctx context.Context, _ *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error) {
 					return nil, blockFirstCall(ctx, "snapshot")
 				},
-				OnApply: func(ctx context.Context, _ *controllertest.Host) error { return blockFirstCall(ctx, "push") },
+				OnApply: func(ctx context.Context) error { return blockFirstCall(ctx, "push") },
 			}})
 			go func() {
 				<-reached

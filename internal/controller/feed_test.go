@@ -18,7 +18,6 @@ import (
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
@@ -26,8 +25,7 @@ import (
 type clusterService = clusterv1connect.ClusterServiceClient
 
 func (c *testCluster) newRouterClient() *clusterclient.Client {
-	config := c.provisionNode(pki.RoleRouter, "router-0")
-	return clusterclient.New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers)
+	return clusterclient.NewForNode(c.provisionNode(pki.RoleRouter, "router-0"))
 }
 
 func TestHolderReceivesShardUntilItIsRemoved(t *testing.T) {
@@ -82,8 +80,10 @@ func TestRouterFeedSurvivesControllersAndRestartsFromCache(t *testing.T) {
 	}
 	stopFollower()
 
-	unreachable := clusterclient.New(node.NewRPCClient(c.hosts[0].Config.Identity, pki.RoleController, "absent"), c.configs[0].Controllers)
-	follower = clusterclient.NewFollower(unreachable, config)
+	for index := range c.configs {
+		c.stops[index]()
+	}
+	follower = clusterclient.NewFollower(c.newRouterClient(), config)
 	runInBackground(t, follower.Run)
 	harness.WaitUntil(t, "the router has loaded its cache", func() bool { return follower.GetCluster() != nil })
 	require.Equal(t, "web", follower.GetDomain("app-2.example.com").GetServiceKey())

@@ -81,8 +81,10 @@ type FeedUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller is complete up to this revision. Zero means that the next message
 	// continues this update.
-	StoreRevision int64            `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
-	Cluster       *ClusterRecord   `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	StoreRevision int64          `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	Cluster       *ClusterRecord `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// The cluster addresses of all controllers, or empty if they are unchanged.
+	Controllers   []string         `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
 	Nodes         []*NodeRecord    `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards        []*ShardRecord   `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	Services      []*ServiceRecord `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
@@ -131,6 +133,13 @@ func (x *FeedUpdate) GetStoreRevision() int64 {
 func (x *FeedUpdate) GetCluster() *ClusterRecord {
 	if x != nil {
 		return x.Cluster
+	}
+	return nil
+}
+
+func (x *FeedUpdate) GetControllers() []string {
+	if x != nil {
+		return x.Controllers
 	}
 	return nil
 }
@@ -1380,11 +1389,12 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10WatchFeedRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xd5\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xf7\x02\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
-	"\acluster\x18\x02 \x01(\v2 .cirrus.cluster.v1.ClusterRecordR\acluster\x123\n" +
+	"\acluster\x18\x02 \x01(\v2 .cirrus.cluster.v1.ClusterRecordR\acluster\x12 \n" +
+	"\vcontrollers\x18\x03 \x03(\tR\vcontrollers\x123\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x1d.cirrus.cluster.v1.NodeRecordR\x05nodes\x126\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1e.cirrus.cluster.v1.ShardRecordR\x06shards\x12<\n" +
 	"\bservices\x18\x06 \x03(\v2 .cirrus.cluster.v1.ServiceRecordR\bservices\x129\n" +

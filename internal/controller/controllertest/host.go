@@ -22,7 +22,6 @@ import (
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/membership/agent"
 	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 // NewLoopbackIP returns a random loopback address, on which a node can keep fixed
@@ -31,10 +30,12 @@ func NewLoopbackIP() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
 }
 
-// Hooks let a test delay or fail a host's calls. Each may be nil.
+// Hooks let a test change a host's behavior. Each may be nil.
 type Hooks struct {
-	OnBuild func(ctx context.Context, host *Host, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
-	OnApply func(ctx context.Context, host *Host) error
+	// OnShard runs inside the follower's Apply.
+	OnShard func(host *Host, shard *clusterv1.ShardRecord)
+	OnBuild func(ctx context.Context, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
+	OnApply func(ctx context.Context) error
 }
 
 // Host registers, renews its lease and follows its feed with the production code.
@@ -59,8 +60,7 @@ func StartHost(t testing.TB, config node.Config, hooks Hooks) *Host {
 	listener, err := net.Listen("tcp", NewLoopbackIP()+":0")
 	require.NoError(t, err)
 	h := &Host{Config: config, hooks: hooks, services: map[string]*clusterv1.ServiceRecord{}}
-	httpClient := node.NewRPCClient(config.Identity, pki.RoleController, "")
-	h.Client = clusterclient.New(httpClient, config.Controllers)
+	h.Client = clusterclient.NewForNode(config)
 	h.Follower = clusterclient.NewFollower(h.Client, clusterclient.FollowerConfig{HostName: config.Name, Apply: h.applyUpdate})
 	h.Agent, err = agent.New(agent.Config{Node: config, ClusterAddress: listener.Addr().String(), SessionAddress: listener.Addr().String()})
 	require.NoError(t, err)
@@ -76,7 +76,7 @@ func StartHost(t testing.TB, config node.Config, hooks Hooks) *Host {
 		if err := group.Wait(); err != nil {
 			t.Logf("host %s exited: %v", config.Name, err)
 		}
-		httpClient.CloseIdleConnections()
+		h.Client.Close()
 	})
 	t.Cleanup(h.Stop)
 	return h
@@ -94,6 +94,9 @@ func (h *Host) applyUpdate(update *clusterclient.Update) {
 	for _, shard := range update.Shards {
 		if slices.Contains(shard.Joining, h.Config.Name) {
 			h.Agent.ConfirmReplica(shard.Index)
+		}
+		if h.hooks.OnShard != nil {
+			h.hooks.OnShard(h, shard)
 		}
 	}
 }
@@ -126,7 +129,7 @@ func (h *Host) CountServices() int {
 func (h *Host) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (_ *connect.Response[hostv1.BuildSnapshotResponse], err error) {
 	response := &hostv1.BuildSnapshotResponse{}
 	if h.hooks.OnBuild != nil {
-		response.Failure, err = h.hooks.OnBuild(ctx, h, request.Msg)
+		response.Failure, err = h.hooks.OnBuild(ctx, request.Msg)
 	}
 	return connect.NewResponse(response), err
 }
@@ -141,7 +144,7 @@ func (h *Host) ApplyRecord(ctx context.Context, request *connect.Request[hostv1.
 	record := &clusterv1.ServiceRecord{}
 	err := proto.Unmarshal(request.Msg.Record, record)
 	if err == nil && h.hooks.OnApply != nil {
-		err = h.hooks.OnApply(ctx, h)
+		err = h.hooks.OnApply(ctx)
 	}
 	if err != nil {
 		return nil, err

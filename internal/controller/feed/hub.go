@@ -17,10 +17,13 @@ type Hub struct {
 	store      *store.Store
 	shardCount uint32
 	openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord
+	// listControllers returns the controllers' cluster addresses in a stable order.
+	listControllers func() []string
 
 	// The remaining fields are accessed only by observers and inside store.View.
-	hosts   map[string]*subscriber
-	routers map[string]*subscriber
+	controllers []string
+	hosts       map[string]*subscriber
+	routers     map[string]*subscriber
 	// shards advances with each observed change, whereas the store's table advances by batches.
 	shards          map[uint32]*clusterv1.ShardRecord
 	shardsByHost    map[string]map[uint32]struct{}
@@ -29,11 +32,13 @@ type Hub struct {
 }
 
 // NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
-func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord) *Hub {
+func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord, listControllers func() []string) *Hub {
 	h := &Hub{
 		store:           s,
 		shardCount:      s.Cluster.Get(store.SingletonKey).ShardCount,
 		openDomain:      openDomain,
+		listControllers: listControllers,
+		controllers:     listControllers(),
 		hosts:           map[string]*subscriber{},
 		routers:         map[string]*subscriber{},
 		shards:          map[uint32]*clusterv1.ShardRecord{},
@@ -122,7 +127,7 @@ func (h *Hub) appendShard(update *clusterv1.FeedUpdate, index uint32) {
 
 // buildFirstUpdate needs no history of changes, because none of these records is ever deleted.
 func (h *Hub) buildFirstUpdate(caller pki.Peer, request *clusterv1.WatchFeedRequest) *clusterv1.FeedUpdate {
-	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey)}
+	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
 	afterRevision := request.AfterRevision
 	if request.ClusterId != update.Cluster.ClusterId {
 		afterRevision = 0

@@ -135,6 +135,7 @@ func (h *Hub) Run(ctx context.Context) error {
 			return nil
 		case <-time.After(quorumCheckInterval):
 		}
+		h.announceControllers(h.listControllers())
 		syncContext, cancel := context.WithTimeout(ctx, quorumTimeout)
 		_, err := h.store.Sync(syncContext)
 		cancel()
@@ -142,6 +143,18 @@ func (h *Hub) Run(ctx context.Context) error {
 			h.store.View(func(int64) { h.forEachSubscriber(func(stream *subscriber) { stream.cancel(err) }) })
 		}
 	}
+}
+
+func (h *Hub) announceControllers(addresses []string) {
+	h.store.View(func(int64) {
+		if !slices.Equal(addresses, h.controllers) {
+			h.controllers = addresses
+			h.forEachSubscriber(func(stream *subscriber) {
+				stream.pending.Controllers = addresses
+				stream.notify()
+			})
+		}
+	})
 }
 
 // CountSubscribers returns the number of streams that this controller serves.

@@ -103,13 +103,10 @@ func (s *Server) Join(ctx context.Context, request *cirrusv1.JoinRequest) (*cirr
 	if string(scope) != "join-"+request.Role {
 		return nil, rpcerror.New(connect.CodePermissionDenied, "the token has scope %q, so it cannot join a node with role %.20q", scope, request.Role)
 	}
-	response := &cirrusv1.JoinResponse{AuthorityCertificatePem: s.Credentials.AuthorityCertificatePEM}
+	response := &cirrusv1.JoinResponse{AuthorityCertificatePem: s.Credentials.AuthorityCertificatePEM, Controllers: s.Quorum.ListAddresses()}
 	for _, node := range s.describeNodes(ctx) {
 		if node.Name == request.Name && (node.Role != request.Role || node.State == stateActive) {
 			return nil, rpcerror.New(connect.CodeAlreadyExists, "name %q belongs to a %s that is %s; choose another name", node.Name, node.Role, node.State)
-		}
-		if node.Role == string(pki.RoleController) && node.Address != "" {
-			response.Controllers = append(response.Controllers, node.Address)
 		}
 	}
 	if scope == access.ScopeJoinController {

@@ -181,6 +181,11 @@ func (m *Member) ListPeerAddresses() []string {
 	return addresses
 }
 
+// ListAddresses returns the cluster addresses of all controllers.
+func (m *Member) ListAddresses() []string {
+	return append(m.ListPeerAddresses(), m.config.ClusterAddress)
+}
+
 // CountVoters returns the number of members that are not learners.
 func CountVoters(members []*controllerv1.Member) int {
 	count := 0

@@ -7,12 +7,14 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -115,6 +117,9 @@ func (s *Store) Sync(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	response, err := s.client.Get(ctx, s.Cluster.prefix, clientv3.WithCountOnly())
+	for errors.Is(err, rpctypes.ErrLeaderChanged) {
+		response, err = s.client.Get(ctx, s.Cluster.prefix, clientv3.WithCountOnly())
+	}
 	if err != nil {
 		return 0, convertError(err)
 	}
