@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	r := &router{
 		config:       config,
 		metrics:      prometheus.NewRegistry(),
-		controllers:  clusterclient.New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers),
+		controllers:  clusterclient.NewForNode(config.Config),
 		tableLoaded:  make(chan struct{}),
 		statusSignal: make(chan struct{}, 1),
 	}
