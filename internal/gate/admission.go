@@ -185,6 +185,9 @@ func (g *Gate) rejectWaiter(lease *lease, code failure.Code, now time.Duration) 
 
 // rejectLease recycles lease, which must be in no list, and returns its rejection.
 func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) Decision {
+	if code == failure.ServiceNotFound && !lease.service.Observer.IsAuthoritative() {
+		code = failure.Unavailable
+	}
 	decision := Decision{
 		Status: Rejected, Code: code,
 		Lease: lease.id, Session: lease.session, Stream: lease.stream, Waited: now - lease.acquiredAt,

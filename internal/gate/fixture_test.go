@@ -23,6 +23,7 @@ type fixture struct {
 	otherHosts []string
 }
 
+func (*fixture) IsAuthoritative() bool                           { return true }
 func (*fixture) NoteUsage()                                      {}
 func (*fixture) NoteGrowth(time.Duration)                        {}
 func (f *fixture) Redirect(failure.Code, time.Duration) []string { return f.otherHosts }

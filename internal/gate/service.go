@@ -15,6 +15,8 @@ type Observer interface {
 	NoteUsage()
 	// NoteGrowth reports that the service has had many requests or needs a further instance.
 	NoteGrowth(now time.Duration)
+	// IsAuthoritative reports whether a revision that the record lacks is certain not to exist.
+	IsAuthoritative() bool
 	// Redirect reports a rejection that is specific to this host, and returns the hosts to try instead.
 	Redirect(code failure.Code, now time.Duration) []string
 }

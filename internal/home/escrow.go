@@ -183,13 +183,17 @@ func (e *Escrow) FindService(key string) *gate.Service {
 	return nil
 }
 
-// HasShard reports whether this host has all records of the shard that key belongs to.
-func (e *Escrow) HasShard(key string) bool {
+// FindHome returns the name of the home of the service key, if this host knows it,
+// and whether this host is that home and has taken over.
+func (e *Escrow) FindHome(key string) (name string, isThisHost bool) {
 	if e.shardCount == 0 {
-		return false
+		return "", false
 	}
 	shard := e.shards[naming.ComputeShard(key, e.shardCount)]
-	return shard != nil && shard.isLoaded
+	if shard == nil {
+		return "", false
+	}
+	return shard.homeName, shard.isHome
 }
 
 // CountServices returns the number of rows in the service table.

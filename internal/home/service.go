@@ -41,6 +41,11 @@ func (s *service) NoteGrowth(now time.Duration) {
 	}
 }
 
+// IsAuthoritative is true only on the home. A holder whose feed lags may have
+// been removed from the shard and missed a deploy. A home cannot be removed before
+// it has stepped down or lost its admission lease.
+func (s *service) IsAuthoritative() bool { return s.shard.isHome }
+
 // Redirect returns the other hosts that may admit the service, best first.
 // Unless the app itself may be at fault, it also makes the home avoid this host.
 func (s *service) Redirect(code failure.Code, now time.Duration) []string {
@@ -48,7 +53,7 @@ func (s *service) Redirect(code failure.Code, now time.Duration) []string {
 	switch {
 	case code == failure.RestoreFailed:
 	case s.ledger == nil:
-		if code == failure.NoCapacity || len(s.GetGrant().Spread) > 0 {
+		if code == failure.NoCapacity || len(s.GetGrant().Spread) > 0 && !escrow.gate.CanAdmit(now) {
 			s.hasOverflowed = true
 			s.NoteUsage()
 		}

@@ -114,12 +114,15 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	if service := c.escrow.FindService(request.Service); service != nil {
 		return c.gate.Acquire(service, request, now)
 	}
-	// Only a host that deploys wait for can tell that a service does not exist.
-	code := failure.Unavailable
-	if c.gate.CanAdmit(now) && c.escrow.HasShard(request.Service) {
-		code = failure.ServiceNotFound
+	decision := gate.Decision{Status: gate.Rejected, Code: failure.Unavailable, Session: request.Session, Stream: request.Stream}
+	// Only the home can tell that a service does not exist.
+	switch homeName, isThisHost := c.escrow.FindHome(request.Service); {
+	case isThisHost && c.gate.CanAdmit(now):
+		decision.Code = failure.ServiceNotFound
+	case !isThisHost && homeName != "":
+		decision.Hosts = []string{homeName}
 	}
-	return gate.Decision{Status: gate.Rejected, Code: code, Session: request.Session, Stream: request.Stream}
+	return decision
 }
 
 // Release ends a lease or cancels a pending request.

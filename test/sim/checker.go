@@ -162,6 +162,13 @@ func (c *cluster) checkDelivery(s *stream) {
 	}
 }
 
+// hasRetainedRevision reports whether every record that may govern the request has a revision for it.
+func (r *request) hasRetainedRevision() bool {
+	return r.acknowledgedCount > 0 && !slices.ContainsFunc(r.service.listRecordsSince(r.acknowledgedCount), func(record *clusterv1.ServiceRecord) bool {
+		return record.Deleted || r.pinnedRevision != 0 && uint64(r.pinnedRevision) < record.Revisions[0].Revision
+	})
+}
+
 func (c *cluster) checkResult(request *request, code failure.Code) {
 	c.logf("request %d of %s ends: %v", request.id, request.service.key, code)
 	c.statistics[RequestCount]++
@@ -178,6 +185,8 @@ func (c *cluster) checkResult(request *request, code failure.Code) {
 		if lowestCap > 0 && request.acknowledgedCount > 0 && !request.isPreview {
 			c.reportViolation(StaleRevision, "request %d got %v after deploy %d of %s", request.id, code, request.acknowledgedCount, request.service.key)
 		}
+	case code == failure.Unavailable && !request.hasRetainedRevision():
+		// Only the home can tell that a revision does not exist, and it may be moving.
 	case c.isFaultFree && (code != failure.ConcurrencyLimit || request.peakDemand <= lowestCap):
 		c.reportViolation(FalseRefusal, "request %d got %v with at most %d concurrent requests and cap %d", request.id, code, request.peakDemand, lowestCap)
 	}

@@ -58,6 +58,21 @@ func TestHolderThatMissedItsRemovalServesNoOldRevision(t *testing.T) {
 	s.setReplicasFull(false)
 }
 
+func TestHolderThatMissedItsRemovalDeniesNoService(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	holder := s.spillToHolder()
+	s.setReplicasFull(false)
+	s.deployAndWait(settings{isDeleted: true})
+	holder.feedStalledUntil = s.now + time.Minute
+	s.waitForHolderRemoval()
+	s.deployAndWait(newSettings(8))
+	require.Len(t, s.openStreams(1, holder), 1)
+
+	s.service = s.createService("created-after-the-removal", newSettings(8))
+	s.waitUntil(time.Second, s.service.isAcknowledged)
+	require.Len(t, s.openStreams(1, holder), 1)
+}
+
 func TestHolderGetsNoSlotsWhileItsRemovalMayCommit(t *testing.T) {
 	s := startScript(t, newSettings(1))
 	holder := s.spillToHolder()

@@ -113,6 +113,10 @@ var mutations = []mutation{
 		original: ", appliedSequence: shard.sequenceFloor", replacement: "", script: "TestRejoinedHolderIgnoresOldGrants",
 	},
 	{
+		name: "holder reports that a service does not exist", expected: StaleRevision, file: "home/service.go",
+		original: "return s.shard.isHome", replacement: "return true", script: "TestHolderThatMissedItsRemovalDeniesNoService",
+	},
+	{
 		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",
 		original: "return duration + duration/8", replacement: "return duration", script: "TestFencingToleratesClockDrift",
 	},

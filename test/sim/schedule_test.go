@@ -67,7 +67,7 @@ func TestSeedReproducesRun(t *testing.T) {
 	for seed := range uint64(40) {
 		var first, second strings.Builder
 		traced, _ := RunSchedule(seed, &first)
-		RunSchedule(seed, &second)
+		_, _ = RunSchedule(seed, &second)
 		untraced, _ := RunSchedule(seed, nil)
 		require.True(t, first.String() == second.String(), "seed %d gave two different traces", seed)
 		require.Equal(t, traced, untraced)
