@@ -153,7 +153,7 @@ func (a *Agent) StartDrain() {
 func (a *Agent) Deregister(ctx context.Context) error {
 	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopped) })
 	var err error
-	for range a.config.Node.Controllers {
+	for range a.controllers.loadAddresses() {
 		if err = a.renewOnce(ctx, a.config.Timing.RenewInterval); err == nil {
 			return nil
 		}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,42 +13,16 @@ import (
 	membershipv1 "cirrus.example/cirrus/api/membership/v1"
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/membership/peer"
 	"cirrus.example/cirrus/internal/membership/wire"
-	"cirrus.example/cirrus/internal/node"
 )
-
-// controllerPool selects the controller to call. Nodes start at a random one,
-// which spreads the load, and stay with it until it fails.
-type controllerPool struct {
-	clients []*peer.Controller
-	// generation modulo len(clients) is the index of the selected controller.
-	generation atomic.Uint64
-}
-
-func newControllerPool(config node.Config) *controllerPool {
-	pool := &controllerPool{}
-	for _, address := range config.Controllers {
-		pool.clients = append(pool.clients, peer.NewController(config.Identity, address))
-	}
-	pool.generation.Store(uint64(rand.Uint32()))
-	return pool
-}
-
-func (p *controllerPool) close() {
-	for _, client := range p.clients {
-		client.Close()
-	}
-}
 
 // callController calls the selected controller. It selects the next one for
 // later calls if this call fails or takes half of the renewal interval.
 func (a *Agent) callController(ctx context.Context, timeout time.Duration, call func(context.Context, membershipv1connect.MembershipServiceClient) error) error {
-	pool := a.controllers
-	generation := pool.generation.Load()
-	selectNext := func() { pool.generation.CompareAndSwap(generation, generation+1) }
+	address, client := a.controllers.getSelected()
+	selectNext := func() { a.controllers.selectNext(address) }
 	defer time.AfterFunc(a.config.Timing.RenewInterval/2, selectNext).Stop()
-	err := pool.clients[generation%uint64(len(pool.clients))].Call(ctx, timeout, call)
+	err := client.Call(ctx, timeout, call)
 	if err != nil {
 		selectNext()
 	}
