@@ -85,7 +85,7 @@ func (c *Client) Retry(ctx context.Context, call func() error) error {
 	var deadline time.Time
 	for {
 		err := call()
-		if !isTransient(err) || !c.transport.hasConnected.Load() {
+		if !isTransient(err) || ctx.Err() != nil || !c.transport.hasConnected.Load() {
 			return err
 		}
 		if deadline.IsZero() {
@@ -109,7 +109,7 @@ func isTransient(err error) bool {
 		return false
 	}
 	switch callError.Code() {
-	case connect.CodeUnavailable:
+	case connect.CodeUnavailable, connect.CodeCanceled: // A controller that stops cancels its calls.
 		return true
 	case connect.CodeInternal, connect.CodeUnknown, connect.CodeInvalidArgument:
 		return !connect.IsWireError(err) // The library gives these codes to a truncated response.

@@ -4,13 +4,22 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
 	"cirrus.example/cirrus/internal/pki"
+)
+
+const (
+	// lockTimeout covers a killed predecessor that has not finished exiting.
+	lockTimeout       = 10 * time.Second
+	lockRetryInterval = 20 * time.Millisecond
 )
 
 // Config is the part of a node's configuration that does not depend on its role.
@@ -50,12 +59,14 @@ func (c *Config) Open(role pki.Role) (unlock func() error, err error) {
 // LockDirectory takes an exclusive lock on dataDir that ends with the process.
 func LockDirectory(dataDir string) (unlock func() error, err error) {
 	lock := flock.New(filepath.Join(dataDir, "lock"))
-	locked, err := lock.TryLock()
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
+	defer cancel()
+	_, err = lock.TryLockContext(ctx, lockRetryInterval)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, fmt.Errorf("data directory %s is in use by another process", dataDir)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s: %w", dataDir, err)
-	}
-	if !locked {
-		return nil, fmt.Errorf("data directory %s is in use by another process", dataDir)
 	}
 	return lock.Unlock, nil
 }

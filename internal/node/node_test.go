@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,7 +51,9 @@ func TestOpenRefusesAForeignOrBusyDataDirectory(t *testing.T) {
 
 	unlock, err := config.Open(pki.RoleHost)
 	require.NoError(t, err)
-	_, err = config.Open(pki.RoleHost)
-	require.ErrorContains(t, err, "in use")
+	synctest.Test(t, func(t *testing.T) {
+		_, err = config.Open(pki.RoleHost)
+		require.ErrorContains(t, err, "in use")
+	})
 	require.NoError(t, unlock())
 }
