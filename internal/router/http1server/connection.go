@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"cirrus.example/cirrus/internal/http1"
 	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
@@ -134,7 +136,7 @@ func (c *connection) OnTimer() {
 		c.refuseRequest(nil, gateway.NewInvalidRequest(http.StatusRequestTimeout,
 			"the request head was not complete within the header timeout of "+c.worker.server.config.HeaderTimeout.String()))
 	case stateClosing:
-		c.close()
+		c.endLinger()
 	case stateAwaitingResponse:
 		c.writeProbe()
 	case stateResponding:
@@ -187,6 +189,17 @@ func (c *connection) closeGracefully(expectsInput bool) {
 	}
 	c.conn.ResumeRead()
 	c.startLingerTimer()
+}
+
+// endLinger closes the connection, unless the kernel is still sending to a slow
+// client, whose next input would then cause a reset.
+func (c *connection) endLinger() {
+	unacknowledgedBytes, _ := unix.IoctlGetInt(c.conn.FD(), unix.SIOCOUTQ) // zero on an error
+	if c.conn.Buffered() == 0 && unacknowledgedBytes > 0 && c.worker.loop.Now() < c.lingerDeadline+c.worker.server.config.IdleTimeout {
+		c.startTimer(lingerTimeout)
+	} else {
+		c.close()
+	}
 }
 
 // close ends the connection normally if all its output has been sent, and else resets it.

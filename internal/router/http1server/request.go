@@ -39,6 +39,8 @@ func (c *connection) consumeInput(data []byte) int {
 	case c.exchange.IsActive() || c.conn.Buffered() > maxPipelinedOutput:
 		c.conn.PauseRead()
 		return 0
+	case c.state == stateIdle && string(data) == "\r\n": // some clients send it after a body
+		return len(data)
 	}
 	return c.readHead(data)
 }

@@ -30,8 +30,6 @@ type Config struct {
 	// HeaderTimeout bounds the wait for the connection preface.
 	HeaderTimeout time.Duration
 	IdleTimeout   time.Duration
-	// OnClosed is called once for each connection passed to Serve.
-	OnClosed func()
 }
 
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.
@@ -39,14 +37,13 @@ type Server struct {
 	server   http.Server
 	listener channelListener
 	pending  sync.Map // net.Conn to *connection, between Serve and ConnContext
-	onClosed func()
 }
 
 type connectionKey struct{}
 
 // New starts a server. Drain or Close stops it.
 func New(config Config) *Server {
-	s := &Server{onClosed: config.OnClosed, listener: newChannelListener()}
+	s := &Server{listener: newChannelListener()}
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
@@ -57,11 +54,6 @@ func New(config Config) *Server {
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			served, _ := s.pending.LoadAndDelete(conn)
 			return context.WithValue(ctx, connectionKey{}, served)
-		},
-		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				config.OnClosed()
-			}
 		},
 		Protocols:                    protocols,
 		ReadHeaderTimeout:            config.HeaderTimeout,
@@ -93,7 +85,6 @@ func (s *Server) Serve(conn net.Conn, input []byte, peer gateway.Peer, dispatche
 	case <-s.listener.closed:
 		s.pending.Delete(conn)
 		conn.Close()
-		s.onClosed()
 	}
 }
 

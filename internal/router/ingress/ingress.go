@@ -71,14 +71,17 @@ type Ingress struct {
 // not on an event loop are aborted.
 func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
 	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
-	i.http2Server = http2server.New(http2server.Config{HeaderTimeout: config.HeaderTimeout, IdleTimeout: config.IdleTimeout, OnClosed: config.Connections.remove})
+	i.http2Server = http2server.New(http2server.Config{HeaderTimeout: config.HeaderTimeout, IdleTimeout: config.IdleTimeout})
 	context.AfterFunc(ctx, i.http2Server.Close)
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
 		Dispatchers:   config.Dispatchers,
 		HeaderTimeout: config.HeaderTimeout,
 		IdleTimeout:   config.IdleTimeout,
-		ServeHTTP2:    i.serveHTTP2,
-		OnClosed:      config.Connections.remove,
+		ServeHTTP2: func(conn net.Conn, input []byte, peer gateway.Peer) {
+			socket := &lingeringConn{TCPConn: conn.(*net.TCPConn)}
+			i.serveHTTP2(ctx, socket, socket, input, peer)
+		},
+		OnClosed: config.Connections.remove,
 	})
 	result := make(chan error)
 	i.acceptLoop.Post(func() {
@@ -141,6 +144,8 @@ func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
 	}
 }
 
-func (i *Ingress) serveHTTP2(conn net.Conn, input []byte, peer gateway.Peer) {
+// serveHTTP2 serves conn, which is socket or a TLS connection over it.
+func (i *Ingress) serveHTTP2(ctx context.Context, conn net.Conn, socket *lingeringConn, input []byte, peer gateway.Peer) {
+	socket.enableLinger(ctx, i.config.IdleTimeout, i.config.Connections.remove)
 	i.http2Server.Serve(conn, input, peer, i.config.Dispatchers.GetDispatcher(i.config.Dispatchers.SelectLoop()))
 }

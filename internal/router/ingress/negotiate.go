@@ -53,18 +53,19 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		}
 		return err
 	}
-	conn, err := net.FileConn(socket)
+	duplicate, err := net.FileConn(socket)
 	if err != nil {
 		return err
 	}
 	socket.Close() // a slow handshake must not hold two descriptors
+	conn := &lingeringConn{TCPConn: duplicate.(*net.TCPConn)}
 	tlsConn := reactor.NewTLSServer(conn, i.config.TLS)
 	if err := errors.Join(conn.SetDeadline(deadline), tlsConn.HandshakeContext(ctx), conn.SetDeadline(time.Time{})); err != nil {
 		conn.Close()
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	if tlsConn.ConnectionState().NegotiatedProtocol == "h2" {
-		i.serveHTTP2(tlsConn, nil, peer)
+		i.serveHTTP2(ctx, tlsConn, conn, nil, peer)
 	} else {
 		i.serveTLS(tlsConn, peer)
 	}
