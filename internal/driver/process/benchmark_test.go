@@ -4,6 +4,7 @@ package process
 
 import (
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -30,6 +31,17 @@ func startBenchmark(b *testing.B, reserveCount, snapshotCount int) (*Driver, []d
 	return d, specs
 }
 
+// readMachineCPU returns the CPU time that the whole machine has used, which
+// includes the kernel threads that finish a sandbox's teardown.
+func readMachineCPU(b *testing.B) time.Duration {
+	contents, err := os.ReadFile("/proc/stat")
+	require.NoError(b, err)
+	var user, nice, system, unused, interrupts, softInterrupts time.Duration
+	_, err = fmt.Sscanf(string(contents), "cpu %d %d %d %d %d %d %d", &user, &nice, &system, &unused, &unused, &interrupts, &softInterrupts)
+	require.NoError(b, err)
+	return (user + nice + system + interrupts + softInterrupts) * 10 * time.Millisecond
+}
+
 func reportLatencies(b *testing.B, latencies []time.Duration) {
 	slices.Sort(latencies)
 	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
@@ -39,10 +51,10 @@ func reportLatencies(b *testing.B, latencies []time.Duration) {
 // BenchmarkWake measures complete cycles of restore, request, SIGTERM and exit
 // in a closed loop. Its latency is from Restore to the end of the response.
 func BenchmarkWake(b *testing.B) {
-	for _, workerCount := range []int{1, 4 * runtime.NumCPU()} {
+	for _, workerCount := range []int{1, runtime.NumCPU(), 4 * runtime.NumCPU()} {
 		b.Run(fmt.Sprintf("workers=%d", workerCount), func(b *testing.B) {
 			d, specs := startBenchmark(b, 2*workerCount, 16)
-			latencies := make([]time.Duration, b.N)
+			latencies, initialCPU := make([]time.Duration, b.N), readMachineCPU(b)
 			var nextIndex atomic.Int64
 			var workers errgroup.Group
 			for range workerCount {
@@ -56,6 +68,7 @@ func BenchmarkWake(b *testing.B) {
 			require.NoError(b, workers.Wait())
 			b.StopTimer()
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "wakes/s")
+			b.ReportMetric((readMachineCPU(b)-initialCPU).Seconds()*1000/float64(b.N), "cpu-ms/op")
 			reportLatencies(b, latencies)
 		})
 	}

@@ -27,18 +27,18 @@ func TestInstanceIsConfined(t *testing.T) {
 	callApp(t, neighbor, "/shell", "touch /tmp/neighbor /dev/shm/neighbor /app/neighbor")
 
 	for script, expected := range map[string]string{
-		"cat /proc/[0-9]*/task/*/status | grep ^Cap | cut -f2 | sort -u": "^0{16}$",
-		"grep -E '^(NoNewPrivs|Seccomp):' /proc/self/status":             "^NoNewPrivs:\t1\nSeccomp:\t2$",
-		"cat /proc/[0-9]*/comm": "^cirrus-init\nprobe\n(sh|cat)$",
+		"cat /proc/[0-9]*/task/*/status | grep ^Cap | cut -f2 | sort -u":           "^0{16}$",
+		"grep -E '^(NoNewPrivs|Seccomp):' /proc/self/status":                       "^NoNewPrivs:\t1\nSeccomp:\t2$",
+		"sort /proc/[0-9]*/comm":                                                   "^cirrus-init\nprobe\n(sh|sort)$",
 		"cat /proc/[0-9]*/environ 2> /dev/null | grep -c HOST_ONLY_VARIABLE; true": "^0$",
-		"ls " + stateDirectory:                             "No such file",
-		"ls /etc/shadow":                                   "No such file",
-		"find /tmp/ /dev/shm/ /app -name neighbor":         "^$",
-		"touch /usr/file":                                  "Read-only file system",
-		"touch /etc/file":                                  "Read-only file system",
-		"head -c 300M /dev/zero > /tmp/file; rm /tmp/file": "No space left",
-		"head -c 300M /dev/zero > /app/file; rm /app/file": "No space left",
-		"echo reopened > /proc/$PPID/fd/1 && echo done":    "^done$",
+		"ls " + stateDirectory:                                                     "No such file",
+		"ls /etc/shadow":                                                           "No such file",
+		"find /tmp/ /dev/shm/ /app -name neighbor":                                 "^$",
+		"touch /usr/file":                                                          "Read-only file system",
+		"touch /etc/file":                                                          "Read-only file system",
+		"head -c 300M /dev/zero > /tmp/file; rm /tmp/file":                         "No space left",
+		"head -c 300M /dev/zero > /app/file; rm /app/file":                         "No space left",
+		"echo reopened > /proc/$PPID/fd/1 && echo done":                            "^done$",
 	} {
 		assert.Regexp(t, expected, callApp(t, restored, "/shell", script), script)
 	}
