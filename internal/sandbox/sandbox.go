@@ -68,7 +68,8 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
 var getInitProgram = sync.OnceValue(func() *stub.Program {
 	program := stub.NewProgram()
 	addSetName(program, "cirrus-init")
-	program.Call("create a session", unix.SYS_SETSID)
+	// Not setsid, which allocates a scheduler autogroup on every CPU (journal 023).
+	program.Call("create a process group", unix.SYS_SETPGID, 0, 0)
 	addMountProc(program, "/proc")
 	addMountScratch(program)
 	// The sandbox's user must own the pipe to reopen it as /dev/stdout.
