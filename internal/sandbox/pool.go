@@ -53,6 +53,8 @@ type Pool struct {
 	idle          []idleSandbox // oldest first; empty if there are waiters
 	waiters       []chan acquisition
 	creatingCount int
+	drainedSlots  []*slot // waiting for a recycler
+	recyclerCount int
 	reserveCount  int
 	shrinkTimer   *time.Timer // nil unless there is a surplus
 }
@@ -172,20 +174,6 @@ func (p *Pool) prepareSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
 		return nil, err
 	}
 	return sandbox, nil
-}
-
-// recycleSlot puts a new sandbox in the slot of one that has exited.
-func (p *Pool) recycleSlot(exited *Sandbox) {
-	exited.close()
-	if exited.slot.waitUntilDrained(p.context) {
-		if sandbox, err := p.prepareSandbox(p.context, exited.slot); err == nil {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.putSandboxLocked(sandbox)
-			return
-		}
-	}
-	p.destroySlot(exited.slot)
 }
 
 func (p *Pool) destroySandbox(sandbox *Sandbox) {

@@ -12,6 +12,10 @@ import (
 // locks serialize much of that work, so more would only add threads.
 const maxConcurrentCreations = 32
 
+// maxRecyclers bounds the sandboxes being prepared in used slots, which compete
+// with wakes for the kernel's machine-wide mount lock.
+const maxRecyclers = 16
+
 // SetReserve sets how many idle sandboxes the pool keeps without demand.
 func (p *Pool) SetReserve(count int) {
 	p.mutex.Lock()
@@ -80,9 +84,10 @@ func (p *Pool) putSandboxLocked(sandbox *Sandbox) {
 // growLocked creates slots for waiters in parallel. It refills the reserve one
 // slot at a time, which leaves the CPUs to the burst that emptied it.
 func (p *Pool) growLocked() {
-	expectedCount := min(len(p.waiters), maxConcurrentCreations)
-	isForReserve := expectedCount == 0
-	if isForReserve && len(p.idle) < p.reserveCount {
+	recyclingCount := len(p.drainedSlots) + p.recyclerCount
+	expectedCount := min(len(p.waiters)-recyclingCount, maxConcurrentCreations)
+	isForReserve := expectedCount <= 0
+	if isForReserve && len(p.idle)+recyclingCount-len(p.waiters) < p.reserveCount {
 		expectedCount = 1
 	}
 	for p.creatingCount < expectedCount && p.context.Err() == nil {
@@ -109,6 +114,34 @@ func (p *Pool) addSlot(isForReserve bool) {
 	}
 	// After a failure, the reserve waits for the next Acquire or SetReserve.
 	if result.sandbox != nil || len(p.waiters) > 0 {
+		p.growLocked()
+	}
+}
+
+// recycleSlot puts a new sandbox in the slot of one that has exited.
+func (p *Pool) recycleSlot(exited *Sandbox) {
+	exited.close()
+	if !exited.slot.waitUntilDrained(p.context) {
+		p.destroySlot(exited.slot)
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.drainedSlots = append(p.drainedSlots, exited.slot)
+	for len(p.drainedSlots) > 0 && p.recyclerCount < maxRecyclers {
+		next := p.drainedSlots[0]
+		p.drainedSlots = p.drainedSlots[1:]
+		p.recyclerCount++
+		p.mutex.Unlock()
+		sandbox, err := p.prepareSandbox(p.context, next)
+		if err != nil {
+			p.destroySlot(next)
+		}
+		p.mutex.Lock()
+		p.recyclerCount--
+		if err == nil {
+			p.putSandboxLocked(sandbox)
+		}
 		p.growLocked()
 	}
 }
