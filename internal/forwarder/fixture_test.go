@@ -71,7 +71,8 @@ type fixture struct {
 	t            testing.TB
 	instance     *fakeInstance
 	server       *Server
-	routerLoop   *reactor.Loop
+	routerLoops  []*reactor.Loop
+	routerLoop   *reactor.Loop // owns client
 	clientConfig session.ClientConfig
 	client       *session.Client
 	grant        Decision
@@ -108,7 +109,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol), Deadline: time.Hour}
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
-	group, err := reactor.NewGroup(1)
+	group, err := reactor.NewGroup(2)
 	require.NoError(t, err)
 	f.server, err = New(Config{TLS: issue(pki.RoleHost, "host").ServerTLS(pki.RoleRouter), Admitter: f, LoopCount: 2, Registerer: prometheus.NewRegistry()})
 	require.NoError(t, err)
@@ -119,7 +120,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 		defer f.grant.Endpoint.Close()
 		f.waitForLeaseCount(0)
 	})
-	f.routerLoop = group.Next()
+	f.routerLoops, f.routerLoop = group.Loops(), group.Loops()[0]
 	f.clientConfig = session.ClientConfig{Address: listener.Addr().String(), TLS: issue(pki.RoleRouter, "router").ClientTLS(pki.RoleHost, "host")}
 	f.dialSession()
 	return f
@@ -134,6 +135,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 
 // dialSession directs later requests to a new session, which the next loop of the forwarder serves.
 func (f *fixture) dialSession() {
+	f.routerLoop = f.routerLoops[1-f.routerLoop.Index()]
 	f.routerLoop.Call(func() { f.client = session.Dial(f.routerLoop, f.clientConfig, f) })
 }
 

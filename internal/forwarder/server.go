@@ -8,11 +8,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/internal/pki"
@@ -55,7 +55,7 @@ type Server struct {
 // New starts the event loops of a Server.
 func New(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	group, err := reactor.NewGroup(cmp.Or(config.LoopCount, max(runtime.GOMAXPROCS(0)/cpusPerLoop, 1)))
+	group, err := reactor.NewGroup(cmp.Or(config.LoopCount, max(reactor.CountUsableCPUs()/cpusPerLoop, 1)))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,8 @@ func (s *Server) acceptSession(conn net.Conn) {
 	// Leases are listed under the authenticated name, whatever the hello claims.
 	handshake.Peer.Name = pki.PeerOf(handshake.Conn.ConnectionState()).Name
 	owner := Owner{SessionID: s.lastSessionID.Add(1), Router: handshake.Peer}
-	target := s.workers[s.group.Next().Index()]
+	// A router fills its loops in order, so its busy sessions get distinct loops here.
+	target := s.workers[(xxhash.Sum64String(owner.Router.Name)>>1+uint64(handshake.PeerLoopIndex))%uint64(len(s.workers))]
 	isPosted := target.loop.Post(func() {
 		target.startSession(handshake, owner, s.isDraining.Load() || local.Incarnation != s.incarnation.Load())
 	})

@@ -29,7 +29,9 @@ type registration struct {
 // Loop is one event loop. An iteration runs I/O callbacks, posted functions,
 // timers and deferred functions, and then flushes what they wrote.
 type Loop struct {
+	group  *Group
 	index  int
+	load   loopLoad
 	poller *poller
 	done   chan struct{}
 
@@ -51,16 +53,6 @@ type Loop struct {
 	posted     queue[func()]
 	isSleeping bool
 	isStopped  bool
-}
-
-func startLoop(index int) (*Loop, error) {
-	poller, err := newPoller()
-	if err != nil {
-		return nil, fmt.Errorf("start event loop %d: %w", index, err)
-	}
-	loop := &Loop{index: index, poller: poller, done: make(chan struct{}), readBuffer: make([]byte, ReadSize)}
-	go loop.run()
-	return loop, nil
 }
 
 // Index returns the loop's position in its Group. It is safe for concurrent use.
@@ -102,8 +94,8 @@ func (l *Loop) Defer(task func()) { l.deferred.push(task) }
 
 func (l *Loop) run() {
 	for !l.isStopping {
-		events := l.poller.wait(l.prepareToSleep())
-		l.now = time.Since(clockOrigin)
+		var events []unix.EpollEvent
+		events, l.now = l.poller.wait(l.prepareToSleep())
 		tasks := l.takePosted(false)
 		for _, event := range events {
 			if event.Fd == wakeSlot {
@@ -120,6 +112,7 @@ func (l *Loop) run() {
 			runEach(l.deferred.take(), callTask)
 			runEach(l.unflushed.take(), l.flushQueued)
 		}
+		l.recordIteration()
 		if coalesceInterval > 0 {
 			l.coalesce(len(events))
 		}
@@ -183,6 +176,7 @@ func (l *Loop) register(fd int, events uint32, source eventSource) (slot int32, 
 	}
 	l.freeSlots = l.freeSlots[:len(l.freeSlots)-1]
 	l.registrations[slot].source = source
+	l.load.connectionCount.Add(1)
 	return slot, nil
 }
 
@@ -195,6 +189,7 @@ func (l *Loop) unregister(fd int, slot int32) {
 func (l *Loop) releaseSlot(slot int32) {
 	l.registrations[slot] = registration{generation: l.registrations[slot].generation + 1}
 	l.freeSlots = append(l.freeSlots, slot)
+	l.load.connectionCount.Add(-1)
 }
 
 // queue is a double-buffered list: items pushed while a taken batch is

@@ -147,12 +147,12 @@ func TestGroupCloseResetsOpenConnections(t *testing.T) {
 	group, err := NewGroup(1)
 	require.NoError(t, err)
 	handler := newScriptedHandler()
-	remote := adoptConnection(t, group.Next(), handler, false)
+	remote := adoptConnection(t, group.Loops()[0], handler, false)
 	group.Close()
 	require.Equal(t, ErrStopped, <-handler.events)
 	_, err = io.ReadAll(remote)
 	require.ErrorIs(t, err, syscall.ECONNRESET)
-	require.False(t, group.Next().Post(func() {}))
+	require.False(t, group.Loops()[0].Post(func() {}))
 }
 
 func TestAcceptedConnectionCanBeDetached(t *testing.T) {

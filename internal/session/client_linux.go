@@ -57,7 +57,7 @@ func Dial(loop *reactor.Loop, config ClientConfig, handler ClientHandler) *Clien
 	client.silence.client = client
 	go func() {
 		defer cancel()
-		handshake, err := connect(ctx, config)
+		handshake, err := connect(ctx, config, loop.Index())
 		if !loop.Post(func() { client.completeDial(handshake, err) }) && err == nil {
 			_ = handshake.Conn.NetConn().Close()
 		}
@@ -65,14 +65,14 @@ func Dial(loop *reactor.Loop, config ClientConfig, handler ClientHandler) *Clien
 	return client
 }
 
-func connect(ctx context.Context, config ClientConfig) (*Handshake, error) {
+func connect(ctx context.Context, config ClientConfig, loopIndex int) (*Handshake, error) {
 	// The dialer's default TCP keep-alive removes an idle session to a dead machine.
 	dialer := net.Dialer{Timeout: config.Timeouts.applyDefaults().Unreachable}
 	conn, err := dialer.DialContext(ctx, "tcp", config.Address)
 	if err != nil {
 		return nil, err
 	}
-	return performHandshake(ctx, reactor.NewTLSClient(conn, config.TLS), config.Hello)
+	return performHandshake(ctx, reactor.NewTLSClient(conn, config.TLS), config.Hello, loopIndex)
 }
 
 func (c *Client) completeDial(handshake *Handshake, err error) {

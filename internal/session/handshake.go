@@ -20,6 +20,7 @@ type helloHeader struct {
 	Magic       [len(helloMagic)]byte
 	Version     uint16
 	Incarnation uint64
+	LoopIndex   uint16
 	NameLength  uint16
 }
 
@@ -27,14 +28,16 @@ type helloHeader struct {
 type Handshake struct {
 	Conn *tls.Conn
 	Peer Hello
+	// PeerLoopIndex is the index of the router's loop that owns the session.
+	PeerLoopIndex int
 }
 
 // performHandshake runs the TLS handshake and exchanges hellos. It closes conn on error.
-func performHandshake(ctx context.Context, conn *tls.Conn, local Hello) (*Handshake, error) {
+func performHandshake(ctx context.Context, conn *tls.Conn, local Hello, loopIndex int) (*Handshake, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stopWatching := context.AfterFunc(ctx, func() { _ = conn.NetConn().Close() })
-	peer, err := exchangeHellos(conn, local)
+	handshake, err := exchangeHellos(conn, local, loopIndex)
 	if !stopWatching() {
 		err = ctx.Err()
 	}
@@ -42,26 +45,27 @@ func performHandshake(ctx context.Context, conn *tls.Conn, local Hello) (*Handsh
 		_ = conn.NetConn().Close()
 		return nil, fmt.Errorf("session handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	return &Handshake{Conn: conn, Peer: peer}, nil
+	handshake.Conn = conn
+	return handshake, nil
 }
 
-func exchangeHellos(conn io.ReadWriter, local Hello) (Hello, error) {
-	header := helloHeader{Version: protocolVersion, Incarnation: local.Incarnation, NameLength: uint16(len(local.Name))}
+func exchangeHellos(conn io.ReadWriter, local Hello, loopIndex int) (*Handshake, error) {
+	header := helloHeader{Version: protocolVersion, Incarnation: local.Incarnation, LoopIndex: uint16(loopIndex), NameLength: uint16(len(local.Name))}
 	copy(header.Magic[:], helloMagic)
 	message, err := binary.Append(nil, binary.BigEndian, header)
 	if err != nil {
-		return Hello{}, err
+		return nil, err
 	}
 	if _, err := conn.Write(append(message, local.Name...)); err != nil {
-		return Hello{}, err
+		return nil, err
 	}
 	if err := binary.Read(conn, binary.BigEndian, &header); err != nil {
-		return Hello{}, err
+		return nil, err
 	}
 	if string(header.Magic[:]) != helloMagic || header.Version != protocolVersion {
-		return Hello{}, fmt.Errorf("peer speaks protocol %q version %d, expected %q version %d", header.Magic, header.Version, helloMagic, protocolVersion)
+		return nil, fmt.Errorf("peer speaks protocol %q version %d, expected %q version %d", header.Magic, header.Version, helloMagic, protocolVersion)
 	}
 	name := make([]byte, header.NameLength)
 	_, err = io.ReadFull(conn, name)
-	return Hello{Name: string(name), Incarnation: header.Incarnation}, err
+	return &Handshake{Peer: Hello{Name: string(name), Incarnation: header.Incarnation}, PeerLoopIndex: int(header.LoopIndex)}, err
 }

@@ -30,7 +30,7 @@ type Server struct {
 // Accept performs the handshake on a connection from a router. It blocks, so it
 // must not run on a loop. It closes conn on error.
 func Accept(ctx context.Context, conn net.Conn, config *tls.Config, local Hello) (*Handshake, error) {
-	return performHandshake(ctx, reactor.NewTLSServer(conn, config), local)
+	return performHandshake(ctx, reactor.NewTLSServer(conn, config), local, 0)
 }
 
 // Serve starts the session of handshake on loop. It closes the connection on error.

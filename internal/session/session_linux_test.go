@@ -92,7 +92,7 @@ func startLoop(t testing.TB) *reactor.Loop {
 	group, err := reactor.NewGroup(1)
 	require.NoError(t, err)
 	t.Cleanup(group.Close)
-	return group.Next()
+	return group.Loops()[0]
 }
 
 func connectPair(t *testing.T, clientTimeouts, serverTimeouts Timeouts) *sessionPair {
@@ -212,7 +212,7 @@ func TestHandshakeNamesAnUnsupportedVersion(t *testing.T) {
 	_, err := exchangeHellos(struct {
 		io.Reader
 		io.Writer
-	}{strings.NewReader(helloMagic + "\x00\x02" + strings.Repeat("\x00", 10)), io.Discard}, hostHello)
+	}{strings.NewReader(helloMagic + "\x00\x02" + strings.Repeat("\x00", 12)), io.Discard}, hostHello, 0)
 	require.ErrorContains(t, err, `version 2, expected "CIRRUS" version 1`)
 }
 

@@ -10,7 +10,6 @@ package dispatch
 import (
 	"context"
 	"crypto/tls"
-	"sync/atomic"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -47,9 +46,8 @@ type Config struct {
 
 // Group has one Dispatcher per event loop. It is safe for concurrent use.
 type Group struct {
-	config          Config
-	dispatchers     []*Dispatcher
-	connectionCount atomic.Uint64
+	config      Config
+	dispatchers []*Dispatcher
 }
 
 // NewGroup starts a dispatcher on each of loops. They stop with their loops.

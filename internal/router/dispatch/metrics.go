@@ -81,6 +81,8 @@ func (g *Group) Collect(metrics chan<- prometheus.Metric) {
 	s.emitSum("session_silences_total", "Times that a session stopped answering.", counter, nil, func(c *counters) uint64 { return c.silences })
 	s.emitSum("open_requests", "Open requests and streams.", gauge, nil, func(c *counters) uint64 { return c.openRequests })
 	s.emitSum("sessions", "Open or connecting sessions to hosts.", gauge, nil, func(c *counters) uint64 { return c.sessions })
+	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cirrus_router_active_event_loops", "Event loops that the present load needs.", nil, nil),
+		gauge, float64(g.dispatchers[0].loop.CountActiveLoops()))
 	s.emitLatency(false, func(c *counters) *histogram { return &c.warm })
 	s.emitLatency(true, func(c *counters) *histogram { return &c.wake })
 }

@@ -21,34 +21,42 @@ type loopLoad struct {
 	unansweredRequests atomic.Int32
 }
 
-// getSessionRank returns this loop's position in the order in which loops keep a session to host.
-func (d *Dispatcher) getSessionRank(host *routing.Host) int {
-	loopCount := len(d.group.dispatchers)
-	return (d.loop.Index() + loopCount - host.Index%loopCount) % loopCount
+// countSharedKeepers returns how many of the first loops, which the reactor
+// fills first, keep a session to every host.
+func (d *Dispatcher) countSharedKeepers() int {
+	sessionsPerHost := max(1, d.config.SessionBudget/max(1, len(d.config.Table.ListHosts())))
+	return min(sessionsPerHost, len(d.group.dispatchers)) - 1
+}
+
+// getKeeper returns the one loop beyond the shared keepers that keeps a session to host.
+func (d *Dispatcher) getKeeper(host *routing.Host) *Dispatcher {
+	candidates := d.group.dispatchers[d.countSharedKeepers():]
+	return candidates[host.Index%len(candidates)]
 }
 
 // keepsSession reports whether this loop keeps a session to host ahead of need.
 func (d *Dispatcher) keepsSession(host *routing.Host) bool {
-	sessionsPerHost := max(1, d.config.SessionBudget/len(d.config.Table.ListHosts()))
-	return host.IsAdmitting() && d.getSessionRank(host) < sessionsPerHost
+	return host.IsAdmitting() && (d.loop.Index() < d.countSharedKeepers() || d.getKeeper(host) == d)
 }
 
 // SelectDispatcher returns the dispatcher that should serve a request for
-// service: d itself, or one that already has a session to the service's home.
+// service: that of the active loop for placementKey, a random value of the
+// client connection, or one that already has a session to the service's home.
 // It is safe for concurrent use.
-func (d *Dispatcher) SelectDispatcher(service string) *Dispatcher {
+func (d *Dispatcher) SelectDispatcher(service string, placementKey uint64) *Dispatcher {
+	active := d.group.GetDispatcher(d.loop.SelectActiveLoop(placementKey))
 	replicas := d.config.Table.ListReplicas(service)
-	if len(replicas) == 0 || d.keepsSession(replicas[0]) {
-		return d
+	if len(replicas) == 0 || active.keepsSession(replicas[0]) {
+		return active
 	}
-	keeper := d.group.dispatchers[replicas[0].Index%len(d.group.dispatchers)]
+	keeper := d.getKeeper(replicas[0])
 	if keeper.load.unansweredRequests.Load() >= maxRequestsForMove {
-		return d
+		return active
 	}
 	return keeper
 }
 
 // SelectLoop returns the loop for a new client connection.
-func (g *Group) SelectLoop() *reactor.Loop {
-	return g.dispatchers[g.connectionCount.Add(1)%uint64(len(g.dispatchers))].loop
+func (g *Group) SelectLoop(placementKey uint64) *reactor.Loop {
+	return g.dispatchers[0].loop.SelectActiveLoop(placementKey)
 }

@@ -156,7 +156,7 @@ func (s *hostSession) OnDrain() { s.isDraining = true }
 
 func (s *hostSession) OnClosed(err error) {
 	d := s.dispatcher
-	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getSessionRank(s.host) == 0) {
+	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getKeeper(s.host) == d) {
 		slog.Info("session ended", "host", s.host.Name, "open_requests", len(s.exchanges), "error", err)
 	}
 	if isClosedByHost := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); !isClosedByHost {

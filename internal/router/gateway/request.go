@@ -14,9 +14,11 @@ import (
 
 // Peer describes the client side of a connection.
 type Peer struct {
-	Address netip.Addr
-	IsTLS   bool
-	IsHTTP2 bool
+	// PlacementKey is a random value that selects the event loop for the connection.
+	PlacementKey uint64
+	Address      netip.Addr
+	IsTLS        bool
+	IsHTTP2      bool
 	// IsTrusted marks a proxy whose Forwarded and X-Forwarded-* fields are kept.
 	IsTrusted bool
 }

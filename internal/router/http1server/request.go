@@ -75,7 +75,7 @@ func (c *connection) readHead(data []byte) int {
 		c.hostName = routing.NormalizeHost(c.authority)
 	}
 	route := c.worker.dispatcher.Resolve(c.hostName)
-	if target := c.worker.dispatcher.SelectDispatcher(route.Service); target != c.worker.dispatcher && !c.hasMoved {
+	if target := c.worker.dispatcher.SelectDispatcher(route.Service, c.peer.PlacementKey); target != c.worker.dispatcher && !c.hasMoved {
 		c.moveTo(target.GetLoop())
 		return 0
 	}

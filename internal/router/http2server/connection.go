@@ -47,7 +47,7 @@ func (c *connection) serveStream(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	request := dispatch.Request{Head: head, Peer: &c.peer, Route: c.dispatcher.Resolve(routing.NormalizeHost(r.Host))}
-	served := newStream(c, c.dispatcher.SelectDispatcher(request.Route.Service))
+	served := newStream(c, c.dispatcher.SelectDispatcher(request.Route.Service, c.peer.PlacementKey))
 	if served.first, err = c.waitForPin(r.Context(), &request); err != nil {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -114,7 +115,7 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 		return nil
 	}
 	accepting, err := i.acceptLoop.Listen(listener, func(fd int, address netip.AddrPort) {
-		peer := gateway.Peer{Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
+		peer := gateway.Peer{PlacementKey: rand.Uint64(), Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
 		switch {
 		case !i.config.Connections.tryAdd():
 			refuseConnection(fd, isTLS)
@@ -131,14 +132,14 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 }
 
 func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
-	loop := i.config.Dispatchers.SelectLoop()
+	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
 	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.Adopt(fd, handler) }) {
 		unix.Close(fd)
 	}
 }
 
 func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
-	loop := i.config.Dispatchers.SelectLoop()
+	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
 	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.AdoptTLS(conn, handler) }) {
 		conn.Close()
 	}
@@ -147,5 +148,5 @@ func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
 // serveHTTP2 serves conn, which is socket or a TLS connection over it.
 func (i *Ingress) serveHTTP2(ctx context.Context, conn net.Conn, socket *lingeringConn, input []byte, peer gateway.Peer) {
 	socket.enableLinger(ctx, i.config.IdleTimeout, i.config.Connections.remove)
-	i.http2Server.Serve(conn, input, peer, i.config.Dispatchers.GetDispatcher(i.config.Dispatchers.SelectLoop()))
+	i.http2Server.Serve(conn, input, peer, i.config.Dispatchers.GetDispatcher(i.config.Dispatchers.SelectLoop(peer.PlacementKey)))
 }

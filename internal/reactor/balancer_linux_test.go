@@ -1,0 +1,68 @@
+package reactor
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
+	for name, test := range map[string]struct {
+		utilization     float64
+		iterationTime   time.Duration
+		connectionCount int
+		expected        int
+	}{
+		"saturated":                 {0.99, time.Millisecond, 0, 32},
+		"busy with small batches":   {0.99, 20 * time.Microsecond, 0, 1},
+		"efficient with spare time": {0.7, 200 * time.Microsecond, 0, 4},
+		"rare long iterations":      {0.1, time.Millisecond, 0, 1},
+		"many quiet streams":        {0.01, 20 * time.Microsecond, 2 * connectionsPerLoop, 3},
+	} {
+		var b balancer
+		activeCount := 4
+		for range 100 {
+			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(balanceInterval))
+			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{balanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount}))
+		}
+		require.Equal(t, test.expected, activeCount, name)
+	}
+}
+
+func TestActivatingALoopMovesOnlyItsShareOfKeys(t *testing.T) {
+	loops, random, movedCount := startLoops(t, 4), rand.New(rand.NewPCG(1, 2)), 0
+	for range 10_000 {
+		key := random.Uint64()
+		loops[0].group.activeCount.Store(3)
+		previous := loops[0].SelectActiveLoop(key)
+		loops[0].group.activeCount.Store(4)
+		if current := loops[0].SelectActiveLoop(key); current != previous {
+			require.Equal(t, 3, current.Index())
+			movedCount++
+		}
+	}
+	require.InDelta(t, 2500, movedCount, 200)
+}
+
+func TestBusyLoopsLeaveTheRuntimeItsTimersSocketsAndCollector(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	group, err := NewGroup(2)
+	require.NoError(t, err)
+	defer group.Close()
+	loops := group.Loops()
+	var postBack func(index int)
+	postBack = func(index int) { loops[index].Post(func() { postBack(1 - index) }) }
+	postBack(0)
+
+	local, remote := connectPair(t)
+	defer local.Close()
+	for range 20 {
+		time.AfterFunc(time.Millisecond, func() { _, _ = local.Write([]byte{1}) })
+		_, err := remote.Read(make([]byte, 1))
+		require.NoError(t, err)
+		runtime.GC()
+	}
+}
