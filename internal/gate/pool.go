@@ -20,6 +20,8 @@ type pool struct {
 	openCount int
 
 	isQueued bool // in Gate.restoreQueue
+	// isWarmingUp asks for a first instance although no request waits.
+	isWarmingUp bool
 	// failureCount counts consecutive failed restores.
 	failureCount int
 	// No restore starts before retryAt, for the reason retryCode.
@@ -56,7 +58,7 @@ func (g *Gate) updatePool(pool *pool, now time.Duration) {
 	if revision := service.findRevision(pool.revision.Number); revision != nil {
 		pool.revision = *revision
 	} else {
-		pool.revision.Weight, pool.isRemoved = 0, true
+		pool.revision.Weight, pool.isRemoved, pool.isWarmingUp = 0, true, false
 		g.rejectAll(&pool.waiters, failure.ServiceNotFound, now)
 	}
 	g.assignWaiters(pool, false, now)

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/failure"
@@ -15,6 +16,29 @@ const (
 	// capacityRetryInterval is the delay after a restore that found no memory.
 	capacityRetryInterval = 100 * time.Millisecond
 )
+
+// WarmUp starts one instance of each revision that has traffic and no instance.
+// It returns false if the host takes no new work.
+func (g *Gate) WarmUp(service *Service, now time.Duration) bool {
+	canStart := g.CanAdmit(now)
+	for i := range service.Record.Revisions {
+		if revision := &service.Record.Revisions[i]; revision.Weight > 0 && canStart {
+			g.activateService(service)
+			pool := service.getOrCreatePool(revision)
+			pool.isWarmingUp = len(pool.instances) == 0
+			canStart = !pool.isWarmingUp || g.checkRestoreAllowed(pool, now) != failure.NoCapacity
+		}
+	}
+	g.updateService(service, now)
+	return canStart
+}
+
+// IsWarm reports whether a revision that has traffic has a Ready instance.
+func (s *Service) IsWarm() bool {
+	return s.activity != nil && slices.ContainsFunc(s.activity.pools, func(pool *pool) bool {
+		return pool.revision.Weight > 0 && pool.countInstances().ready > 0
+	})
+}
 
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 // After a failure the instance is gone, and RemoveInstance is not needed.
@@ -33,6 +57,9 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 	if code == failure.None {
 		g.setInstanceState(instance, Ready)
 		instance.readyAt, instance.lastUsedAt = now, now
+		if pool.waiters.length == 0 {
+			pool.service.Observer.NoteUsage()
+		}
 		g.assignWaiters(pool, true, now)
 	} else {
 		g.setInstanceState(instance, Stopping)
@@ -81,6 +108,9 @@ func (p *pool) countInstances() (counts instanceCounts) {
 // is single-flight, and afterwards the instances at most double per restore time,
 // so that a burst of short requests drains before it starts instances it does not need.
 func (p *pool) needsRestore(counts instanceCounts) bool {
+	if p.isWarmingUp {
+		return true
+	}
 	concurrency := p.getConcurrency()
 	requiredCount := (p.openCount + concurrency - 1) / concurrency
 	return p.waiters.length > counts.restoring*concurrency &&
@@ -103,7 +133,7 @@ func (g *Gate) checkRestoreAllowed(pool *pool, now time.Duration) failure.Code {
 // planRestore queues a restore for the waiters of pool. If none may start, it
 // rejects the waiters that are better served by another host or by a prompt refusal.
 func (g *Gate) planRestore(pool *pool, now time.Duration) {
-	if pool.waiters.length == 0 {
+	if pool.waiters.length == 0 && !pool.isWarmingUp {
 		return
 	}
 	counts := pool.countInstances()
@@ -116,6 +146,7 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 		return
 	}
 	if counts == (instanceCounts{}) {
+		pool.isWarmingUp = false
 		g.rejectAll(&pool.waiters, code, now)
 		return
 	}
@@ -143,6 +174,7 @@ func (g *Gate) startRestores(now time.Duration) {
 			g.timers.ScheduleBy(timer, now)
 			continue
 		}
+		pool.isWarmingUp = false
 		g.lastInstance++
 		started := &instance{id: g.lastInstance, pool: pool, startedAt: now}
 		g.instances[started.id] = started

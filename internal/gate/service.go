@@ -11,7 +11,7 @@ import (
 
 // Observer connects a service to the cap escrow. Its methods must not change the gate.
 type Observer interface {
-	// NoteUsage reports that a request waits for a slot or that a slot can be returned.
+	// NoteUsage reports that a request waits for a slot, that a slot can be returned or that a warm-up has ended.
 	NoteUsage()
 	// NoteGrowth reports that the service has had many requests or needs a further instance.
 	NoteGrowth(now time.Duration)
@@ -91,7 +91,7 @@ func (g *Gate) updateService(service *Service, now time.Duration) {
 		g.updateSlotQueue(service, now)
 		activity.pools = slices.DeleteFunc(activity.pools, func(pool *pool) bool {
 			g.updatePool(pool, now)
-			return len(pool.instances) == 0 && pool.openCount == 0 && pool.failureCount == 0
+			return len(pool.instances) == 0 && pool.openCount == 0 && pool.failureCount == 0 && !pool.isWarmingUp
 		})
 		// A pool that rejects its waiters frees slots for queued requests.
 		if activity.slotQueue.length == 0 || activity.openCount >= service.grant.Slots {

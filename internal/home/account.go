@@ -19,6 +19,8 @@ type account struct {
 	spreadReserve int
 	probe         probePhase
 	hasVerdict    bool
+	// isWarming means that the holder joins the spread once it is warm, and needsWarmUp that the next grant asks for that.
+	isWarming, needsWarmUp bool
 }
 
 func (a *account) isAcknowledged() bool { return a.report.GrantSequence >= a.grant.Sequence }
@@ -59,6 +61,9 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 	}
 	report.Service = s.Record.Key // Shares the key's memory.
 	account.report, account.reportSequence, account.offeredSlots = report, sequence, 0
+	if account.isWarming && report.IsWarm {
+		s.updateSpread(s.ledger.scaler.hostCount, now)
+	}
 	s.NoteUsage()
 }
 
@@ -93,15 +98,15 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 	// Before the first grant of this ballot, the holder has the reserve that an earlier home set.
 	isReserveStale := reserve != account.grant.Reserve || account.grant.Sequence == 0 && account.report.Slots > 0
 	needsGrant := isReserveStale || account.offeredSlots > 0 || account.probe == probeRequested || account.hasVerdict ||
-		!slices.Equal(spread, account.grant.Spread)
+		account.needsWarmUp || !slices.Equal(spread, account.grant.Spread)
 	if needsGrant && account.isAcknowledged() {
 		escrow.lastSequence++
 		account.grant = Grant{
 			Service: s.Record.Key, Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion,
 			Slots: account.offeredSlots, Reserve: reserve, Spread: spread,
-			IsSaturated: account.hasVerdict, IsProbe: account.probe == probeRequested,
+			IsSaturated: account.hasVerdict, IsProbe: account.probe == probeRequested, IsWarmUp: account.needsWarmUp,
 		}
-		account.offeredSlots, account.hasVerdict = 0, false
+		account.offeredSlots, account.hasVerdict, account.needsWarmUp = 0, false, false
 		if account.grant.IsProbe {
 			account.probe = probeSent
 		}

@@ -45,6 +45,9 @@ func (s *service) applyGrant(grant Grant, now time.Duration) {
 		slots = max(slots, grant.Slots)
 	}
 	hostGate.SetGrant(&s.Service, gate.Grant{Slots: slots, Reserve: grant.Reserve, Spread: grant.Spread}, now)
+	if grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now) {
+		s.hasOverflowed = true
+	}
 	if grant.IsSaturated {
 		hostGate.ConfirmSaturation(&s.Service, now)
 	}
@@ -62,7 +65,7 @@ func (s *shard) buildReport(service *service, now time.Duration) Report {
 		Service: service.Record.Key, GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
 		Slots: service.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
 		NeedsVerdict: usage.NeedsVerdict, AdmissionCount: usage.AdmissionCount,
-		MinimumDemand: service.minimumDemand, HasOverflowed: service.hasOverflowed,
+		MinimumDemand: service.minimumDemand, HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
 	}
 	service.hasOverflowed = false
 	return report

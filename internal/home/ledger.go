@@ -133,6 +133,6 @@ func (s *service) balanceLedger(now time.Duration) {
 	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
 		s.sendGrant(account, s.computeReserve(account, budget), now)
 		account.link.lastUsedAt = now
-		return account.isSettled() && account.grant.Reserve == 0 && account.grant.Spread == nil && account.probe == probeNone
+		return account.isSettled() && account.grant.Reserve == 0 && account.grant.Spread == nil && account.probe == probeNone && !account.isWarming
 	})
 }

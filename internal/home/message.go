@@ -69,6 +69,8 @@ type Grant struct {
 	// IsSaturated is the verdict on the previous probe, and IsProbe requests the next.
 	IsSaturated bool `json:"saturated,omitempty"`
 	IsProbe     bool `json:"probe,omitempty"`
+	// IsWarmUp asks the holder to start an instance before routers are told about it.
+	IsWarmUp bool `json:"warm_up,omitempty"`
 }
 
 // Report is a holder's state for one service. Until it applies a later Grant,
@@ -88,6 +90,8 @@ type Report struct {
 	MinimumDemand int `json:"minimum_demand,omitempty"`
 	// HasOverflowed means that the holder redirected a request since its previous report.
 	HasOverflowed bool `json:"overflowed,omitempty"`
+	// IsWarm means that the holder has a ready instance.
+	IsWarm bool `json:"warm,omitempty"`
 }
 
 type messageBatch struct {

@@ -152,9 +152,8 @@ func (s *service) computeNeededHosts() int {
 	return neededCount
 }
 
-// updateSpread selects the spread's hosts, replicas first, and divides the spare
-// slots among them. It keeps preparedCount hosts ready, so that a spread that is
-// about to grow does not wait for the store.
+// updateSpread selects the spread's hosts, replicas first. It keeps preparedCount
+// hosts listed, so that a spread that is about to grow does not wait for the store.
 func (s *service) updateSpread(preparedCount int, now time.Duration) {
 	scaler, shard, escrow := s.ledger.scaler, s.shard, s.shard.escrow
 	var names []string
@@ -174,23 +173,36 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 	}
 	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
 
-	names = names[:min(len(names), scaler.hostCount)]
-	if len(names) == 0 || len(names) == 1 && names[0] == escrow.name {
+	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
+}
+
+// assignSpread divides the spare slots among the selected hosts, and announces
+// those that are warm. A host that must first download the snapshot would
+// otherwise collect waiting requests until they filled the cap.
+func (s *service) assignSpread(selected []string, now time.Duration) {
+	scaler := s.ledger.scaler
+	for _, account := range s.ledger.accounts {
+		account.spreadReserve, account.isWarming, account.needsWarmUp = 0, false, false
+	}
+	budget, _ := s.computeBudget()
+	spareSlots := max(0, budget-budget/standingGrantDivisor-s.sumDemand())
+	var names []string
+	for _, name := range selected {
+		if link := s.shard.findLink(name); link != nil {
+			account := s.ledger.getOrCreateAccount(link)
+			if !account.report.IsWarm && !slices.Contains(scaler.spread, name) {
+				account.isWarming, account.needsWarmUp = true, true
+				continue
+			}
+			account.spreadReserve = account.report.OpenCount + spareSlots/len(selected)
+		}
+		names = append(names, name)
+	}
+	if len(names) == 1 && names[0] == s.shard.escrow.name {
 		names = nil
 	}
 	if !slices.Equal(names, scaler.spread) {
 		scaler.spread = names
-	}
-	for _, account := range s.ledger.accounts {
-		account.spreadReserve = 0
-	}
-	budget, _ := s.computeBudget()
-	spareSlots := max(0, budget-budget/standingGrantDivisor-s.sumDemand())
-	for _, name := range names {
-		if link := shard.findLink(name); link != nil {
-			account := s.ledger.getOrCreateAccount(link)
-			account.spreadReserve = account.report.OpenCount + spareSlots/len(names)
-		}
 	}
 	s.NoteUsage()
 }

@@ -22,6 +22,8 @@ type host struct {
 	// restoreFailureProbability and isFull are faults of the machine, so they outlive a process.
 	restoreFailureProbability float64
 	isFull                    bool
+	// downloadDelay is added to each restore.
+	downloadDelay time.Duration
 	// A retired machine has a successor with its name. A decommissioned one never starts again.
 	isRetired, isDecommissioned bool
 }

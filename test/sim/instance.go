@@ -40,7 +40,7 @@ func (h *host) restoreInstance(action gate.InstanceAction) {
 	restored := &instance{InstanceAction: action}
 	h.instances = append(h.instances, restored)
 	c.checkInstanceCount(h, restored)
-	delay, code := c.drawDuration(20*time.Millisecond), failure.None
+	delay, code := h.downloadDelay+c.drawDuration(20*time.Millisecond), failure.None
 	switch {
 	case h.isFull:
 		code = failure.NoCapacity

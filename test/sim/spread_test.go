@@ -41,6 +41,20 @@ func TestHotServiceSpreadsWithinOneSecondAndReturnsHome(t *testing.T) {
 	require.Equal(t, map[string]int{s.home.name: 100}, countByHost(requests[1400:]))
 }
 
+func TestHostJoinsSpreadOnlyAfterItsDownload(t *testing.T) {
+	s := startScript(t, newSettings(1000))
+	s.isFaultFree = true
+	for _, h := range s.hosts {
+		if !s.store.current.shards[0].hasMember(h.name) {
+			h.downloadDelay = 1500 * time.Millisecond
+		}
+	}
+	requests := s.runOpenLoop(30_000, 100*time.Microsecond, 10*time.Millisecond)
+	s.waitForResults()
+	require.EqualValues(t, len(requests), s.statistics[SuccessCount])
+	require.Len(t, countByHost(requests[29_000:]), 4)
+}
+
 func TestSpreadServiceReachesItsCap(t *testing.T) {
 	s := startScript(t, newSettings(200))
 	s.isFaultFree = true
