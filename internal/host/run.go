@@ -17,7 +17,6 @@ import (
 	"cirrus.example/cirrus/internal/driver/process"
 	"cirrus.example/cirrus/internal/hostcore"
 	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/seal"
 )
 
@@ -43,7 +42,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	h := &host{
 		config:      config,
 		metrics:     prometheus.NewRegistry(),
-		controllers: clusterclient.New(node.NewRPCClient(config.Identity, pki.RoleController, ""), config.Controllers),
+		controllers: clusterclient.NewForNode(config.Config),
 	}
 	if h.clusterListener, err = net.Listen("tcp", config.ClusterListen); err != nil {
 		return fmt.Errorf("--cluster-listen: %w", err)
