@@ -22,6 +22,7 @@ import (
 func init() {
 	registerCommand(newBackupCommand)
 	registerCommand(newRestoreCommand)
+	registerCommand(newRecoverCommand)
 }
 
 func newBackupCommand() *cobra.Command {
@@ -91,5 +92,24 @@ func newRestoreCommand() *cobra.Command {
 		},
 	}
 	target.addFlags(command)
+	return command
+}
+
+func newRecoverCommand() *cobra.Command {
+	var dataDir string
+	command := &cobra.Command{
+		Use:   "recover --data-dir DIR",
+		Short: "Make a stopped controller the only one, after a majority of the controllers is lost for good",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := controller.RecoverCluster(command.Context(), dataDir); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "This controller is now the only one. Start it and join new controllers. Never start the lost ones again.")
+			return err
+		},
+	}
+	command.Flags().StringVar(&dataDir, "data-dir", "", "data directory of the surviving controller")
+	command.MarkFlagsOneRequired("data-dir")
 	return command
 }

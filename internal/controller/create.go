@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"cirrus.example/cirrus/internal/controller/backup"
@@ -10,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 )
 
@@ -25,13 +27,28 @@ func RestoreCluster(ctx context.Context, dataDir, name string, archive io.Reader
 	return createFirstController(ctx, dataDir, name, func(s *store.Store) error { return backup.Restore(ctx, archive, s, dataDir) })
 }
 
+// RecoverCluster makes a stopped controller the only member of its store, after a
+// majority of the controllers is lost for good.
+func RecoverCluster(ctx context.Context, dataDir string) (err error) {
+	config := node.Config{DataDir: dataDir}
+	unlock, err := config.Open(pki.RoleController)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, unlock()) }()
+	if !quorum.HasLog(dataDir) {
+		return fmt.Errorf("--data-dir %s has no store; use another controller's directory, or cirrus restore", dataDir)
+	}
+	return updateStandaloneStore(ctx, dataDir, config.Name, func(s *store.Store) error { return s.ReplaceClusterID(ctx) })
+}
+
 // createFirstController writes the node's key pair last, so an interrupted run leaves a directory that cannot start.
 func createFirstController(ctx context.Context, dataDir, name string, fill func(*store.Store) error) error {
 	if err := naming.ValidateName("--name", name); err != nil {
 		return err
 	}
 	return credentials.CreateDataDirectory(dataDir, func() error {
-		if err := fillNewStore(ctx, dataDir, name, fill); err != nil {
+		if err := updateStandaloneStore(ctx, dataDir, name, fill); err != nil {
 			return err
 		}
 		authority, err := pki.LoadAuthority(dataDir)
@@ -42,7 +59,7 @@ func createFirstController(ctx context.Context, dataDir, name string, fill func(
 	})
 }
 
-func fillNewStore(ctx context.Context, dataDir, name string, fill func(*store.Store) error) error {
+func updateStandaloneStore(ctx context.Context, dataDir, name string, fill func(*store.Store) error) error {
 	server, err := quorum.StartStandalone(ctx, dataDir, name)
 	if err != nil {
 		return err

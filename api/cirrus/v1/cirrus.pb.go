@@ -493,13 +493,12 @@ func (x *Warmup) GetRequests() []*WarmupRequest {
 	return nil
 }
 
+// WarmupRequest is a GET that is sent after readiness and before the snapshot.
 type WarmupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Default: GET.
-	Method string `protobuf:"bytes,1,opt,name=method,proto3" json:"method,omitempty"`
-	Path   string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// Default: 1.
-	Count         int32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	Count         int32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -532,13 +531,6 @@ func (x *WarmupRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WarmupRequest.ProtoReflect.Descriptor instead.
 func (*WarmupRequest) Descriptor() ([]byte, []int) {
 	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *WarmupRequest) GetMethod() string {
-	if x != nil {
-		return x.Method
-	}
-	return ""
 }
 
 func (x *WarmupRequest) GetPath() string {
@@ -2770,11 +2762,10 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x13_after_restore_pathB\v\n" +
 	"\t_protocol\">\n" +
 	"\x06Warmup\x124\n" +
-	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"Q\n" +
-	"\rWarmupRequest\x12\x16\n" +
-	"\x06method\x18\x01 \x01(\tR\x06method\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x05R\x05count\"\x86\x04\n" +
+	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
+	"\rWarmupRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\x86\x04\n" +
 	"\rDeployRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +

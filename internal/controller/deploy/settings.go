@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
 	"time"
@@ -54,7 +53,6 @@ func overrideSettings(settings, overrides *cirrusv1.Settings) {
 	}
 	settings.Protocol = new(strings.ToLower(settings.GetProtocol()))
 	for _, request := range settings.Warmup.Requests {
-		request.Method = cmp.Or(strings.ToUpper(request.Method), http.MethodGet)
 		request.Count = cmp.Or(request.Count, 1)
 	}
 }
@@ -121,9 +119,6 @@ func checkPath(parameter, path string) error {
 func checkWarmup(requests []*cirrusv1.WarmupRequest) error {
 	totalCount := 0
 	for _, request := range requests {
-		if request.Method != http.MethodGet {
-			return fmt.Errorf("warmup method %.20q is not supported; use GET", request.Method)
-		}
 		if err := errors.Join(checkPath("warmup path", request.Path), checkRange("warmup count", request.Count, 1, maxWarmupCount)); err != nil {
 			return err
 		}

@@ -4,15 +4,33 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"sync"
 
 	"connectrpc.com/connect"
 	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/semaphore"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 )
+
+const maxProjectUploadCount = 32
+
+// limitUploads bounds the request bodies that one project's tokens have in memory. Further uploads wait unread.
+func limitUploads(handler http.Handler) http.Handler {
+	var semaphores sync.Map
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		value, _ := semaphores.LoadOrStore(access.GetPrincipal(r.Context()).Project, semaphore.NewWeighted(maxProjectUploadCount))
+		if uploads := value.(*semaphore.Weighted); uploads.Acquire(r.Context(), 1) == nil {
+			defer uploads.Release(1)
+			handler.ServeHTTP(w, r)
+		} else {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	})
+}
 
 // FindMissingBlobs returns the blobs that the caller must upload.
 func (s *Server) FindMissingBlobs(ctx context.Context, request *cirrusv1.FindMissingBlobsRequest) (*cirrusv1.FindMissingBlobsResponse, error) {

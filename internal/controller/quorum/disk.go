@@ -37,17 +37,21 @@ func getDiscardedDirectory(dataDir string) string {
 	return filepath.Join(dataDir, "store-discarded")
 }
 
-// HasStore reports whether dataDir has, or once had, a store.
-func HasStore(dataDir string) bool {
+// HasLog reports whether dataDir has a store.
+func HasLog(dataDir string) bool {
+	return wal.Exist(getLogDirectory(dataDir))
+}
+
+func hasEverHadStore(dataDir string) bool {
 	_, err := os.Stat(getDiscardedDirectory(dataDir))
-	return err == nil || wal.Exist(getLogDirectory(dataDir))
+	return err == nil || HasLog(dataDir)
 }
 
 // checkDisk reports whether the member can resume from its disk. Raft assumes that
 // a voter never forgets an entry that it acknowledged, so a disk that is behind
 // what the peers saw on it is set aside.
 func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
-	if !wal.Exist(getLogDirectory(m.config.DataDir)) {
+	if !HasLog(m.config.DataDir) {
 		return false, nil
 	}
 	position, defect := readLogPosition(m.config.DataDir)

@@ -15,6 +15,7 @@ import (
 
 	"connectrpc.com/connect"
 	"go.etcd.io/raft/v3"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -29,6 +30,7 @@ const (
 	peerStateVersion = 1
 	pollInterval     = 500 * time.Millisecond
 	pollTimeout      = time.Second
+	reclaimInterval  = time.Minute
 )
 
 // PeerStatus is the answer of the controller at Address.
@@ -62,7 +64,13 @@ func loadPeerState(dataDir string) *controllerv1.PeerState {
 func (m *Member) Run(ctx context.Context) error {
 	var saved *controllerv1.PeerState
 	var statuses map[string]*PeerStatus
+	reclamation := rate.Sometimes{Interval: reclaimInterval}
 	for {
+		reclamation.Do(func() {
+			if err := m.server.Load().reclaimSpace(ctx); err != nil {
+				slog.Error("cannot reclaim space in the full store", "error", err)
+			}
+		})
 		if state := m.mergeState(statuses); !proto.Equal(state, saved) {
 			data, err := protojson.Marshal(state)
 			if err = errors.Join(err, atomicfile.Write(getPeerStatePath(m.config.DataDir), data, 0o600)); err != nil {
@@ -112,7 +120,7 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 		Machine:  m.config.Machine,
 		Zone:     m.config.Zone,
 		Version:  version.Get(),
-		HasStore: HasStore(m.config.DataDir),
+		HasStore: hasEverHadStore(m.config.DataDir),
 	}
 	if server := m.server.Load(); server != nil && server.isReady() && server.IsLeader() {
 		status.IsLeader = !request.Msg.ConfirmLeadership || server.confirmQuorum(ctx) == nil

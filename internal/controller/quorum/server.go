@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
@@ -77,10 +79,15 @@ func startServer(config *embed.Config) (*Server, error) {
 	return &Server{Client: v3client.New(etcd.Server), etcd: etcd, isNewStore: isNewStore}, nil
 }
 
-// StartStandalone creates a store in dataDir whose only member is name, and serves it without a listener.
+// StartStandalone serves the store in dataDir without a listener, with name as its only
+// member. It creates the store if there is none, and removes all other members from an existing one.
 func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error) {
-	// Member.Start corrects the address.
-	server, err := startServer(newEtcdConfig(dataDir, name, "127.0.0.1:0"))
+	if err := os.RemoveAll(getPeerStatePath(dataDir)); err != nil {
+		return nil, err
+	}
+	config := newEtcdConfig(dataDir, name, "127.0.0.1:0") // Member.Start corrects the address.
+	config.ForceNewCluster = HasLog(dataDir)
+	server, err := startServer(config)
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +141,28 @@ func (s *Server) IsLeader() bool {
 func (s *Server) IsLearner() bool {
 	self := s.etcd.Server.Cluster().Member(s.etcd.Server.MemberID())
 	return self == nil || self.IsLearner
+}
+
+// reclaimSpace ends a no-space alarm, which otherwise blocks writes for good. An
+// operator could not end it, since there is no client port.
+func (s *Server) reclaimSpace(ctx context.Context) error {
+	etcd := s.etcd.Server
+	for _, alarm := range etcd.Alarms() {
+		if alarm.Alarm != etcdserverpb.AlarmType_NOSPACE {
+			continue
+		}
+		if _, err := s.Client.Compact(ctx, etcd.KV().Rev(), clientv3.WithCompactPhysical()); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+			return err
+		}
+		if err := etcd.Defragment(); err != nil {
+			return err
+		}
+		// A member that is still too large raises the alarm again with the next write.
+		if _, err := s.Client.AlarmDisarm(ctx, (*clientv3.AlarmMember)(alarm)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close transfers the leadership, if the member has it, and stops the member.

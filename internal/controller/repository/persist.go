@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/node"
 )
 
 // Persist makes an uploaded artifact durable. It writes the artifact's record before
@@ -182,6 +183,9 @@ func (r *Repository) requestCopy(ctx context.Context, voter *controllerv1.Member
 
 // CopyArtifact implements controllerv1connect.RepositoryServiceHandler.
 func (r *Repository) CopyArtifact(ctx context.Context, request *connect.Request[controllerv1.CopyArtifactRequest]) (*connect.Response[controllerv1.CopyArtifactResponse], error) {
+	// The caller has every blob.
+	isCaller := func(member *controllerv1.Member) bool { return member.Name == node.GetCaller(ctx).Name }
+	r.preferredPeer.Store(int64(max(0, slices.IndexFunc(r.config.ListMembers(), isCaller))))
 	blobs, _, err := r.ListBlobs(ctx, request.Msg.Project, request.Msg.Digest)
 	if err == nil {
 		err = r.copyToDisk(ctx, request.Msg.Project, blobs)

@@ -31,6 +31,19 @@ func (s *Store) CreateCluster(ctx context.Context, domain string, shardCount uin
 	return nil
 }
 
+// ReplaceClusterID makes every node restart, because the store may lack revisions that nodes have seen.
+func (s *Store) ReplaceClusterID(ctx context.Context) error {
+	record := proto.CloneOf(s.Cluster.Get(SingletonKey))
+	if record == nil {
+		return errors.New("the store has no cluster record")
+	}
+	record.ClusterId = rand.Text()
+	txn := s.Begin()
+	s.Cluster.Put(txn, SingletonKey, record)
+	_, err := txn.Commit(ctx)
+	return err
+}
+
 // ValidateCluster checks the parameters of a new cluster.
 func ValidateCluster(domain string, shardCount uint32) error {
 	if ascii, err := idna.Registration.ToASCII(domain); err != nil || ascii != domain || strings.HasSuffix(domain, ".") {
