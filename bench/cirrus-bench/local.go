@@ -44,8 +44,10 @@ func (l *localRun) wrap(command *cobra.Command, run func(ctx context.Context, ar
 
 func (l *localRun) getTestApp() string { return filepath.Join(l.directory, "app", "testapp") }
 
+func (l *localRun) getClusterDirectory() string { return filepath.Join(l.directory, "cluster") }
+
 func (l *localRun) startCirrus(ctx context.Context) (*target.Target, error) {
-	directory := filepath.Join(l.directory, "cluster")
+	directory := l.getClusterDirectory()
 	if err := os.RemoveAll(directory); err != nil {
 		return nil, err
 	}

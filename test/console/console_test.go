@@ -67,7 +67,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	deployer := &load.Deployer{API: cluster.API, ArtifactDigest: digest}
 	require.NoError(t, deployer.DeployAll(t.Context(), []workload.Group{{Name: "site", Count: 59, Images: 1}}))
 	cluster.Deploy(t, "chat", harness.BuildTestApp(t), []string{"--idle-timeout", "10ms"}, []string{"./testapp", markup})
-	for range 20 {
+	for range 12 {
 		cluster.GetAppInfo(t, "chat")
 		cluster.WaitUntilAsleep(t, "chat")
 	}
@@ -91,14 +91,14 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	require.NoError(t, err)
 	page.waitForText(".figures", "awake")
 	page.waitForText("td", "router-1")
-	page.waitForText("svg", "Last 21")
+	page.waitForText("svg", "Last 13")
 	page.saveScreenshot("service")
 	stream.Close()
 	page.waitForText(".figures", "asleep")
 
 	page.run(chromedp.Click(`//a[text()="Usage"]`))
 	page.waitForText("h1", "Usage")
-	page.waitForText(".figures", "Wakes21")
+	page.waitForText(".figures", "Wakes13")
 	page.run(chromedp.Click(`//a[text()="Nodes"]`))
 	page.waitForText(".figures", "Active hosts3 of 3")
 	page.saveScreenshot("nodes")

@@ -69,7 +69,7 @@ async function showRoute() {
   const isAdmin = identity.scope === "admin";
   navigation.replaceChildren(
     ...["Services", "Usage", ...(isAdmin ? ["Nodes"] : [])].map((title) => createElement("a", { href: `#/${title.toLowerCase()}` }, title)),
-    createElement("span", { class: "muted" }, identity.project ?? "admin"),
+    createElement("span", { class: "muted" }, identity.project || "admin"),
     createButton("Sign out", showSignIn),
   );
   const content = createElement("div");
