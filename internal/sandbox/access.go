@@ -20,8 +20,8 @@ const (
 
 // namespaceAccess performs the operations on a slot that need CAP_SYS_ADMIN.
 type namespaceAccess interface {
-	// openSocket returns a stream socket of the slot's network namespace.
-	openSocket(s *slot, family int) (int, error)
+	// openSocket returns a stream socket of the network namespace of member.
+	openSocket(member pidfd, family int) (int, error)
 	// openLayer returns a detached, read-only mount of a host directory, in
 	// which the host's files belong to the slot's user.
 	openLayer(s *slot, directory string) (int, error)
@@ -34,14 +34,14 @@ var openHostNetwork = sync.OnceValues(func() (int, error) {
 	return unix.Open("/proc/thread-self/ns/net", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 })
 
-func (directAccess) openSocket(s *slot, family int) (int, error) {
+func (directAccess) openSocket(member pidfd, family int) (int, error) {
 	hostNetwork, err := openHostNetwork()
 	if err != nil {
 		return -1, fmt.Errorf("open the host's network namespace: %w", err)
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if err := unix.Setns(int(s.process), unix.CLONE_NEWNET); err != nil {
+	if err := unix.Setns(int(member), unix.CLONE_NEWNET); err != nil {
 		return -1, fmt.Errorf("enter the sandbox's network namespace: %w", err)
 	}
 	socket, err := unix.Socket(family, streamSocketType, 0)
@@ -53,7 +53,7 @@ func (directAccess) openSocket(s *slot, family int) (int, error) {
 }
 
 func (directAccess) openLayer(s *slot, directory string) (int, error) {
-	users, err := unix.Open(s.procDirectory+"/ns/user", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	users, err := unix.Open(s.formatProcPath("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return -1, fmt.Errorf("open the sandbox's user namespace: %w", err)
 	}
@@ -76,7 +76,7 @@ type delegatedAccess struct {
 	supervisor *supervisor
 }
 
-func (a delegatedAccess) openSocket(s *slot, family int) (int, error) {
+func (a delegatedAccess) openSocket(member pidfd, family int) (int, error) {
 	program := stub.NewProgram()
 	socket, done := program.Buffer(4), program.NewLabel()
 	program.Store(socket, program.Try("enter the network namespace", unix.SYS_SETNS, stub.Received(0), unix.CLONE_NEWNET))
@@ -84,7 +84,7 @@ func (a delegatedAccess) openSocket(s *slot, family int) (int, error) {
 	program.JumpIfNotEqual(socket.Load(), 0, done)
 	program.Store(socket, program.Try("create a socket", unix.SYS_SOCKET, family, streamSocketType, 0))
 	program.Bind(done)
-	return a.supervisor.openInWatchdog(program, socket.Load(), nil, int(s.process))
+	return a.supervisor.openInWatchdog(program, socket.Load(), nil, int(member))
 }
 
 func (a delegatedAccess) openLayer(_ *slot, directory string) (int, error) {

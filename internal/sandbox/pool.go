@@ -14,7 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/sandbox/egress"
 	"cirrus.example/cirrus/internal/sandbox/rootfs"
-	"cirrus.example/cirrus/internal/snapshot/restore"
 )
 
 // ErrPoolClosed is returned by a pool after Close.
@@ -32,6 +31,8 @@ type Config struct {
 	Proxy        *egress.Proxy // nil: no outbound traffic
 	// DefaultLimits are set ahead of time, so that most wakes write no cgroup file.
 	DefaultLimits cgroup.Limits
+	// DescriptorLimit is the host's RLIMIT_NOFILE.
+	DescriptorLimit int
 	// SurplusTimeout is how long a sandbox beyond the reserve stays in the pool.
 	SurplusTimeout time.Duration
 	// CanGrowReserve reports whether the machine has room for a sandbox that
@@ -45,9 +46,12 @@ type Pool struct {
 	config     Config
 	supervisor *supervisor
 	access     namespaceAccess
-	context    context.Context // cancelled, under mutex, by Close
-	cancel     context.CancelFunc
-	slots      sync.WaitGroup // counts each slot from before its creation until its destruction
+	// The kernel allocates the lowest free descriptor, so one above
+	// scarceDescriptor shows that the host is near its limit.
+	scarceDescriptor int
+	context          context.Context // cancelled, under mutex, by Close
+	cancel           context.CancelFunc
+	slots            sync.WaitGroup // counts each slot from before its creation until its destruction
 
 	mutex         sync.Mutex
 	idle          []idleSandbox // oldest first; empty if there are waiters
@@ -55,6 +59,7 @@ type Pool struct {
 	creatingCount int
 	drainedSlots  []*slot // waiting for a recycler
 	recyclerCount int
+	pressureTime  time.Time // when descriptors were last scarce
 	reserveCount  int
 	shrinkTimer   *time.Timer // nil unless there is a surplus
 }
@@ -76,7 +81,7 @@ func NewPool(config Config) (*Pool, error) {
 	if err != nil {
 		return nil, addRemedy(err)
 	}
-	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}}
+	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {
 		p.access = directAccess{}
@@ -114,23 +119,21 @@ func (p *Pool) Acquire(ctx context.Context, limits cgroup.Limits) (*Sandbox, err
 	if err != nil {
 		return nil, err
 	}
-	if !sandbox.process.waitForExit(0) && sandbox.setLimits(limits) == nil {
+	if sandbox.activate(limits) == nil {
 		return sandbox, nil
 	}
 	// The sandbox was killed while idle, or earlier tenants' page cache keeps its
 	// cgroup above the new limit.
 	p.destroySandbox(sandbox)
-	return p.createWithLimits(limits, p.prepareSandbox)
+	return p.createWithLimits(limits, useForRestore)
 }
 
 // CreateBootSandbox returns a new sandbox for MountApp and Boot.
 func (p *Pool) CreateBootSandbox(limits cgroup.Limits) (*Sandbox, error) {
-	return p.createWithLimits(limits, p.forkSandbox)
+	return p.createWithLimits(limits, useForBoot)
 }
 
-type sandboxFactory func(context.Context, *slot) (*Sandbox, error)
-
-func (p *Pool) createWithLimits(limits cgroup.Limits, factory sandboxFactory) (*Sandbox, error) {
+func (p *Pool) createWithLimits(limits cgroup.Limits, use sandboxUse) (*Sandbox, error) {
 	p.mutex.Lock()
 	if p.context.Err() != nil {
 		p.mutex.Unlock()
@@ -138,11 +141,11 @@ func (p *Pool) createWithLimits(limits cgroup.Limits, factory sandboxFactory) (*
 	}
 	p.slots.Add(1)
 	p.mutex.Unlock()
-	sandbox, err := p.createSandbox(factory)
+	sandbox, err := p.createSandbox(use)
 	if err != nil {
 		return nil, err
 	}
-	if err := sandbox.setLimits(limits); err != nil {
+	if err := sandbox.activate(limits); err != nil {
 		p.destroySandbox(sandbox)
 		return nil, err
 	}
@@ -150,34 +153,21 @@ func (p *Pool) createWithLimits(limits cgroup.Limits, factory sandboxFactory) (*
 }
 
 // createSandbox creates a sandbox in a new slot, which p.slots already counts.
-func (p *Pool) createSandbox(factory sandboxFactory) (*Sandbox, error) {
+func (p *Pool) createSandbox(use sandboxUse) (*Sandbox, error) {
 	s, err := p.createSlot(p.context)
 	if err != nil {
 		p.slots.Done()
 		return nil, err
 	}
-	sandbox, err := factory(p.context, s)
+	sandbox, err := p.forkSandbox(p.context, s, use)
 	if err != nil {
 		p.destroySlot(s)
 	}
 	return sandbox, err
 }
 
-func (p *Pool) prepareSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
-	sandbox, err := p.forkSandbox(ctx, s)
-	if err != nil {
-		return nil, err
-	}
-	if sandbox.target, err = restore.Prepare(ctx, sandbox.channel); err != nil {
-		sandbox.kill()
-		sandbox.close()
-		return nil, err
-	}
-	return sandbox, nil
-}
-
+// destroySandbox frees an unused sandbox, whose init exits when its channel closes.
 func (p *Pool) destroySandbox(sandbox *Sandbox) {
-	sandbox.kill()
 	sandbox.close()
 	p.destroySlot(sandbox.slot)
 }

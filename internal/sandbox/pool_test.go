@@ -4,6 +4,7 @@ package sandbox
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,12 +23,13 @@ import (
 func buildConfig(t *testing.T) Config {
 	directory := t.TempDir()
 	config := Config{
-		RootDirectory:  filepath.Join(directory, "root"),
-		IdentityPath:   filepath.Join(directory, "supervisor"),
-		IsPrivileged:   IsPrivileged(),
-		SurplusTimeout: 20 * time.Millisecond,
-		CanGrowReserve: func() bool { return true },
-		Logger:         slog.Default(),
+		RootDirectory:   filepath.Join(directory, "root"),
+		IdentityPath:    filepath.Join(directory, "supervisor"),
+		IsPrivileged:    IsPrivileged(),
+		DescriptorLimit: 1024,
+		SurplusTimeout:  20 * time.Millisecond,
+		CanGrowReserve:  func() bool { return true },
+		Logger:          slog.Default(),
 	}
 	var err error
 	config.BindPaths, err = rootfs.Build(config.RootDirectory, nil)
@@ -75,6 +77,22 @@ func TestPoolGrowsWithDemandAndShrinksToReserve(t *testing.T) {
 	require.Zero(t, pool.CountIdle())
 }
 
+func TestReserveYieldsToDescriptorPressure(t *testing.T) {
+	config := buildConfig(t)
+	config.DescriptorLimit, config.SurplusTimeout = 0, time.Hour
+	pool, err := NewPool(config)
+	require.NoError(t, err)
+	defer pool.Close()
+	sandbox := acquireSandbox(t, pool)
+	defer sandbox.Discard()
+	pool.SetReserve(5)
+	require.Eventually(t, func() bool { return pool.CountIdle() >= 5 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool {
+		socket, err := sandbox.openSocket(unix.AF_INET)
+		return err == nil && unix.Close(socket) == nil && pool.CountIdle() == 0
+	}, time.Minute, time.Millisecond)
+}
+
 func TestCancelledAcquireLosesNoSandbox(t *testing.T) {
 	pool := startPool(t)
 	for index := range 100 {
@@ -92,7 +110,7 @@ func TestCancelledAcquireLosesNoSandbox(t *testing.T) {
 func TestSlotWithOpenSocketIsNotReused(t *testing.T) {
 	pool := startPool(t)
 	sandbox := acquireSandbox(t, pool)
-	socket, err := pool.access.openSocket(sandbox.slot, unix.AF_INET)
+	socket, err := sandbox.openSocket(unix.AF_INET)
 	require.NoError(t, err)
 	sandbox.kill()
 	sandbox.close()
@@ -104,8 +122,12 @@ func TestSlotWithOpenSocketIsNotReused(t *testing.T) {
 
 func TestAcquireSkipsSandboxKilledWhileIdle(t *testing.T) {
 	pool := startPool(t)
-	killed := acquireSandbox(t, pool)
-	killed.process.killAndWait()
+	killed, err := pool.takeSandbox(t.Context())
+	require.NoError(t, err)
+	initPID, err := readProcField(killed.slot.formatProcPath(fmt.Sprintf("task/%d/children", killed.slot.keeperPID)), "")
+	require.NoError(t, err)
+	require.NoError(t, unix.Kill(initPID, unix.SIGKILL))
+	require.ErrorContains(t, killed.Wait(), "SIGKILL")
 	pool.mutex.Lock()
 	pool.putSandboxLocked(killed)
 	pool.mutex.Unlock()

@@ -87,7 +87,7 @@ func (p *Pool) growLocked() {
 	recyclingCount := len(p.drainedSlots) + p.recyclerCount
 	expectedCount := min(len(p.waiters)-recyclingCount, maxConcurrentCreations)
 	isForReserve := expectedCount <= 0
-	if isForReserve && len(p.idle)+recyclingCount-len(p.waiters) < p.reserveCount {
+	if isForReserve && len(p.idle)+recyclingCount-len(p.waiters) < p.reserveCount && time.Since(p.pressureTime) > p.config.SurplusTimeout {
 		expectedCount = 1
 	}
 	for p.creatingCount < expectedCount && p.context.Err() == nil {
@@ -100,7 +100,7 @@ func (p *Pool) growLocked() {
 func (p *Pool) addSlot(isForReserve bool) {
 	var result acquisition
 	if !isForReserve || p.config.CanGrowReserve() {
-		result.sandbox, result.err = p.createSandbox(p.prepareSandbox)
+		result.sandbox, result.err = p.createSandbox(useForRestore)
 	} else {
 		p.slots.Done()
 	}
@@ -133,7 +133,7 @@ func (p *Pool) recycleSlot(exited *Sandbox) {
 		p.drainedSlots = p.drainedSlots[1:]
 		p.recyclerCount++
 		p.mutex.Unlock()
-		sandbox, err := p.prepareSandbox(p.context, next)
+		sandbox, err := p.forkSandbox(p.context, next, useForRestore)
 		if err != nil {
 			p.destroySlot(next)
 		}
@@ -146,6 +146,23 @@ func (p *Pool) recycleSlot(exited *Sandbox) {
 	}
 }
 
+// relieveDescriptorPressure destroys one idle sandbox and pauses the growth of
+// the reserve, which must never be the reason that a request is refused.
+func (p *Pool) relieveDescriptorPressure() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pressureTime = time.Now()
+	if len(p.idle) > 0 {
+		go p.destroySandbox(p.takeOldestLocked())
+	}
+}
+
+func (p *Pool) takeOldestLocked() *Sandbox {
+	sandbox := p.idle[0].sandbox
+	p.idle = slices.Delete(p.idle, 0, 1)
+	return sandbox
+}
+
 func (p *Pool) scheduleShrinkLocked() {
 	if p.shrinkTimer == nil && len(p.idle) > p.reserveCount {
 		p.shrinkTimer = time.AfterFunc(p.config.SurplusTimeout-time.Since(p.idle[0].since), p.destroyOldestSurplus)
@@ -156,8 +173,7 @@ func (p *Pool) destroyOldestSurplus() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.idle) > p.reserveCount && time.Since(p.idle[0].since) >= p.config.SurplusTimeout {
-		sandbox := p.idle[0].sandbox
-		p.idle = slices.Delete(p.idle, 0, 1)
+		sandbox := p.takeOldestLocked()
 		p.mutex.Unlock()
 		p.destroySandbox(sandbox)
 		p.mutex.Lock()

@@ -41,8 +41,15 @@ type Sandbox struct {
 	process   pidfd
 }
 
+type sandboxUse int
+
+const (
+	useForRestore sandboxUse = iota
+	useForBoot
+)
+
 // forkSandbox creates the init process of a new sandbox in s.
-func (p *Pool) forkSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
+func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandbox, error) {
 	s.oomKillCount = s.countOOMKills()
 	channel, err := forkStub(s.keeper, unix.CLONE_NEWPID|unix.CLONE_NEWNS, func(keeper *stub.Program) {
 		// Sandbox.Wait receives this reply.
@@ -54,15 +61,33 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot) (*Sandbox, error) {
 	if err != nil {
 		return nil, err
 	}
-	descriptors, err := channel.Run(ctx, getInitProgram())
-	if err != nil {
-		channel.Close()
-		return nil, explainFirstReply(err)
+	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess}
+	_, err = channel.Run(ctx, getInitProgram())
+	if err = explainFirstReply(err); err == nil && use == useForRestore {
+		sandbox.target, err = restore.Prepare(ctx, channel)
 	}
-	return &Sandbox{
-		pool: p, slot: s, channel: channel, process: pidfd(descriptors[0]),
-		output: os.NewFile(uintptr(descriptors[1]), "app output"),
-	}, nil
+	if err == nil {
+		err = channel.Send(getHandleProgram())
+	}
+	if err != nil {
+		sandbox.close()
+		return nil, err
+	}
+	return sandbox, nil
+}
+
+// receiveHandles completes the program of getHandleProgram. Until then its
+// descriptors wait in the channel, where they do not count against the host's limit.
+func (s *Sandbox) receiveHandles() error {
+	descriptors, err := s.channel.Wait(context.Background())
+	if err != nil {
+		return err
+	}
+	s.process, s.output = pidfd(descriptors[0]), os.NewFile(uintptr(descriptors[1]), "app output")
+	if s.process.waitForExit(0) {
+		return ErrExited // it was killed while idle
+	}
+	return nil
 }
 
 var getInitProgram = sync.OnceValue(func() *stub.Program {
@@ -72,6 +97,11 @@ var getInitProgram = sync.OnceValue(func() *stub.Program {
 	program.Call("create a process group", unix.SYS_SETPGID, 0, 0)
 	addMountProc(program, "/proc")
 	addMountScratch(program)
+	return program
+})
+
+var getHandleProgram = sync.OnceValue(func() *stub.Program {
+	program := stub.NewProgram()
 	// The sandbox's user must own the pipe to reopen it as /dev/stdout.
 	pipe := program.Buffer(8)
 	readEnd, writeEnd := pipe.Load(), pipe.Add(4).Load()
@@ -84,9 +114,10 @@ var getInitProgram = sync.OnceValue(func() *stub.Program {
 	return program
 })
 
-func (s *Sandbox) setLimits(limits cgroup.Limits) error {
-	if s.slot.group == nil {
-		return nil
+// activate makes an idle sandbox usable.
+func (s *Sandbox) activate(limits cgroup.Limits) error {
+	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
+		return err
 	}
 	return s.slot.group.SetLimits(limits)
 }
@@ -108,10 +139,21 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 }
 
 // WaitRestored returns when the app runs, or with the step of the restore that failed.
-func (s *Sandbox) WaitRestored(ctx context.Context) error { return s.target.Wait(ctx) }
+func (s *Sandbox) WaitRestored(ctx context.Context) error {
+	defer s.channel.Close()
+	return s.target.Wait(ctx)
+}
 
 // Output returns the read end of the app's stdout and stderr. Release closes it.
 func (s *Sandbox) Output() *os.File { return s.output }
+
+func (s *Sandbox) openSocket(family int) (int, error) {
+	socket, err := s.pool.access.openSocket(s.process, family)
+	if socket > s.pool.scarceDescriptor || errors.Is(err, unix.EMFILE) {
+		s.pool.relieveDescriptorPressure()
+	}
+	return socket, err
+}
 
 // Connect returns a non-blocking socket whose connection to address, inside the
 // sandbox, is established or in progress.
@@ -128,8 +170,10 @@ func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
 	if s.hasExited {
 		return -1, ErrExited
 	}
-	socket, err := s.pool.access.openSocket(s.slot, family)
-	if err != nil {
+	socket, err := s.openSocket(family)
+	if errors.Is(err, unix.ESRCH) {
+		return -1, ErrExited
+	} else if err != nil {
 		return -1, fmt.Errorf("create a socket in the sandbox: %w", err)
 	}
 	if err := unix.Connect(socket, peer); err != nil && !errors.Is(err, unix.EINPROGRESS) {
@@ -207,6 +251,8 @@ func (s *Sandbox) close() {
 		s.target.Close()
 	}
 	s.channel.Close()
-	s.output.Close()
-	unix.Close(int(s.process))
+	if s.process != noProcess {
+		s.output.Close()
+		unix.Close(int(s.process))
+	}
 }

@@ -29,18 +29,19 @@ const (
 	maxOpenFiles = 65536
 	// socketDrainTimeout bounds the wait for the sockets of an ended sandbox.
 	socketDrainTimeout = time.Second
+	// keeperExitTimeout applies only if a killed keeper's pid has been reused.
+	keeperExitTimeout = 10 * time.Second
 )
 
 // slot is the reusable part of a sandbox. Its keeper process stays inside the
 // slot's namespaces, cgroup and seccomp filter, so a fork inherits them all.
 type slot struct {
-	keeper        *stub.Channel
-	process       pidfd
-	procDirectory string           // the keeper's directory in the host's /proc
-	group         *cgroup.Group    // nil if the host cannot use cgroups
-	endpoint      *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
-	guard         io.Closer
-	oomKillCount  int64 // before the current sandbox
+	keeper       *stub.Channel
+	keeperPID    int              // in the host's namespace; a pidfd would cost a descriptor
+	group        *cgroup.Group    // nil if the host cannot use cgroups
+	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
+	guard        io.Closer
+	oomKillCount int64 // before the current sandbox
 }
 
 func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
@@ -48,13 +49,17 @@ func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &slot{keeper: keeper, process: noProcess}
+	s := &slot{keeper: keeper}
 	for _, step := range []func(context.Context, *Config) error{s.createNamespaces, s.joinCgroup, s.restrictKeeper} {
 		if err := step(ctx, &p.config); err != nil {
 			return nil, errors.Join(err, s.destroy())
 		}
 	}
 	return s, nil
+}
+
+func (s *slot) formatProcPath(name string) string {
+	return "/proc/" + strconv.Itoa(s.keeperPID) + "/" + name
 }
 
 func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
@@ -78,17 +83,19 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	if err != nil {
 		return explainFirstReply(err)
 	}
-	s.process = pidfd(descriptors[0])
-	var sockets []*os.File
-	for _, descriptor := range descriptors[1:] {
-		socket := os.NewFile(uintptr(descriptor), "sandbox socket")
-		defer socket.Close()
-		sockets = append(sockets, socket)
+	var files []*os.File
+	for _, descriptor := range descriptors {
+		file := os.NewFile(uintptr(descriptor), "keeper descriptor")
+		defer file.Close()
+		files = append(files, file)
+	}
+	if s.keeperPID, err = pidfd(descriptors[0]).readPID(); err != nil {
+		return err
 	}
 	if err := egress.EnableLoopback(descriptors[1]); err != nil || config.Proxy == nil {
 		return err
 	}
-	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: sockets[0], Netfilter: sockets[1], TCP: sockets[2], UDP: sockets[3]})
+	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[1], Netfilter: files[2], TCP: files[3], UDP: files[4]})
 	return err
 }
 
@@ -121,15 +128,10 @@ func (s *slot) joinCgroup(ctx context.Context, config *Config) (err error) {
 // restrictKeeper applies the restrictions that every sandbox inherits. The
 // keeper retains its capabilities, which a sandbox drops before the app runs.
 func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
-	pid, err := s.process.readPID()
-	if err != nil {
-		return err
-	}
-	s.procDirectory = "/proc/" + strconv.Itoa(pid)
 	program := stub.NewProgram()
 	if config.IsPrivileged {
-		for _, name := range []string{"/uid_map", "/gid_map"} {
-			if err := os.WriteFile(s.procDirectory+name, fmt.Appendf(nil, "0 %d 1", firstUserID+pid), 0); err != nil {
+		for _, name := range []string{"uid_map", "gid_map"} {
+			if err := os.WriteFile(s.formatProcPath(name), fmt.Appendf(nil, "0 %d 1", firstUserID+s.keeperPID), 0); err != nil {
 				return err
 			}
 		}
@@ -151,7 +153,7 @@ func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
 	if _, err := s.keeper.Run(ctx, program); err != nil {
 		return err
 	}
-	guard, err := restore.Initialize(ctx, s.keeper, pid)
+	guard, err := restore.Initialize(ctx, s.keeper, s.keeperPID)
 	if err == nil {
 		s.guard = guard
 	}
@@ -198,7 +200,7 @@ func (s *slot) waitUntilDrained(ctx context.Context) bool {
 	}
 	deadline := time.Now().Add(socketDrainTimeout)
 	for delay := time.Millisecond; ctx.Err() == nil && time.Now().Before(deadline); delay = min(2*delay, 50*time.Millisecond) {
-		count, err := readProcField(s.procDirectory+"/net/sockstat", "sockets: used")
+		count, err := readProcField(s.formatProcPath("net/sockstat"), "sockets: used")
 		if err != nil {
 			return false
 		}
@@ -220,9 +222,13 @@ func (s *slot) countOOMKills() int64 {
 // destroy frees a slot that has no sandbox. Sockets that the host still holds
 // keep the network namespace, and their unread data, until they are closed.
 func (s *slot) destroy() error {
+	// The keeper exits when its channel closes, and must be gone before its cgroup.
+	keeper, err := unix.PidfdOpen(s.keeperPID, 0)
 	s.keeper.Close()
-	s.process.killAndWait()
-	unix.Close(int(s.process))
+	if err == nil {
+		pidfd(keeper).waitForExit(keeperExitTimeout)
+		unix.Close(keeper)
+	}
 	if s.guard != nil {
 		s.guard.Close()
 	}

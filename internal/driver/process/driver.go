@@ -33,9 +33,9 @@ const (
 	// reservePercent of a host's dormant services can wake at once without
 	// waiting for a sandbox: the share that wakes in the largest expected burst.
 	reservePercent = 7
-	// descriptorsPerReserved is the descriptor budget of an idle sandbox, with
-	// slack for its connections once it runs.
-	descriptorsPerReserved = 14
+	// descriptorsPerReserved keeps the reserve, at five descriptors a sandbox,
+	// within half of the host's limit.
+	descriptorsPerReserved = 10
 	surplusTimeout         = 20 * time.Second
 )
 
@@ -56,11 +56,10 @@ type Config struct {
 
 // Driver runs instances as sandboxed processes.
 type Driver struct {
-	poolConfig      sandbox.Config
-	gaps            []driver.IsolationGap
-	capacity        *capacityMonitor
-	layers          *layerStore
-	descriptorLimit int
+	poolConfig sandbox.Config
+	gaps       []driver.IsolationGap
+	capacity   *capacityMonitor
+	layers     *layerStore
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex
@@ -133,14 +132,14 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if err != nil {
 		return err
 	}
-	d.descriptorLimit = int(limit.Cur)
+	d.poolConfig.DescriptorLimit = int(limit.Cur)
 	if d.layers, err = newLayerStore(directory); err != nil {
 		return err
 	}
 	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
 		DeniedNetworks: config.DeniedNetworks,
 		ResolverPath:   cmp.Or(config.ResolverPath, "/etc/resolv.conf"),
-		MaxConnections: d.descriptorLimit / 4, // two descriptors each
+		MaxConnections: d.poolConfig.DescriptorLimit / 4, // two descriptors each
 	})
 	if err != nil {
 		return err
@@ -179,7 +178,7 @@ func (d *Driver) SetDormantServiceCount(count int) {
 	const minimumReserve = 2
 	d.poolMutex.Lock()
 	defer d.poolMutex.Unlock()
-	d.reserveCount = min(count, minimumReserve+count*reservePercent/100, d.descriptorLimit/descriptorsPerReserved)
+	d.reserveCount = min(count, minimumReserve+count*reservePercent/100, d.poolConfig.DescriptorLimit/descriptorsPerReserved)
 	d.pool.Load().SetReserve(d.reserveCount)
 }
 
