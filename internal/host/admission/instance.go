@@ -118,9 +118,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		Log:               i.output.WriteChunk,
 	})
 	if err != nil {
-		if errors.Is(err, driver.ErrCorruptSnapshot) {
-			err = errors.Join(err, i.files.Snapshot.RemoveCorrupt(err))
-		}
+		err = s.recordSnapshotFailure(i, err)
 		i.files.Release()
 		return err
 	}
@@ -133,11 +131,18 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	case <-i.process.Restored():
 		return nil
 	case <-i.process.Exited():
-		err = fmt.Errorf("the instance ended before its first request: %w", i.process.ExitError())
+		err = s.recordSnapshotFailure(i, fmt.Errorf("the instance ended before its first request: %w", i.process.ExitError()))
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
 	s.endProcess(i, 0)
+	return err
+}
+
+func (s *Shell) recordSnapshotFailure(i *instance, err error) error {
+	if errors.Is(err, driver.ErrCorruptSnapshot) {
+		return errors.Join(err, s.config.Provisioner.RejectSnapshot(i.files.Snapshot, err))
+	}
 	return err
 }
 

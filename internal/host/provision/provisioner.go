@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -69,6 +70,7 @@ type Provisioner struct {
 	// ctx bounds downloads and builds, which outlive the callers that wait for them.
 	ctx             context.Context
 	snapshotFlights singleflight.Group
+	rejectedKeys    sync.Map
 	buildSlots      *fairqueue.Queue
 	prefetchQueue   prefetchQueue
 	catalogChanged  chan struct{}
@@ -142,11 +144,8 @@ func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files
 func (p *Provisioner) waitForSnapshot(ctx context.Context, request Request) (hasBooted bool, err error) {
 	flight := p.snapshotFlights.DoChan(request.SnapshotKey, func() (any, error) {
 		defer p.mayHaveGarbage.Store(true)
-		isStored, err := p.downloadSnapshot(request)
-		if isStored || err != nil {
-			return false, p.explainDiskFull(err)
-		}
-		return true, p.explainDiskFull(p.buildSnapshot(request))
+		hasBooted, err := p.obtainSnapshot(request)
+		return hasBooted, p.explainDiskFull(err)
 	})
 	select {
 	case result := <-flight:
@@ -156,13 +155,30 @@ func (p *Provisioner) waitForSnapshot(ctx context.Context, request Request) (has
 	}
 }
 
+// RejectSnapshot deletes a snapshot that verified but did not restore, for example
+// because a system library has been upgraded. The copies on other hosts would
+// fail in the same way, so the next Acquire boots the app.
+func (p *Provisioner) RejectSnapshot(snapshot *snapshots.Handle, cause error) error {
+	p.rejectedKeys.Store(snapshot.Key, true)
+	return snapshot.RemoveCorrupt(cause)
+}
+
+func (p *Provisioner) obtainSnapshot(request Request) (hasBooted bool, err error) {
+	if p.verifySnapshot(request.SnapshotKey) == nil {
+		return false, nil // Another flight ended between the caller's check and this one's start.
+	}
+	if _, isRejected := p.rejectedKeys.LoadAndDelete(request.SnapshotKey); !isRejected {
+		if isStored, err := p.downloadSnapshot(request); isStored || err != nil {
+			return false, err
+		}
+	}
+	return true, p.buildSnapshot(request)
+}
+
 // downloadSnapshot tries each source until one supplies a file that verifies.
 // It returns an error only if a build could not succeed either.
 func (p *Provisioner) downloadSnapshot(request Request) (isStored bool, err error) {
 	key := request.SnapshotKey
-	if p.verifySnapshot(key) == nil {
-		return true, nil // Another flight ended between the caller's check and this one's start.
-	}
 	fetchRequest := &hostv1.FetchSnapshotRequest{SnapshotKey: key, CompatibilityClass: p.config.Driver.CompatibilityClass()}
 	for _, source := range p.listSources(request) {
 		if source.Name == p.config.HostName {

@@ -136,6 +136,14 @@ func TestHostOfAnotherClassBuildsItsOwnSnapshot(t *testing.T) {
 	require.True(t, acquireAndRelease(t, second).HasBooted)
 }
 
+func TestSnapshotThatFailsToRestoreIsNotDownloadedAgain(t *testing.T) {
+	cluster := newTestCluster(t)
+	first, second := cluster.addHost("a", &fakedriver.Driver{}), cluster.addHost("b", &fakedriver.Driver{})
+	acquireAndRelease(t, first)
+	require.NoError(t, second.RejectSnapshot(acquireAndRelease(t, second).Snapshot, driver.ErrCorruptSnapshot))
+	require.True(t, acquireAndRelease(t, second).HasBooted)
+}
+
 func TestBuildFailureCarriesRedactedOutput(t *testing.T) {
 	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{BeforeBuild: func(spec driver.BuildSpec) error {
 		spec.Log([]byte(spec.Environment[0]))

@@ -20,12 +20,12 @@ const maxUnusedDecryptedCount = 1024
 
 // Handle is a counted reference to a verified snapshot.
 type Handle struct {
+	Key      string
 	Snapshot driver.Snapshot
 	// Secrets holds the values of the app's secrets, for the redaction of its output.
 	Secrets []string
 
 	store     *Store
-	key       string
 	version   fileVersion
 	decrypted *os.File // nil unless the file is sealed
 
@@ -87,7 +87,7 @@ func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 
 func (s *Store) load(key string) error {
 	version, err := s.readVersion(key)
-	handle := &Handle{store: s, key: key, version: version}
+	handle := &Handle{store: s, Key: key, version: version}
 	if err == nil {
 		err = handle.verify()
 	}
@@ -109,7 +109,7 @@ func (s *Store) load(key string) error {
 }
 
 func (h *Handle) verify() (err error) {
-	path := h.store.formatPath(h.key)
+	path := h.store.formatPath(h.Key)
 	stored, err := os.Open(path)
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (h *Handle) verify() (err error) {
 			return err
 		}
 		path = h.decrypted.Name()
-		if err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.key); err == nil {
+		if err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.Key); err == nil {
 			h.Secrets, err = removeSecrets(h.decrypted)
 		}
 	}
@@ -145,9 +145,9 @@ func (h *Handle) Touch() {
 
 // RemoveCorrupt deletes the snapshot's file, unless another has replaced it.
 func (h *Handle) RemoveCorrupt(cause error) error {
-	slog.Warn("deleting a corrupt snapshot", "snapshot", h.key, "error", cause)
-	return h.store.removeIf(h.key, func(*Handle) bool {
-		version, err := h.store.readVersion(h.key)
+	slog.Warn("deleting a corrupt snapshot", "snapshot", h.Key, "error", cause)
+	return h.store.removeIf(h.Key, func(*Handle) bool {
+		version, err := h.store.readVersion(h.Key)
 		return err != nil || version == h.version
 	})
 }
@@ -160,7 +160,7 @@ func (h *Handle) Release() {
 	if h.referenceCount--; h.referenceCount > 0 {
 		return
 	}
-	if s.verified[h.key] != h {
+	if s.verified[h.Key] != h {
 		go h.close()
 		return
 	}
@@ -185,7 +185,7 @@ func (s *Store) DropDecrypted() {
 
 func (s *Store) trimLocked(maxBytes int64) {
 	for s.unusedDecryptedBytes > maxBytes || s.unusedDecrypted.Len() > maxUnusedDecryptedCount {
-		s.forgetLocked(s.unusedDecrypted.Front().Value.(*Handle).key)
+		s.forgetLocked(s.unusedDecrypted.Front().Value.(*Handle).Key)
 	}
 }
 
