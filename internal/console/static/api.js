@@ -1,4 +1,4 @@
-// Calls to the public API. Protobuf JSON omits zero values and writes 64-bit integers as strings.
+// Calls to the public API. Protobuf JSON writes 64-bit integers as strings.
 
 /**
  * @typedef {{project?: string, scope: string}} Identity

@@ -48,7 +48,7 @@ export function createServicesView(allProjects, refresh) {
         previous.toggleAttribute("disabled", pageTokens.length === 1);
         next.toggleAttribute("disabled", !nextPageToken);
         const offset = (pageTokens.length - 1) * PAGE_SIZE;
-        position.textContent = page.services ? `${formatNumber(offset + 1)}–${formatNumber(offset + page.services.length)} of ${formatNumber(page.totalCount)}` : "";
+        position.textContent = page.services?.length ? `${formatNumber(offset + 1)}–${formatNumber(offset + page.services.length)} of ${formatNumber(page.totalCount)}` : "";
         return [
           createTable(page.services, "No service matches.", {
             Name: (service) => createElement("a", { href: `#/services/${service.project}/${service.name}` }, service.name),
@@ -154,8 +154,8 @@ export function createNodesView() {
           Name: (node) => node.name,
           Role: (node) => node.role + (node.leader ? " (leader)" : ""),
           State: (node) => createState(node.draining ? `${node.state}, draining` : node.state),
-          Zone: (node) => node.zone ?? "–",
-          Address: (node) => node.address ?? "–",
+          Zone: (node) => node.zone || "–",
+          Address: (node) => node.address || "–",
           Homes: (node) => (node.role === "host" ? formatNumber(node.homeShardCount) : "–"),
           Replicas: (node) => (node.role === "host" ? formatNumber(node.replicaShardCount) : "–"),
         }),
