@@ -1,6 +1,7 @@
 package reactor
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,8 @@ const (
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
 	connectionsPerLoop = 5000
 )
+
+var isPackingOff = os.Getenv("CIRRUS_NOPACK") != ""
 
 // loopLoad is written by its loop and read by the balancer.
 type loopLoad struct {
@@ -61,6 +64,9 @@ func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 		b.underloadedTime %= shrinkDelay
 	default:
 		*b = balancer{}
+	}
+	if isPackingOff {
+		return 1024
 	}
 	return max(activeCount, 1+sample.connectionCount/connectionsPerLoop)
 }

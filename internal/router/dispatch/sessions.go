@@ -22,6 +22,7 @@ const (
 
 // hostState is what one loop knows about one host.
 type hostState struct {
+	idle    []*hostSession
 	session *hostSession // takes new requests; nil if there is none
 	// redialTime is zero unless the last session failed and no later one has connected.
 	redialTime time.Duration
@@ -95,7 +96,7 @@ func (d *Dispatcher) maintainSessions() {
 		}
 	}
 	for open := range d.sessions {
-		isReplaced := d.getHostState(open.host).session != open
+		isReplaced := d.getHostState(open.host).session != open && !isPooled
 		isSurplus := !d.keepsSession(open.host) && d.loop.Now()-open.lastOpenTime > extraSessionIdleTimeout
 		if len(open.exchanges)+len(open.unconfirmedResets) == 0 && (isReplaced || isSurplus) {
 			d.removeSession(open, 0)
@@ -128,6 +129,7 @@ func (s *hostSession) removeExchange(exchange *Exchange) {
 	s.exchanges[exchange.sessionIndex], last.sessionIndex = last, exchange.sessionIndex
 	s.exchanges[lastIndex] = nil
 	s.exchanges, exchange.session = s.exchanges[:lastIndex], nil
+	s.returnToPool()
 }
 
 // trackReset counts a request that was just reset until the host is known to
