@@ -61,7 +61,7 @@ type earlyRequest struct {
 }
 
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
-	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased && !isDeferralOff
+	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
 	e.applyDecision(&decision)

@@ -1,7 +1,6 @@
 package forwarder
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +26,6 @@ type reusePolicy struct {
 	earliestClose   atomic.Pointer[closeObservation]
 }
 
-var isWindowFixed, isDeferralOff = os.Getenv("CIRRUS_FIXEDREUSE") != "", os.Getenv("CIRRUS_NODEFER") != ""
-
 type closeObservation struct{ idleTime, expiry time.Duration }
 
 // allowReuse judges a connection that is still open after idleTime, and learns from it.
@@ -38,9 +35,6 @@ func (p *reusePolicy) allowReuse(idleTime, now time.Duration) bool {
 		p.longestSurvival.Store(int64(idleTime))
 	}
 	window := max(initialReuseWindow, survival/2)
-	if isWindowFixed {
-		window = initialReuseWindow
-	}
 	if observed := p.earliestClose.Load(); observed != nil && now < observed.expiry {
 		window = min(window, observed.idleTime/3)
 	}

@@ -1,7 +1,6 @@
 package reactor
 
 import (
-	"os"
 	"sync/atomic"
 	"time"
 )
@@ -26,8 +25,6 @@ const (
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
 	connectionsPerLoop = 5000
 )
-
-var isPackingOff = os.Getenv("CIRRUS_NOPACK") != ""
 
 // loopLoad is written by its loop and read by the balancer.
 type loopLoad struct {
@@ -64,9 +61,6 @@ func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 		b.underloadedTime %= shrinkDelay
 	default:
 		*b = balancer{}
-	}
-	if isPackingOff {
-		return 1024
 	}
 	return max(activeCount, 1+sample.connectionCount/connectionsPerLoop)
 }

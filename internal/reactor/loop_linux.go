@@ -2,10 +2,8 @@ package reactor
 
 import (
 	"fmt"
-	"os"
 	"sync"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,9 +43,6 @@ type Loop struct {
 	readBuffer    []byte
 	plainBuffer   []byte // decrypted input; allocated for the first TLS connection
 	isStopping    bool
-	windowStart   time.Duration
-	windowEvents  int
-	isHot         bool
 
 	mutex      sync.Mutex
 	posted     queue[func()]
@@ -113,9 +108,6 @@ func (l *Loop) run() {
 			runEach(l.unflushed.take(), l.flushQueued)
 		}
 		l.recordIteration()
-		if coalesceInterval > 0 {
-			l.coalesce(len(events))
-		}
 	}
 	l.shutDown()
 }
@@ -213,17 +205,3 @@ func runEach[T any](batch []T, process func(T)) {
 }
 
 func callTask(task func()) { task() }
-
-var coalesceInterval, _ = time.ParseDuration(os.Getenv("CIRRUS_COALESCE"))
-
-func (l *Loop) coalesce(eventCount int) {
-	l.windowEvents += eventCount
-	if elapsed := l.now - l.windowStart; elapsed > 10*time.Millisecond {
-		l.isHot = time.Duration(l.windowEvents)*coalesceInterval > 3*elapsed/2
-		l.windowStart, l.windowEvents = l.now, 0
-	}
-	if remaining := l.now + coalesceInterval - 50*time.Microsecond - time.Since(clockOrigin); l.isHot && remaining > 0 && l.readable.isEmpty() {
-		delay := unix.NsecToTimespec(int64(remaining))
-		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
-	}
-}

@@ -23,8 +23,6 @@ const (
 	maxBusyGap    = 20 * time.Millisecond
 )
 
-var strategy = os.Getenv("CIRRUS_WAIT")
-
 // poller is an epoll instance whose wait other goroutines can interrupt.
 //
 // A busy loop waits in a raw system call and keeps its scheduler P, so that an
@@ -74,12 +72,6 @@ func newPoller() (*poller, error) {
 // wait returns the pending events and the time, after at most timeout unless that is negative.
 func (p *poller) wait(timeout time.Duration) (events []unix.EpollEvent, now time.Duration) {
 	switch {
-	case strategy == "syscall":
-		if timeout < 0 {
-			timeout = time.Hour
-		}
-		eventCount, _ := unix.EpollWait(p.epollFD, p.buffer[:], int((min(timeout, time.Hour)+time.Millisecond-1)/time.Millisecond))
-		p.events = p.buffer[:max(eventCount, 0)]
 	case timeout == 0, p.isBusy && timeout > 0:
 		p.poll(min(timeout, maxBusyGap))
 	case p.isBusy:
@@ -95,7 +87,7 @@ func (p *poller) wait(timeout time.Duration) (events []unix.EpollEvent, now time
 		p.lastEventTime = now
 		p.wakeCount++
 	}
-	p.setBusy(p.wakeCount >= busyWakeCount && strategy != "netpoll" || strategy == "syscall")
+	p.setBusy(p.wakeCount >= busyWakeCount)
 	return p.events, now
 }
 

@@ -137,7 +137,7 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 	d.loop.StopTimer(&a.timer)
 	a.triedHosts = append(a.triedHosts, host)
 	replicas := d.config.Table.ListReplicas(e.service)
-	open := d.takeSession(host)
+	open := d.ensureSession(host)
 	isOptimistic := d.loop.Now() < open.optimisticDeadline
 	isComplete := a.request.isEnded || a.request.head.Framing == session.BodyNone || a.request.head.Framing == session.BodyUpgrade
 	message := session.Acquire{

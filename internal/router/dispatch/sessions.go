@@ -22,7 +22,6 @@ const (
 
 // hostState is what one loop knows about one host.
 type hostState struct {
-	idle    []*hostSession
 	session *hostSession // takes new requests; nil if there is none
 	// redialTime is zero unless the last session failed and no later one has connected.
 	redialTime time.Duration
@@ -96,7 +95,7 @@ func (d *Dispatcher) maintainSessions() {
 		}
 	}
 	for open := range d.sessions {
-		isReplaced := d.getHostState(open.host).session != open && !isPooled
+		isReplaced := d.getHostState(open.host).session != open
 		isSurplus := !d.keepsSession(open.host) && d.loop.Now()-open.lastOpenTime > extraSessionIdleTimeout
 		if len(open.exchanges)+len(open.unconfirmedResets) == 0 && (isReplaced || isSurplus) {
 			d.removeSession(open, 0)
@@ -129,7 +128,6 @@ func (s *hostSession) removeExchange(exchange *Exchange) {
 	s.exchanges[exchange.sessionIndex], last.sessionIndex = last, exchange.sessionIndex
 	s.exchanges[lastIndex] = nil
 	s.exchanges, exchange.session = s.exchanges[:lastIndex], nil
-	s.returnToPool()
 }
 
 // trackReset counts a request that was just reset until the host is known to
