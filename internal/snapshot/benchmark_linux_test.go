@@ -1,12 +1,13 @@
 package snapshot_test
 
 import (
-	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/snapshot/image"
 	"cirrus.example/cirrus/internal/snapshot/plan"
@@ -26,9 +27,11 @@ func BenchmarkWake(b *testing.B) {
 
 func benchmarkServer(b *testing.B, command []string) {
 	b.Run("exec", func(b *testing.B) {
-		measureWakes(b, func(s *sandbox) func() { return func() { s.startApp(command...) } })
+		measureWakes(b, "/", func(s *sandbox) func() { return func() { s.startApp(command...) } })
 	})
-	plain := bootApp(b, command...).saveImage()
+	booted := bootApp(b, command...)
+	time.Sleep(300 * time.Millisecond) // a compilation in progress would be repeated by every restore
+	plain := booted.saveImage()
 	optimized := optimizeImage(b, plain)
 	for _, variant := range []struct {
 		name    string
@@ -43,7 +46,7 @@ func benchmarkServer(b *testing.B, command []string) {
 		{"optimized-evicted", optimized, plan.Mapped, true},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
-			measureWakes(b, func(s *sandbox) func() {
+			measureWakes(b, "/", func(s *sandbox) func() {
 				target := s.prepareTarget()
 				if variant.evicted {
 					require.NoError(b, variant.source.EvictFromPageCache())
@@ -56,15 +59,50 @@ func benchmarkServer(b *testing.B, command []string) {
 	}
 }
 
+// BenchmarkGuard reports the time of MADV_DONTNEED on one page, in a restored app.
+// In mode Eager the guard lets each call continue; in mode Mapped it converts.
+func BenchmarkGuard(b *testing.B) {
+	saved := bootApp(b, "/usr/bin/python3", "state.py", "report_discard_time").saveImage()
+	for name, mode := range map[string]plan.Mode{"continue": plan.Eager, "convert": plan.Mapped} {
+		b.Run(name, func(b *testing.B) {
+			var total float64
+			for b.Loop() {
+				s := restoreImage(b, saved, mode)
+				nanoseconds, err := strconv.ParseFloat(s.getBody("/check"), 64)
+				require.NoError(b, err)
+				total += nanoseconds
+				s.stop()
+			}
+			b.ReportMetric(total/float64(b.N), "ns/op")
+		})
+	}
+}
+
+// BenchmarkChurn measures a restore and then a request that rewrites half of the
+// heap and reads all of it, which is the worst case for a mapped restore.
+func BenchmarkChurn(b *testing.B) {
+	for _, name := range []string{"go", "node", "python", "java"} {
+		saved := optimizeImage(b, bootApp(b, getServerCommand(b, name, "200")...).saveImage())
+		for modeName, mode := range map[string]plan.Mode{"eager": plan.Eager, "mapped": plan.Mapped} {
+			b.Run(name+"-200/"+modeName, func(b *testing.B) {
+				measureWakes(b, "/churn", func(s *sandbox) func() {
+					target := s.prepareTarget()
+					return func() { require.NoError(b, target.Start(saved, restore.Options{Mode: mode})) }
+				})
+			})
+		}
+	}
+}
+
 // measureWakes times the function that prepare returns, and the first request.
-func measureWakes(b *testing.B, prepare func(*sandbox) func()) {
+func measureWakes(b *testing.B, path string, prepare func(*sandbox) func()) {
 	var latencies, processorTimes []time.Duration
 	for b.Loop() {
-		s := startSandbox(b)
+		s := startSandbox(b, 1)
 		start := prepare(s)
 		setupTime, startTime := sumProcessorTime(s.pid), time.Now()
 		start()
-		s.getBody("/")
+		s.getBody(path)
 		latencies = append(latencies, time.Since(startTime))
 		processorTimes = append(processorTimes, sumProcessorTime(s.pid)-setupTime)
 		s.stop()
@@ -77,15 +115,12 @@ func measureWakes(b *testing.B, prepare func(*sandbox) func()) {
 	b.ReportMetric(1000*processorTimes[len(processorTimes)/2].Seconds(), "cpu-ms")
 }
 
-// sumProcessorTime returns the CPU time of the live threads in a process tree.
-func sumProcessorTime(pid int) (total time.Duration) {
-	threads, _ := procfs.ListNumbers(pid, "task")
-	for _, thread := range threads {
-		var nanoseconds int64
-		text, _ := procfs.ReadText(pid, fmt.Sprintf("task/%d/schedstat", thread))
-		_, _ = fmt.Sscan(text, &nanoseconds)
-		total += time.Duration(nanoseconds)
-	}
+// sumProcessorTime returns the CPU time of a process tree.
+func sumProcessorTime(pid int) time.Duration {
+	const schedulerClock = 2 // CPUCLOCK_SCHED
+	var used unix.Timespec
+	_ = unix.ClockGettime(^int32(pid)<<3|schedulerClock, &used)
+	total := time.Duration(used.Nano())
 	children, _ := procfs.ListChildren(pid)
 	for _, child := range children {
 		total += sumProcessorTime(child)

@@ -80,7 +80,8 @@ type sandbox struct {
 	stop    func()
 }
 
-func startSandbox(tb testing.TB) *sandbox {
+// startSandbox returns a sandbox to which requestCount requests can be sent.
+func startSandbox(tb testing.TB, requestCount int) *sandbox {
 	tb.Helper()
 	executable, err := stub.OpenExecutable()
 	require.NoError(tb, err)
@@ -123,12 +124,12 @@ func startSandbox(tb testing.TB) *sandbox {
 		}
 	})
 	tb.Cleanup(s.stop)
-	s.sockets, err = channel.Run(ctx, buildSetupProgram())
+	s.sockets, err = channel.Run(ctx, buildSetupProgram(requestCount))
 	require.NoError(tb, err)
 	return s
 }
 
-func buildSetupProgram() *stub.Program {
+func buildSetupProgram(socketCount int) *stub.Program {
 	const noRootPrivileges = 1 // SECBIT_NOROOT
 	p := stub.NewProgram()
 	p.Call("close inherited descriptors", unix.SYS_CLOSE_RANGE, 4, -1, 0)
@@ -142,7 +143,7 @@ func buildSetupProgram() *stub.Program {
 	loopback := make([]byte, 40)
 	copy(loopback, "lo")
 	loopback[unix.IFNAMSIZ] = unix.IFF_UP
-	for range 8 {
+	for range socketCount {
 		socket := p.CallResult("socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0)
 		p.Call("bring up loopback", unix.SYS_IOCTL, socket, unix.SIOCSIFFLAGS, loopback)
 		p.Return(socket)
@@ -161,7 +162,11 @@ func (s *sandbox) startApp(arguments ...string) {
 	p.Bind(child)
 	p.Call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, p.Words(0), 0, 8)
 	p.Call("execute "+arguments[0], unix.SYS_EXECVE, arguments[0], arguments,
-		[]string{"PATH=/usr/bin:/bin", "HOME=/tmp", "PYTHONDONTWRITEBYTECODE=1", "npm_config_update_notifier=false"})
+		[]string{
+			"PATH=/usr/bin:/bin", "HOME=/tmp", "PYTHONDONTWRITEBYTECODE=1", "npm_config_update_notifier=false",
+			// Thread counts should not depend on the machine.
+			"GOMAXPROCS=2", "JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount=2",
+		})
 	require.NoError(s.tb, s.channel.Start(p))
 	_, err := s.channel.Wait(s.ctx)
 	require.ErrorIs(s.tb, err, stub.ErrClosed)
@@ -216,9 +221,10 @@ func (s *sandbox) getBody(path string) string {
 // bootApp returns a sandbox whose app has answered warm-up requests.
 func bootApp(tb testing.TB, arguments ...string) *sandbox {
 	tb.Helper()
-	s := startSandbox(tb)
+	const warmupCount = 50
+	s := startSandbox(tb, warmupCount+2)
 	s.startApp(arguments...)
-	for range 3 {
+	for range warmupCount {
 		s.getBody("/")
 	}
 	return s
@@ -244,7 +250,7 @@ func (s *sandbox) saveImage() *image.Image {
 
 func restoreImage(tb testing.TB, source *image.Image, mode plan.Mode) *sandbox {
 	tb.Helper()
-	s := startSandbox(tb)
+	s := startSandbox(tb, 3)
 	require.NoError(tb, s.prepareTarget().Start(source, restore.Options{Mode: mode}))
 	require.NoError(tb, s.target.Wait(s.ctx))
 	return s

@@ -147,7 +147,7 @@ func TestConnectionsQueueDuringTheRestore(t *testing.T) {
 	prologue := stub.NewProgram()
 	prologue.Call("wait for the test", unix.SYS_READ, stub.Received(0), prologue.Buffer(1), 1)
 
-	s := startSandbox(t)
+	s := startSandbox(t, 1)
 	require.NoError(t, s.prepareTarget().Start(saved, restore.Options{Prologue: prologue, Descriptors: []int{int(reader.Fd())}}))
 	require.Equal(t, "127.0.0.1:8080", saved.ListenAddress().String())
 	connection := s.sendRequest("/")
@@ -160,7 +160,7 @@ func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
 	booted := bootApp(t, "/mnt/server", "0")
 	options := booted.newCheckpointOptions()
 	saved := booted.saveImageWith(options)
-	target := startSandbox(t).prepareTarget()
+	target := startSandbox(t, 1).prepareTarget()
 	content, err := os.ReadFile(options.Path)
 	require.NoError(t, err)
 	content[len(content)/2] ^= 1
@@ -173,7 +173,7 @@ func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
 	saved := bootScenario(t, "report_clocks").saveImage()
 	prologue := stub.NewProgram()
 	prologue.Call("replace Python", unix.SYS_MOUNT, "/mnt/server", "/usr/bin/python3", 0, unix.MS_BIND, 0)
-	s := startSandbox(t)
+	s := startSandbox(t, 1)
 	require.NoError(t, s.prepareTarget().Start(saved, restore.Options{Prologue: prologue}))
 	err := s.target.Wait(s.ctx)
 	require.ErrorIs(t, err, image.ErrIncompatible)

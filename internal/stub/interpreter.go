@@ -70,9 +70,11 @@ func generateInterpreter() []byte {
 	c.emit(0x8b, 0x43, 0x04) // mov eax, [rbx+4]
 	c.emit(0x0f, 0x05)       // syscall
 	c.emitOpcodeJump(ifEqual, opCall, "check")
+	c.emitOpcodeJump(ifEqual, opCallOptional, "next")
 	c.emitOpcodeJump(ifEqual, opCallExpect, "expect")
 	c.emitOpcodeJump(ifEqual, opClone, "clone")
-	c.emit(0x48, 0x89, 0x43, operandOffset) // mov [rbx+56], rax
+	c.emit(0x48, 0x8b, 0x7b, operandOffset) // mov rdi, [rbx+56]
+	c.emit(0x89, 0x07)                      // mov [rdi], eax
 	c.emitOpcodeJump(ifEqual, opTry, "next")
 	c.emitJump(always, "check")
 

@@ -62,8 +62,9 @@ type opcode uint8
 // The opcodes up to opClone issue the system call.
 const (
 	opCall         opcode = iota // fail on an error
-	opCallResult                 // fail on an error; store the result in the operand
-	opTry                        // store the result or -errno in the operand
+	opCallResult                 // fail on an error; store the result at the operand
+	opTry                        // store the result or -errno at the operand
+	opCallOptional               // ignore the result
 	opCallExpect                 // fail unless the result equals the operand
 	opClone                      // fail on an error; jump to the operand on result 0
 	opJumpEqual                  // jump to the operand if argument 0 == argument 1

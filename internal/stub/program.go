@@ -13,11 +13,12 @@ import (
 // to a NUL-terminated copy), a []byte (a pointer to a copy) or a []string (a
 // NULL-terminated array, as for execve). Assemble reports invalid arguments.
 type Program struct {
-	instructions []instruction
-	data         []byte
-	fields       []dataField
-	labels       []int // instruction index, or unboundLabel
-	err          error
+	instructions  []instruction
+	data          []byte
+	fields        []dataField
+	labels        []int // instruction index, or unboundLabel
+	variablesSize int
+	err           error
 }
 
 const unboundLabel = -1
@@ -41,7 +42,7 @@ func NewProgram() *Program { return &Program{} }
 
 // Clone returns an independent copy of p, in which p's Values remain valid.
 func (p *Program) Clone() *Program {
-	return &Program{slices.Clone(p.instructions), slices.Clone(p.data), slices.Clone(p.fields), slices.Clone(p.labels), p.err}
+	return &Program{slices.Clone(p.instructions), slices.Clone(p.data), slices.Clone(p.fields), slices.Clone(p.labels), p.variablesSize, p.err}
 }
 
 func (p *Program) recordError(err error) {
@@ -50,19 +51,16 @@ func (p *Program) recordError(err error) {
 	}
 }
 
-// appendInstruction returns the run-time value of the instruction's operand.
-func (p *Program) appendInstruction(description string, op opcode, number int, operand Value, arguments ...any) Value {
+func (p *Program) appendInstruction(description string, op opcode, number int, operand Value, arguments ...any) {
 	next := instruction{description: description, op: op, number: uint32(number), operand: operand}
 	if len(arguments) > len(next.arguments) {
 		p.recordError(fmt.Errorf("%s: %d arguments exceed the maximum of 6", description, len(arguments)))
-		return Value{}
+		return
 	}
 	for index, argument := range arguments {
 		next.arguments[index] = p.convertArgument(argument)
 	}
-	offset := len(p.instructions)*instructionSize + operandOffset
 	p.instructions = append(p.instructions, next)
-	return Value{section: sectionCode, offset: uint64(offset), indirect: true}
 }
 
 // Call issues a system call. If it fails, the process reports a StepError with
@@ -73,7 +71,9 @@ func (p *Program) Call(description string, number int, arguments ...any) {
 
 // CallResult is Call, and returns the result as an int32.
 func (p *Program) CallResult(description string, number int, arguments ...any) Value {
-	return p.appendInstruction(description, opCallResult, number, Value{}, arguments...)
+	result := p.Buffer(4)
+	p.appendInstruction(description, opCallResult, number, result, arguments...)
+	return result.Load()
 }
 
 // CallExpect is Call, and also fails if the result differs from expected.
@@ -83,7 +83,14 @@ func (p *Program) CallExpect(description string, expected uint64, number int, ar
 
 // Try issues a system call that may fail, and returns its result or -errno.
 func (p *Program) Try(description string, number int, arguments ...any) Value {
-	return p.appendInstruction(description, opTry, number, Value{}, arguments...)
+	result := p.Buffer(4)
+	p.appendInstruction(description, opTry, number, result, arguments...)
+	return result.Load()
+}
+
+// CallOptional issues a system call and ignores its result.
+func (p *Program) CallOptional(description string, number int, arguments ...any) {
+	p.appendInstruction(description, opCallOptional, number, Value{}, arguments...)
 }
 
 // Spawn issues a system call of the clone family. The new process or thread
@@ -154,12 +161,13 @@ func (p *Program) Assemble(base uint64) ([]byte, error) {
 		return nil, fmt.Errorf("assemble stub program: label %d is not bound", index)
 	}
 	codeSize := len(p.instructions) * instructionSize
-	output := make([]byte, codeSize+len(p.data))
+	variablesOffset := (codeSize + len(p.data) + 7) &^ 7
+	output := make([]byte, variablesOffset+p.variablesSize)
 	copy(output[codeSize:], p.data)
 	encodeValue := func(position int, value Value) {
 		switch value.section {
-		case sectionCode:
-			value.offset += base
+		case sectionVariables:
+			value.offset += base + uint64(variablesOffset)
 		case sectionData:
 			value.offset += base + uint64(codeSize)
 		case sectionLabel:

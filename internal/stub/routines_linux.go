@@ -7,7 +7,7 @@ import "golang.org/x/sys/unix"
 func (p *Program) Return(descriptors ...any) {
 	size := cmsgHeaderSize + 4*len(descriptors)
 	rights := p.Words(size, unix.SOL_SOCKET|unix.SCM_RIGHTS<<32)
-	numbers := p.Buffer(4 * len(descriptors)) // adjacent to the cmsghdr
+	numbers := p.Bytes(make([]byte, 4*len(descriptors))) // adjacent to the cmsghdr
 	for index, descriptor := range descriptors {
 		p.Store(numbers.Add(4*index), descriptor)
 	}

@@ -10,7 +10,7 @@ type section uint8
 
 const (
 	sectionAbsolute section = iota
-	sectionCode
+	sectionVariables
 	sectionData
 	sectionLabel // the offset is an index into Program.labels
 )
@@ -60,7 +60,13 @@ func (p *Program) AlignedBytes(content []byte, alignment int) Value {
 }
 
 // Buffer returns the address of size zero bytes.
-func (p *Program) Buffer(size int) Value { return p.Bytes(make([]byte, size)) }
+// Buffers and results are adjacent, so that running a program which is mapped
+// from a file copies few of its pages.
+func (p *Program) Buffer(size int) Value {
+	address := Value{section: sectionVariables, offset: uint64(p.variablesSize)}
+	p.variablesSize += (size + 7) &^ 7
+	return address
+}
 
 // Words returns the address of a structure of 64-bit fields. A field has any
 // type that Call accepts, except a Value that is loaded at run time.
@@ -71,7 +77,7 @@ func (p *Program) Words(fields ...any) Value {
 			p.recordError(fmt.Errorf("field %d of a structure is a run-time value; use Store", index))
 		}
 	}
-	address := p.Buffer(8 * len(fields))
+	address := p.Bytes(make([]byte, 8*len(fields)))
 	for index, value := range values {
 		p.fields = append(p.fields, dataField{int(address.offset) + 8*index, value})
 	}

@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/snapshot/procfs"
 )
 
-// maxSegmentGap is the longest run of unmodified pages that is stored in order
+// maxSegmentGap is the longest run of zero pages that is stored in order
 // to join two segments. A segment costs an mmap call at every restore, whereas a
 // stored page costs only disk space.
 const maxSegmentGap = 64 * image.PageSize
@@ -35,7 +35,8 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 	}
 	executables := map[procfs.FileID]bool{}
 	for _, area := range areas {
-		if area.Protection&unix.PROT_EXEC != 0 {
+		// The JVM loads and relocates its class data archive like a library.
+		if area.Protection&unix.PROT_EXEC != 0 || strings.HasSuffix(area.Path, ".jsa") {
 			executables[area.File] = true
 		}
 	}
@@ -136,17 +137,15 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 // new mapping of the same kind.
 func (p *process) findModifiedRanges(mapping *image.Mapping) (modified []image.Range, err error) {
 	private, _, err := p.memory.FindPages(mapping.Range)
-	if err != nil {
-		return nil, err
+	if err != nil || mapping.Kind == image.MappingFile {
+		return private, err
 	}
 	var maxGap uint64
 	if !mapping.MustCopy {
 		maxGap = maxSegmentGap
 	}
 	for _, pages := range private {
-		if mapping.Kind == image.MappingFile {
-			modified = image.AppendRange(modified, pages, maxGap)
-		} else if err := p.memory.VisitNonzeroPages(pages, func(address uint64, _ []byte) error {
+		if err := p.memory.VisitNonzeroPages(pages, func(address uint64, _ []byte) error {
 			modified = image.AppendRange(modified, image.Range{Start: address, End: address + image.PageSize}, maxGap)
 			return nil
 		}); err != nil {

@@ -19,13 +19,19 @@ import (
 type blockedCall struct {
 	notification
 	listener uintptr
+	// mayReserve is false for a thread that has already tried to reserve gaps.
+	mayReserve bool
+
+	// What must happen before the call executes.
+	regions []region      // to convert, in a restored process
+	gaps    []image.Range // to reserve, in any other process
 }
 
 // handle completes the call. If that is impossible, it kills the process and
 // returns the cause: runtimes ignore madvise errors and would use stale memory.
 func (c *blockedCall) handle() error {
-	regions, err := c.findRegions()
-	if err == nil && len(regions) == 0 {
+	err := c.inspectAddressSpace()
+	if err == nil && len(c.regions) == 0 && len(c.gaps) == 0 {
 		_ = c.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
 		return nil
 	}
@@ -36,7 +42,7 @@ func (c *blockedCall) handle() error {
 		thread, err = tracee.Attach(int(c.threadID))
 	}
 	if thread != nil {
-		return c.emulateCall(thread, regions)
+		return c.emulateCall(thread)
 	}
 	if !c.isBlocked() {
 		return nil // the thread was killed, and its ID may have been reused
@@ -70,29 +76,37 @@ func (c *blockedCall) getAddresses() image.Range {
 	return image.Range{Start: c.arguments[0], End: (c.arguments[0] + c.arguments[1] + image.PageSize - 1) &^ (image.PageSize - 1)}
 }
 
-// findRegions returns what must become anonymous before the call executes.
-func (c *blockedCall) findRegions() ([]region, error) {
+// inspectAddressSpace sets regions or gaps.
+func (c *blockedCall) inspectAddressSpace() error {
 	addresses := c.getAddresses()
 	onlyShrinks := c.number == unix.SYS_MREMAP && c.arguments[2] <= addresses.Size() && c.arguments[3]&^unix.MREMAP_MAYMOVE == 0
 	if onlyShrinks || addresses.Start%image.PageSize != 0 {
-		return nil, nil
+		return nil
 	}
 	finder, err := procfs.OpenAreaFinder(int(c.threadID))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer finder.Close()
 	markers, err := finder.FindAreas(image.Range{Start: plan.MarkerAddress, End: plan.MarkerAddress + 1})
-	if err != nil || len(markers) == 0 || markers[0].File.Inode == 0 {
-		return nil, err // the process was not restored, or has executed another program
+	if err != nil {
+		return err
+	}
+	if len(markers) == 0 || markers[0].File.Inode == 0 {
+		// The process was not restored, or has since executed another program.
+		if c.mayReserve {
+			c.gaps = findScatteredGaps(finder)
+		}
+		return nil
 	}
 	areas, err := finder.FindAreas(addresses)
-	return selectRegions(areas, addresses, markers[0].File, c.number == unix.SYS_MREMAP), err
+	c.regions = selectRegions(areas, addresses, markers[0].File, c.number == unix.SYS_MREMAP)
+	return err
 }
 
 // emulateCall converts the regions and then makes thread repeat its call from
 // the stub's code, which the filter allows.
-func (c *blockedCall) emulateCall(thread *tracee.Thread, regions []region) (err error) {
+func (c *blockedCall) emulateCall(thread *tracee.Thread) (err error) {
 	// The thread stops on its return from the call, before it sees this errno.
 	if c.sendResponse(response{errno: -int32(unix.ENOMEM)}) != nil {
 		_ = thread.WaitForStop()
@@ -113,6 +127,10 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread, regions []region) (err 
 	if err := thread.WaitForStop(); err != nil {
 		return err
 	}
+	if len(c.gaps) > 0 {
+		reserveGaps(thread, c.gaps)
+		return nil
+	}
 	if c.allowsConcurrentAccess() {
 		status, err := procfs.ReadFields(thread.ID, "status")
 		if err != nil {
@@ -126,12 +144,12 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread, regions []region) (err 
 	if c.discardsContent() {
 		convert = replaceWithZeros
 	}
-	for _, region := range regions {
+	for _, region := range c.regions {
 		if err := convert(thread, region); err != nil {
 			return err
 		}
 	}
-	if c.discardsContent() && c.arguments[2] != adviceGuardInstall && regions[0].Range == c.getAddresses() {
+	if c.discardsContent() && c.arguments[2] != adviceGuardInstall && c.regions[0].Range == c.getAddresses() {
 		thread.Registers.Rax = 0 // nothing is left to discard
 		return nil
 	}

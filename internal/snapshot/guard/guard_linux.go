@@ -68,6 +68,7 @@ func (g *Guard) Close() error {
 
 func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	defer close(g.done)
+	var lastReservingThread uint32
 	_ = poller.Read(func(listener uintptr) (finished bool) {
 		for {
 			// The receive ioctl ignores O_NONBLOCK, so poll first.
@@ -82,8 +83,12 @@ func (g *Guard) serveNotifications(poller syscall.RawConn) {
 			if issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
 				continue // a signal interrupted the app's call
 			}
+			call.mayReserve = call.threadID != lastReservingThread
 			if err := call.handle(); err != nil {
 				slog.Warn("memory guard killed a process", "thread_id", call.threadID, "syscall", call.number, "error", err)
+			}
+			if len(call.gaps) > 0 {
+				lastReservingThread = call.threadID
 			}
 		}
 	})

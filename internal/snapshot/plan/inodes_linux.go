@@ -12,9 +12,17 @@ import (
 	"cirrus.example/cirrus/internal/stub"
 )
 
+// assignUnlinkedInodes gives each file without a name a staging descriptor.
+func (c *compiler) assignUnlinkedInodes() {
+	for index := range c.state.Inodes {
+		if c.state.Inodes[index].Kind == image.InodeUnlinked {
+			c.unlinkedInodes[index] = c.getFileDescriptor(len(c.state.Files) + len(c.unlinkedInodes))
+		}
+	}
+}
+
 // createInodes recreates the scratch directories and the files without a name.
 func (c *compiler) createInodes() {
-	nextDescriptor := c.getFileDescriptor(len(c.state.Files))
 	for index := range c.state.Inodes {
 		inode := &c.state.Inodes[index]
 		description := fmt.Sprintf("create %q", inode.Path)
@@ -39,9 +47,7 @@ func (c *compiler) createInodes() {
 			// Each description is reopened through /proc, which needs the owner's access.
 			c.Call(description, unix.SYS_FCHMOD, descriptor, inode.Mode|0o600)
 			c.Call(description, unix.SYS_UTIMENSAT, descriptor, 0, c.encodeFileTimes(inode), 0)
-			c.moveDescriptor(descriptor, nextDescriptor)
-			c.unlinkedInodes[index] = nextDescriptor
-			nextDescriptor++
+			c.moveDescriptor(descriptor, c.unlinkedInodes[index])
 		}
 	}
 	// A directory may be read-only, and its entries change its time, so it is last.

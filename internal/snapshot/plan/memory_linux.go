@@ -107,7 +107,7 @@ func (c *compiler) restoreAdvice(mappings []image.Mapping) {
 				end++
 			}
 			if end > first {
-				c.Try("madvise", unix.SYS_MADVISE, mappings[first].Start, mappings[end-1].End-mappings[first].Start, advice)
+				c.CallOptional("madvise", unix.SYS_MADVISE, mappings[first].Start, mappings[end-1].End-mappings[first].Start, advice)
 				first = end - 1
 			}
 		}
@@ -123,18 +123,6 @@ func (c *compiler) applyPatches(pid int) {
 		default:
 			c.Copy(patch.Address, patch.Data, len(patch.Data))
 		}
-	}
-}
-
-func (c *compiler) prefaultMemory(process *image.Process) {
-	if c.mode != Mapped {
-		return
-	}
-	for _, pages := range process.WriteSet {
-		c.Try("pre-fault", unix.SYS_MADVISE, pages.Start, pages.Size(), unix.MADV_POPULATE_WRITE)
-	}
-	for _, pages := range process.ReadSet {
-		c.Try("pre-fault", unix.SYS_MADVISE, pages.Start, pages.Size(), unix.MADV_POPULATE_READ)
 	}
 }
 

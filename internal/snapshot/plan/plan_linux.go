@@ -72,6 +72,8 @@ type compiler struct {
 	entryPoints    map[*image.Process]stub.Value
 	watched        map[int]bool // epoll files whose interest list has been compiled
 	unlinkedInodes map[int]int  // inode index -> staging descriptor
+	usedIDs        map[int]bool // of processes, groups, sessions and threads
+	arrivalCount   int          // threads compiled so far that arrive at the barrier
 }
 
 // Compile returns the program for a valid state. The result depends only on the
@@ -81,19 +83,26 @@ func Compile(state *image.State, mode Mode) *stub.Program {
 	c := &compiler{
 		Program: stub.NewProgram(), state: state, mode: mode, descriptors: AssignDescriptors(&summary),
 		children: map[int][]*image.Process{}, entryPoints: map[*image.Process]stub.Value{},
-		watched: map[int]bool{}, unlinkedInodes: map[int]int{},
+		watched: map[int]bool{}, unlinkedInodes: map[int]int{}, usedIDs: map[int]bool{},
 	}
-	threadCount := 1 // init
 	for index := range state.Processes {
 		process := &state.Processes[index]
 		c.children[process.ParentPID] = append(c.children[process.ParentPID], process)
 		c.entryPoints[process] = c.NewLabel()
-		threadCount += len(process.Threads)
+		c.usedIDs[process.PID], c.usedIDs[process.GroupID], c.usedIDs[process.SessionID] = true, true, true
+		for _, thread := range process.Threads {
+			c.usedIDs[thread.ID] = true
+		}
 	}
-	c.compileInit(threadCount)
+	c.assignUnlinkedInodes()
+	// Init is compiled last, when the number of threads at the barrier is known.
+	start := c.NewLabel()
+	c.Jump(start)
 	for index := range state.Processes {
 		c.compileProcess(&state.Processes[index])
 	}
+	c.Bind(start)
+	c.compileInit()
 	return c.Program
 }
 
@@ -112,10 +121,10 @@ func FinishImage(writer *image.Writer, state *image.State) error {
 	return writer.Finish(state, program)
 }
 
-func (c *compiler) compileInit(threadCount int) {
+func (c *compiler) compileInit() {
 	// Paths come from the app, so they are opened with no more access than it had.
 	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
-	c.Store(treeBarrier.remaining, threadCount)
+	c.Store(barrierCount, c.arrivalCount+1)
 	c.createInodes()
 	c.createFiles()
 	for _, child := range c.children[image.InitPID] {

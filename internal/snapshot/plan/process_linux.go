@@ -21,7 +21,7 @@ func (c *compiler) forkProcess(child *image.Process) {
 	if child.Zombie {
 		c.Call("wait for a zombie", unix.SYS_WAITID, unix.P_PID, child.PID, 0, unix.WEXITED|unix.WNOWAIT, 0)
 		// If the original SIGCHLD was still pending, it is queued again later.
-		c.Try("discard SIGCHLD", unix.SYS_RT_SIGTIMEDWAIT, c.Words(1<<(unix.SIGCHLD-1)), 0, c.Words(0, 0), 8)
+		c.CallOptional("discard SIGCHLD", unix.SYS_RT_SIGTIMEDWAIT, c.Words(1<<(unix.SIGCHLD-1)), 0, c.Words(0, 0), 8)
 	}
 }
 
@@ -48,7 +48,7 @@ func (c *compiler) forkChildren(process *image.Process) {
 	// As in a shell pipeline, the parent moves a child to the group of a sibling.
 	for _, child := range c.children[process.PID] {
 		if child.GroupID != process.GroupID && child.SessionID == process.SessionID && child.GroupID > image.InitPID {
-			c.Try("setpgid", unix.SYS_SETPGID, child.PID, child.GroupID)
+			c.CallOptional("setpgid", unix.SYS_SETPGID, child.PID, child.GroupID)
 		}
 	}
 }
@@ -61,28 +61,41 @@ func (c *compiler) compileProcess(process *image.Process) {
 		c.exitWithStatus(process.PID, unix.WaitStatus(process.WaitStatus))
 		return
 	}
-	c.restoreMemory(process)
-	c.prefaultMemory(process)
-	c.restoreLayout(process)
-	c.restoreDescriptors(process)
 	c.restoreAttributes(process)
 
-	const threadFlags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
-	entries := make([]stub.Value, len(process.Threads))
-	for index := range process.Threads {
-		if entries[index] = c.NewLabel(); index > 0 {
-			c.cloneTask(process.Threads[index].ID, threadFlags, 0, entries[index])
-		}
+	// The leader pre-faults the first partition, and a worker each other one.
+	partitions := [][]prefaultStep{nil}
+	if c.mode == Mapped {
+		partitions = partitionPrefault(process)
 	}
+	threads, memoryMapped := c.buildThreadTree(process, len(partitions)-1), c.Buffer(4)
+
+	// The other threads are created while the leader maps memory.
+	c.startThread(threads, 0)
+	c.restoreMemory(process)
+	c.restoreLayout(process)
+	c.setFlag(memoryMapped, futexPrivate)
+	c.restoreDescriptors(process)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
-	for index := range process.Threads {
-		c.Bind(entries[index])
+	c.restoreThread(process, &process.Threads[0])
+	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
+	c.prefaultPages(partitions[0])
+	c.resumeThread(&process.Threads[0])
+
+	for index := 1; index < len(process.Threads); index++ {
+		c.startThread(threads, index)
 		c.restoreThread(process, &process.Threads[index])
-		if index == 0 {
-			c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
-		}
 		c.resumeThread(&process.Threads[index])
+	}
+	// Pre-faulting changes no content, so the app does not wait for the workers.
+	for index, steps := range partitions[1:] {
+		c.startThread(threads, len(process.Threads)+index)
+		c.setCapabilities(0)
+		c.arriveAtBarrier()
+		c.waitForFlag(memoryMapped, futexPrivate)
+		c.prefaultPages(steps)
+		c.Call("exit", unix.SYS_EXIT, 0)
 	}
 }
 
@@ -114,7 +127,7 @@ func (c *compiler) restoreAttributes(process *image.Process) {
 // restoreLimits keeps this host's limit where the saved one exceeds its hard limit.
 func (c *compiler) restoreLimits(process *image.Process) {
 	for _, limit := range process.Limits {
-		c.Try("setrlimit", unix.SYS_SETRLIMIT, limit.Resource, c.Words(limit.Soft, limit.Hard))
+		c.CallOptional("setrlimit", unix.SYS_SETRLIMIT, limit.Resource, c.Words(limit.Soft, limit.Hard))
 	}
 }
 

@@ -38,7 +38,7 @@ func (c *compiler) createSocket(index int) {
 	c.setSocketOptions(target, socket)
 	if len(socket.Address) > 0 {
 		if path := c.enterSocketDirectory(socket, socket.Address); path != "" {
-			c.Try("remove a stale Unix socket", unix.SYS_UNLINK, path)
+			c.CallOptional("remove a stale Unix socket", unix.SYS_UNLINK, path)
 		}
 		c.Call("bind a socket", unix.SYS_BIND, target, socket.Address, len(socket.Address))
 	}
@@ -52,7 +52,7 @@ func (c *compiler) createSocket(index int) {
 func (c *compiler) connectSocket(descriptor int, socket *image.Socket) {
 	if len(socket.PeerAddress) > 0 && socket.Type == unix.SOCK_DGRAM {
 		c.enterSocketDirectory(socket, socket.PeerAddress)
-		c.Try("connect a datagram socket", unix.SYS_CONNECT, descriptor, socket.PeerAddress, len(socket.PeerAddress))
+		c.CallOptional("connect a datagram socket", unix.SYS_CONNECT, descriptor, socket.PeerAddress, len(socket.PeerAddress))
 	}
 }
 
@@ -111,5 +111,5 @@ func (c *compiler) createResetConnection(family, target int) {
 	c.Call(description, unix.SYS_GETSOCKNAME, target, address, c.Words(len(encoded)))
 	c.Call(description, unix.SYS_CONNECT, target, address, len(encoded))
 	c.Call(description, unix.SYS_CONNECT, target, c.Words(unix.AF_UNSPEC), 8)
-	c.Try(description, unix.SYS_SHUTDOWN, target, unix.SHUT_RDWR) // takes effect despite ENOTCONN
+	c.CallOptional(description, unix.SYS_SHUTDOWN, target, unix.SHUT_RDWR) // takes effect despite ENOTCONN
 }

@@ -10,6 +10,59 @@ import (
 	"cirrus.example/cirrus/internal/stub"
 )
 
+// threadFanOut is how many threads each thread but the leader creates.
+const threadFanOut = 4
+
+// threadTree is the order in which the threads of a process create each other.
+// The leader is at index 0.
+type threadTree struct {
+	leaderFanOut int
+	ids          []int
+	entries      []stub.Value
+}
+
+// buildThreadTree lists the app's threads, followed by temporary workers.
+func (c *compiler) buildThreadTree(process *image.Process, workerCount int) *threadTree {
+	tree := &threadTree{leaderFanOut: 1}
+	for index := range process.Threads {
+		tree.ids = append(tree.ids, process.Threads[index].ID)
+	}
+	for range workerCount {
+		tree.ids = append(tree.ids, c.allocateThreadID())
+	}
+	for range tree.ids {
+		tree.entries = append(tree.entries, c.NewLabel())
+	}
+	if len(process.Timers) > 0 || len(process.Limits) > 1 {
+		// The leader goes on to restore timers, which need their target threads,
+		// and limits besides RLIMIT_NOFILE, which may forbid new threads.
+		tree.leaderFanOut = len(tree.ids)
+	}
+	return tree
+}
+
+func (c *compiler) allocateThreadID() int {
+	id := image.InitPID + 1
+	for c.usedIDs[id] {
+		id++
+	}
+	c.usedIDs[id] = true
+	return id
+}
+
+// startThread begins the code of the thread at index, which creates its children.
+func (c *compiler) startThread(tree *threadTree, index int) {
+	const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+	c.Bind(tree.entries[index])
+	first, count := 1, tree.leaderFanOut
+	if index > 0 {
+		first, count = 1+tree.leaderFanOut+(index-1)*threadFanOut, threadFanOut
+	}
+	for child := first; child < min(first+count, len(tree.ids)); child++ {
+		c.cloneTask(tree.ids[child], flags, 0, tree.entries[child])
+	}
+}
+
 // restoreThread sets the attributes of the calling thread that do not depend on
 // the app's memory, and drops its capabilities.
 func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
@@ -33,7 +86,7 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 		c.Call("personality", unix.SYS_PERSONALITY, process.Personality)
 	}
 	if thread.Nice > 0 {
-		c.Try("setpriority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, thread.Nice)
+		c.CallOptional("setpriority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, thread.Nice)
 	}
 	// Only the receiver itself may queue a signal with a kernel-generated si_code.
 	for _, info := range thread.PendingSignals {
@@ -48,8 +101,8 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 
 // resumeThread waits for the whole tree and then enters the app.
 func (c *compiler) resumeThread(thread *image.Thread) {
-	c.arriveAtBarrier(treeBarrier)
-	c.waitForBarrier(treeBarrier)
+	c.arriveAtBarrier()
+	c.waitForFlag(barrierReleased, futexShared)
 	if thread.RseqAddress != 0 {
 		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)
 	}

@@ -74,6 +74,14 @@ func (t *Target) sendCommand(options Options) error {
 		return err
 	}
 	defer file.Close()
+	if t.mode == plan.Recording {
+		// Fault-around maps only cached pages, so now it adds none.
+		if err := t.image.EvictFromPageCache(); err != nil {
+			return err
+		}
+	} else {
+		loadIntoPageCache(int(file.Fd()), t.image.WorkingSetSection())
+	}
 	summary := t.image.Summary()
 	listener, err := bindListener(sockets, &summary.Listener)
 	if err != nil {

@@ -267,6 +267,17 @@ def report_patched_memory():
     yield ctypes.string_at(region, 20).hex()
 
 
+def report_discard_time():
+    page_count = 1000
+    region = mmap.mmap(-1, page_count * 4096, flags=mmap.MAP_PRIVATE)
+    region.write(b"x" * len(region))
+    yield
+    start = time.monotonic_ns()
+    for index in range(page_count):
+        region.madvise(mmap.MADV_DONTNEED, index * 4096, 4096)
+    yield str((time.monotonic_ns() - start) / page_count)
+
+
 def create_inotify_watch():
     libc.inotify_add_watch(libc.inotify_init(), b"/tmp", 2)
     yield
