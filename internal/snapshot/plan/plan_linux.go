@@ -10,7 +10,10 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -46,6 +49,9 @@ const (
 	// LoadAddress is where the program is.
 	LoadAddress = VDSOAddress + 64*image.PageSize
 )
+
+// LastPIDDescriptor is where a program expects /proc/sys/kernel/ns_last_pid.
+const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
@@ -125,6 +131,9 @@ func (c *compiler) compileInit() {
 	// Paths come from the app, so they are opened with no more access than it had.
 	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
 	c.Store(barrierCount, c.arrivalCount+1)
+	// Otherwise a new process would at once get the pid of one that just exited.
+	lastPID := strconv.Itoa(slices.Max(slices.Collect(maps.Keys(c.usedIDs))))
+	c.Call("set ns_last_pid", unix.SYS_WRITE, LastPIDDescriptor, lastPID, len(lastPID))
 	c.createInodes()
 	c.createFiles()
 	for _, child := range c.children[image.InitPID] {

@@ -19,7 +19,7 @@ import (
 )
 
 // timeOffsetsDescriptor is the stub's descriptor of /proc/self/timens_offsets.
-const timeOffsetsDescriptor = image.InheritedDescriptorLimit
+const timeOffsetsDescriptor = plan.LastPIDDescriptor + 1
 
 // Initialize empties the address space of the stub with the given pid, resets
 // its signal dispositions and installs the memory guard. Stubs that it forks
@@ -61,6 +61,12 @@ func resetProcess(ctx context.Context, channel *stub.Channel, pid int) error {
 	return err
 }
 
+func openForWriting(program *stub.Program, path string, descriptor int) {
+	opened := program.CallResult("open "+path, unix.SYS_OPEN, path, unix.O_WRONLY)
+	program.Call("duplicate a descriptor", unix.SYS_DUP3, opened, descriptor, unix.O_CLOEXEC)
+	program.Call("close", unix.SYS_CLOSE, opened)
+}
+
 // Prepare parks a stub for one restore. It creates the time namespace and the
 // socket that becomes the app's listener.
 //
@@ -73,9 +79,8 @@ func resetProcess(ctx context.Context, channel *stub.Channel, pid int) error {
 func Prepare(ctx context.Context, channel *stub.Channel) (*Target, error) {
 	program := stub.NewProgram()
 	program.Call("create a time namespace (needs CONFIG_TIME_NS)", unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
-	offsets := program.CallResult("open /proc/self/timens_offsets", unix.SYS_OPEN, "/proc/self/timens_offsets", unix.O_WRONLY)
-	program.Call("duplicate a descriptor", unix.SYS_DUP3, offsets, timeOffsetsDescriptor, unix.O_CLOEXEC)
-	program.Call("close", unix.SYS_CLOSE, offsets)
+	openForWriting(program, "/proc/self/timens_offsets", timeOffsetsDescriptor)
+	openForWriting(program, "/proc/sys/kernel/ns_last_pid", plan.LastPIDDescriptor)
 	program.Call("map the barrier", unix.SYS_MMAP, plan.BarrierAddress, image.PageSize,
 		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON|unix.MAP_FIXED|unix.MAP_POPULATE, -1, 0)
 

@@ -52,6 +52,7 @@ def check_process_tree():
     yield
     assert expected == {pid: describe(pid) for pid in expected}
     assert (wait_for_exit(exited), wait_for_exit(killed)) == (7, -signal.SIGTERM)
+    assert start_child(lambda: 0) > killed
     os.write(writer, b"xx")
     assert os.waitid(os.P_PIDFD, pidfd, os.WEXITED).si_status == 1
 
