@@ -62,6 +62,7 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 		"netlink_socket":        "a netlink socket cannot be saved",
 		"system_v_memory":       "System V shared memory cannot be saved",
 		"descriptor_in_transit": "a descriptor in transit",
+		"stopped_process":       "a process that a signal has stopped",
 		"reserved_mapping":      "that restores reserve",
 		"reserved_tid_address":  "which restores reserve",
 	} {

@@ -76,13 +76,16 @@ func (s *saver) saveAnonymousFile(open *openFile, file *image.File) error {
 	case "timerfd":
 		return saveTimerFile(open, file)
 	case "pidfd":
+		if file.Kind = image.FileProcess; slices.Contains(open.info.GetAll("Pid"), "-1") {
+			return nil
+		}
 		index := slices.IndexFunc(s.processes, func(p *process) bool {
 			return slices.Contains(open.info.GetAll("Pid"), strconv.Itoa(p.hostPID)) && (p == open.owner || p.ParentPID == open.owner.PID)
 		})
 		if index < 0 {
 			return newUnsupportedError("a pidfd of a process other than a child")
 		}
-		file.Kind, file.Number = image.FileProcess, s.processes[index].PID
+		file.Number = s.processes[index].PID
 	case "inotify":
 		if file.Kind = image.FileInotify; len(open.info.GetAll("inotify wd")) > 0 {
 			return newUnsupportedError("an inotify watch (turn off file watching or automatic reloading)")

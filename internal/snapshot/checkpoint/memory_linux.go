@@ -123,7 +123,7 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 		// to the relocated data of its own executables.
 		mapping.MustCopy = !isExecutable
 	}
-	if area.Shared || area.AnonymousBytes == 0 {
+	if area.Shared || area.AnonymousBytes == 0 && !slices.Contains(area.Flags, "gu") {
 		return mapping, nil
 	}
 	modified, err := p.findModifiedRanges(&mapping)
@@ -134,17 +134,18 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 }
 
 // findModifiedRanges returns ranges that cover the pages which differ from a
-// new mapping of the same kind.
+// new mapping of the same kind. It also sets mapping.GuardPages.
 func (p *process) findModifiedRanges(mapping *image.Mapping) (modified []image.Range, err error) {
-	private, _, err := p.memory.FindPages(mapping.Range)
+	used, err := p.memory.FindPages(mapping.Range)
+	mapping.GuardPages = used.Guard
 	if err != nil || mapping.Kind == image.MappingFile {
-		return private, err
+		return used.Private, err
 	}
 	var maxGap uint64
 	if !mapping.MustCopy {
 		maxGap = maxSegmentGap
 	}
-	for _, pages := range private {
+	for _, pages := range used.Private {
 		if err := p.memory.VisitNonzeroPages(pages, func(address uint64, _ []byte) error {
 			modified = image.AppendRange(modified, image.Range{Start: address, End: address + image.PageSize}, maxGap)
 			return nil
@@ -152,7 +153,11 @@ func (p *process) findModifiedRanges(mapping *image.Mapping) (modified []image.R
 			return nil, err
 		}
 	}
-	return modified, nil
+	var readable []image.Range
+	for _, pages := range modified {
+		readable = append(readable, pages.Subtract(used.Guard)...)
+	}
+	return readable, nil
 }
 
 // trimToReadable removes the pages that lie beyond the end of a mapped file.

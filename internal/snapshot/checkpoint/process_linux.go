@@ -90,6 +90,9 @@ func (s *saver) saveProcess(p *process) error {
 
 // checkSupported rejects what a restore would silently drop.
 func (s *saver) checkSupported(p *process) error {
+	if p.threads[0].WasStopped {
+		return newUnsupportedError("a process that a signal has stopped")
+	}
 	for _, link := range []string{"root", "ns/mnt", "ns/net", "ns/user", "ns/pid_for_children"} {
 		own, ownErr := os.Readlink(procfs.FormatPath(p.hostPID, link))
 		expected, err := os.Readlink(procfs.FormatPath(s.InitPID, link))
@@ -172,6 +175,10 @@ func (s *saver) saveAttributes(p *process) error {
 	const queryPersonality = 0xffffffff
 	if p.Personality, err = p.threads[0].Syscall(p.syscallAddress, unix.SYS_PERSONALITY, queryPersonality); procfs.IsGone(err) {
 		return err // if seccomp denies the call, the app cannot have changed the value
+	}
+	// pkey_alloc returns the lowest free key, or fails on a CPU that has none.
+	if key, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_PKEY_ALLOC); err == nil && key > 0 {
+		p.ProtectionKeyCount = uint8(key - 1)
 	}
 	dumpable, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
 	var subreaper int32

@@ -149,7 +149,7 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread) (err error) {
 			return err
 		}
 	}
-	if c.discardsContent() && c.arguments[2] != adviceGuardInstall && c.regions[0].Range == c.getAddresses() {
+	if c.discardsContent() && c.arguments[2] != image.AdviceGuardInstall && c.regions[0].Range == c.getAddresses() {
 		thread.Registers.Rax = 0 // nothing is left to discard
 		return nil
 	}

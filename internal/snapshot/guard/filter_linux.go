@@ -7,14 +7,13 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/snapshot/image"
 	"cirrus.example/cirrus/internal/stub"
 )
 
-const adviceGuardInstall = 102 // MADV_GUARD_INSTALL
-
 // guardedAdvice lists the madvise operations whose effect depends on whether
 // memory is anonymous. All but MADV_WIPEONFORK discard the content.
-var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, adviceGuardInstall, unix.MADV_WIPEONFORK}
+var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall, unix.MADV_WIPEONFORK}
 
 // assembleFilter returns a filter that reports mremap and guardedAdvice, except
 // when the stub's code makes the call.

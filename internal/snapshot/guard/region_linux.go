@@ -59,11 +59,11 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 	defer memory.Close()
 	sources := r.mapped
 	for _, part := range r.anonymous {
-		resident, _, err := memory.FindPages(part)
+		pages, err := memory.FindPages(part)
 		if err != nil {
 			return err
 		}
-		sources = append(sources, resident...)
+		sources = append(sources, pages.Private...)
 	}
 	const readWrite = unix.PROT_READ | unix.PROT_WRITE
 	destination, err := thread.Syscall(stub.SyscallAddress, unix.SYS_MMAP, 0, r.Size(), readWrite, anonymousFlags)

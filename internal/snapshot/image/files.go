@@ -72,7 +72,7 @@ const (
 	FileSignal                     // SignalMask
 	FileEpoll                      // Watches
 	FileInotify                    // has no watches
-	FileProcess                    // Number: the pid of a pidfd
+	FileProcess                    // Number: the pid of a pidfd, or 0 if it has been reaped
 	FileSocket                     // Socket: unconnected, listening or datagram
 	FileSocketPair                 // Socket, Queue; Peer, or NoIndex if it is closed
 	FileConnection                 // Socket: a TCP connection, restored as reset

@@ -3,6 +3,9 @@ package image
 // PageSize is the granularity of mappings and of page data in an image.
 const PageSize = 4096
 
+// AdviceGuardInstall is MADV_GUARD_INSTALL.
+const AdviceGuardInstall = 102
+
 // InitPID is the pid of the stub that is the init of the app's pid namespace.
 const InitPID = 1
 
@@ -47,6 +50,8 @@ type Process struct {
 	Dumpable         bool
 	ChildSubreaper   bool
 	Limits           []Limit
+	// ProtectionKeyCount keys are allocated again, but not assigned to memory.
+	ProtectionKeyCount uint8
 
 	Layout          [11]uint64 // the addresses in struct prctl_mm_map
 	AuxiliaryVector []byte
@@ -141,6 +146,7 @@ type Mapping struct {
 	Inode      int    // index into Inodes, for MappingFile
 	FileOffset uint64
 	Segments   []Segment // sorted by address
+	GuardPages []Range   // installed by MADV_GUARD_INSTALL
 
 	// MayWriteFile is set for a shared mapping of a file opened for writing.
 	MayWriteFile bool

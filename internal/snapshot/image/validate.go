@@ -14,6 +14,9 @@ const (
 	// that an app can inherit.
 	InheritedDescriptorLimit = 24
 
+	// MaxWorkingSetSize bounds a process's ReadSet, and also its WriteSet.
+	MaxWorkingSetSize = 64 << 20
+
 	maxDescriptorNumber = 1 << 20
 	maxTimerID          = 1 << 16 // a restore creates and deletes every lower ID
 	minExtendedState    = 576     // the legacy area and the XSAVE header
@@ -115,6 +118,13 @@ func (s *State) validateProcess(process *Process, dataSize uint64) error {
 		if !s.isValidDescriptor(descriptor.Number, descriptor.File) {
 			return fmt.Errorf("descriptor %d with file index %d is out of range", descriptor.Number, descriptor.File)
 		}
+	}
+	remainingSize := uint64(2 * MaxWorkingSetSize)
+	for _, pages := range slices.Concat(process.ReadSet, process.WriteSet) {
+		if pages.Size() > remainingSize || pages.End > previousEnd {
+			return fmt.Errorf("working set range %#x-%#x is out of range", pages.Start, pages.End)
+		}
+		remainingSize -= pages.Size()
 	}
 	previousID := -1
 	for _, timer := range process.Timers {

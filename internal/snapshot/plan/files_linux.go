@@ -62,7 +62,7 @@ func (c *compiler) createFile(index int) {
 	case image.FileInotify:
 		c.moveDescriptor(c.CallResult("inotify_init1", unix.SYS_INOTIFY_INIT1, 0), target)
 	case image.FileProcess:
-		c.moveDescriptor(c.CallResult("pidfd_open", unix.SYS_PIDFD_OPEN, file.Number, 0), target)
+		c.createProcessFile(file.Number, target)
 	case image.FileSocket:
 		c.createSocket(index)
 	case image.FileSocketPair:
@@ -125,6 +125,20 @@ func (c *compiler) createPipe(first int) {
 	}
 	c.closeDescriptor(reader)
 	c.closeDescriptor(writer)
+}
+
+func (c *compiler) createProcessFile(pid, target int) {
+	if pid == 0 {
+		child, parent := &image.Process{PID: c.allocateThreadID(), Zombie: true}, c.NewLabel()
+		c.entryPoints[child] = c.NewLabel()
+		c.forkProcess(child)
+		c.Jump(parent)
+		c.compileProcess(child)
+		c.Bind(parent)
+		pid = child.PID
+		defer c.Call("reap a child", unix.SYS_WAITID, unix.P_PID, pid, 0, unix.WEXITED, 0)
+	}
+	c.moveDescriptor(c.CallResult("pidfd_open", unix.SYS_PIDFD_OPEN, pid, 0), target)
 }
 
 func (c *compiler) createEventFile(file *image.File, target int) {

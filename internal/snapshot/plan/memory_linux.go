@@ -50,6 +50,11 @@ func (c *compiler) restoreMemory(process *image.Process) {
 		c.closeDescriptor(descriptor)
 	}
 	c.restoreAdvice(process.Mappings)
+	for index := range process.Mappings {
+		for _, pages := range process.Mappings[index].GuardPages {
+			c.Call("install guard pages", unix.SYS_MADVISE, pages.Start, pages.Size(), image.AdviceGuardInstall)
+		}
+	}
 	c.applyPatches(process.PID)
 }
 

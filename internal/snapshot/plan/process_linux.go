@@ -119,6 +119,9 @@ func (c *compiler) restoreAttributes(process *image.Process) {
 	if process.ChildSubreaper {
 		c.Call("PR_SET_CHILD_SUBREAPER", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1)
 	}
+	for range process.ProtectionKeyCount {
+		c.Call("pkey_alloc", unix.SYS_PKEY_ALLOC, 0, 0)
+	}
 	for _, action := range process.SignalActions {
 		c.Call("rt_sigaction", unix.SYS_RT_SIGACTION, action.Signal, c.Words(action.Handler, action.Flags, action.Restorer, action.Mask), 0, 8)
 	}

@@ -33,29 +33,36 @@ func OpenMemory(pid int) (*Memory, error) {
 // Close releases the address space.
 func (m *Memory) Close() error { return errors.Join(m.File.Close(), m.pagemap.Close()) }
 
-// FindPages returns the pages in addresses that are private to the process
-// (anonymous or copied on write, and resident or swapped), and the resident
-// pages that belong to a file. It fails promptly once the process is killed.
-func (m *Memory) FindPages(addresses image.Range) (private, file []image.Range, err error) {
+// Pages classifies the pages of an address range that are in use.
+type Pages struct {
+	Private []image.Range // anonymous or copied on write; resident or swapped
+	File    []image.Range // resident pages of a file
+	Guard   []image.Range // installed by MADV_GUARD_INSTALL
+}
+
+// FindPages reads the page tables. It fails promptly once the process is killed.
+func (m *Memory) FindPages(addresses image.Range) (pages Pages, err error) {
 	const present, swapped, fileBacked, guardRegion, entrySize = 1 << 63, 1 << 62, 1 << 61, 1 << 58, 8
 	buffer := make([]byte, min(addresses.Size()/image.PageSize*entrySize, 256<<10))
 	for address := addresses.Start; address < addresses.End; {
 		entries := buffer[:min(uint64(len(buffer)), (addresses.End-address)/image.PageSize*entrySize)]
 		if _, err := m.pagemap.ReadAt(entries, int64(address/image.PageSize*entrySize)); err != nil {
-			return nil, nil, fmt.Errorf("read pagemap at address %#x: %w", address, err)
+			return pages, fmt.Errorf("read pagemap at address %#x: %w", address, err)
 		}
 		for ; len(entries) > 0; entries, address = entries[entrySize:], address+image.PageSize {
 			page := image.Range{Start: address, End: address + image.PageSize}
 			switch entry := binary.LittleEndian.Uint64(entries); {
-			case entry&(present|swapped) == 0 || entry&guardRegion != 0:
+			case entry&(present|swapped) == 0:
+			case entry&guardRegion != 0:
+				pages.Guard = image.AppendRange(pages.Guard, page, 0)
 			case entry&fileBacked == 0:
-				private = image.AppendRange(private, page, 0)
+				pages.Private = image.AppendRange(pages.Private, page, 0)
 			default:
-				file = image.AppendRange(file, page, 0)
+				pages.File = image.AppendRange(pages.File, page, 0)
 			}
 		}
 	}
-	return private, file, nil
+	return pages, nil
 }
 
 var zeroPage [image.PageSize]byte

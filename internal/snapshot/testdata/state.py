@@ -47,11 +47,14 @@ def check_process_tree():
     exited, killed = start_child(lambda: 7), start_child(lambda: os.kill(os.getpid(), signal.SIGTERM))
     for zombie in exited, killed:
         os.waitid(os.P_PID, zombie, os.WEXITED | os.WNOWAIT)
-    pidfd = os.pidfd_open(daemon)
+    reaped = start_child(lambda: 0)
+    pidfd, reaped_pidfd = os.pidfd_open(daemon), os.pidfd_open(reaped)
+    wait_for_exit(reaped)
     expected = {pid: describe(pid) for pid in (os.getpid(), daemon, grandchild, orphan, leader, member)}
     yield
     assert expected == {pid: describe(pid) for pid in expected}
     assert (wait_for_exit(exited), wait_for_exit(killed)) == (7, -signal.SIGTERM)
+    assert get_errno(signal.pidfd_send_signal, reaped_pidfd, 0) == errno.ESRCH
     assert start_child(lambda: 0) > killed
     os.write(writer, b"xx")
     assert os.waitid(os.P_PIDFD, pidfd, os.WEXITED).si_status == 1
@@ -247,9 +250,14 @@ def check_threads_and_attributes():
     wiped = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE)
     wiped.madvise(18)  # MADV_WIPEONFORK
     wiped[:4] = b"seed"
+    guarded = call_kernel(9, 0, 3 * 4096, 3, 0x22, -1, 0)  # mmap
+    ctypes.memset(guarded, 1, 3 * 4096)
+    call_kernel(28, guarded + 4096, 4096, 102)  # MADV_GUARD_INSTALL, where the kernel has it
+    guarded_write_result = call_kernel(318, guarded + 4096, 1, 0)  # getrandom
     yield
     assert sorted(map(int, os.listdir("/proc/self/fd"))) == list(range(6))  # with listener, connection and directory
     assert "CapPrm:\t0000000000000000" in Path("/proc/1/status").read_text()
+    assert call_kernel(318, guarded + 4096, 1, 0) == guarded_write_result
     resume.set()
     for thread in threads:
         thread.join()
@@ -297,6 +305,11 @@ def create_system_v_memory():
 def create_descriptor_in_transit():
     pair = socket.socketpair()
     socket.send_fds(pair[0], [b"x"], [0])
+    yield
+
+
+def create_stopped_process():
+    os.waitpid(start_child(lambda: signal.raise_signal(signal.SIGSTOP)), os.WUNTRACED)
     yield
 
 

@@ -24,6 +24,8 @@ type Thread struct {
 	// The state at the stop, which Detach reinstates.
 	Registers  unix.PtraceRegs
 	SignalMask uint64
+	// WasStopped is set if a signal such as SIGSTOP had already stopped the thread.
+	WasStopped bool
 
 	// The exit of a leader is reported only after its other traced threads are
 	// reaped, so a blocking wait for it could deadlock.
@@ -52,6 +54,7 @@ func (t *Thread) WaitForStop() error {
 			return err
 		}
 		if status>>16 == unix.PTRACE_EVENT_STOP {
+			t.WasStopped = status.StopSignal() != unix.SIGTRAP
 			break
 		}
 		// A signal arrived first and consumed the request. Deliver it.

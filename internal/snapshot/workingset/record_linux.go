@@ -63,14 +63,28 @@ func recordProcess(process *image.Process, hostPID int) {
 		if mapping.Kind == image.MappingKernel || mapping.Protection == unix.PROT_NONE {
 			continue
 		}
-		written, read, err := memory.FindPages(mapping.Range)
+		pages, err := memory.FindPages(mapping.Range)
 		if err != nil {
-			return
+			break
 		}
+		written, read := pages.Private, pages.File
 		if mapping.Protection&unix.PROT_WRITE == 0 {
 			written, read = nil, image.MergeRanges(0, written, read)
 		}
 		process.WriteSet = append(process.WriteSet, written...)
 		process.ReadSet = append(process.ReadSet, read...)
 	}
+	process.ReadSet, process.WriteSet = truncateSet(process.ReadSet), truncateSet(process.WriteSet)
+}
+
+// truncateSet bounds the pre-faulting of an app that happened to traverse its
+// heap during the recording.
+func truncateSet(set []image.Range) []image.Range {
+	var size uint64
+	for index, pages := range set {
+		if size += pages.Size(); size > image.MaxWorkingSetSize {
+			return set[:index]
+		}
+	}
+	return set
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strconv"
+	"sync"
 )
 
 const blockSize = 64 << 10
@@ -48,5 +49,9 @@ func main() {
 	fillBlocks(heap)
 	http.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, bootValue) })
 	http.HandleFunc("/churn", func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, replaceBlocks(heap)) })
+	getBusyLoops, getDiscards := sync.OnceValue(startBusyLoops), sync.OnceValue(prepareDiscards)
+	http.HandleFunc("/busy", func(http.ResponseWriter, *http.Request) { getBusyLoops()() })
+	http.HandleFunc("/prepare-discards", func(http.ResponseWriter, *http.Request) { getDiscards() })
+	http.HandleFunc("/discard", func(http.ResponseWriter, *http.Request) { getDiscards()() })
 	log.Fatal(http.ListenAndServe(":8080", nil))
 }
