@@ -94,7 +94,7 @@ func (c *blockedCall) inspectAddressSpace() error {
 	}
 	if len(markers) == 0 || markers[0].File.Inode == 0 {
 		// The process was not restored, or has since executed another program.
-		if c.mayReserve && plan.X["scatter"] == 0 {
+		if c.mayReserve {
 			c.gaps = findScatteredGaps(finder)
 		}
 		return nil

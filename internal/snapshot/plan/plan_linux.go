@@ -128,7 +128,6 @@ func FinishImage(writer *image.Writer, state *image.State) error {
 }
 
 func (c *compiler) compileInit() {
-	c.mark(0)
 	// Paths come from the app, so they are opened with no more access than it had.
 	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
 	c.Store(barrierCount, c.arrivalCount+1)
@@ -137,7 +136,6 @@ func (c *compiler) compileInit() {
 	c.Call("set ns_last_pid", unix.SYS_WRITE, LastPIDDescriptor, lastPID, len(lastPID))
 	c.createInodes()
 	c.createFiles()
-	c.mark(1)
 	for _, child := range c.children[image.InitPID] {
 		c.forkProcess(child)
 	}

@@ -35,7 +35,7 @@ func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	// them up again, which doubles the cost.
 	for _, pages := range process.ReadSet {
 		for start := pages.Start; start < pages.End; start = start&^(faultAroundSize-1) + faultAroundSize {
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(pages.End, start+uint64(1+15*X["full"])*image.PageSize)}, unix.MADV_POPULATE_READ})
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, unix.MADV_POPULATE_READ})
 		}
 	}
 	slices.SortStableFunc(steps, func(first, second prefaultStep) int { return cmp.Compare(first.Start, second.Start) })
@@ -50,7 +50,7 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 	for _, step := range steps {
 		totalSize += step.Size()
 	}
-	count := min(totalSize/image.PageSize/faultsPerThread+1, uint64(cmp.Or(X["max"], maxPrefaultThreads)))
+	count := min(totalSize/image.PageSize/faultsPerThread+1, maxPrefaultThreads)
 	partitions := make([][]prefaultStep, count)
 	for _, step := range steps {
 		index := assignedSize * count / totalSize

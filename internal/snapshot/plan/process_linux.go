@@ -61,31 +61,26 @@ func (c *compiler) compileProcess(process *image.Process) {
 		c.exitWithStatus(process.PID, unix.WaitStatus(process.WaitStatus))
 		return
 	}
-	c.mark(2)
 	c.restoreAttributes(process)
 
 	// The leader pre-faults the first partition, and a worker each other one.
 	partitions := [][]prefaultStep{nil}
-	if c.mode == Mapped && X["none"] == 0 {
+	if c.mode == Mapped {
 		partitions = partitionPrefault(process)
 	}
 	threads, memoryMapped := c.buildThreadTree(process, len(partitions)-1), c.Buffer(4)
 
 	// The other threads are created while the leader maps memory.
 	c.startThread(threads, 0)
-	c.mark(3)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
-	c.mark(4)
 	c.setFlag(memoryMapped, futexPrivate)
 	c.restoreDescriptors(process)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	c.restoreThread(process, &process.Threads[0])
 	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
-	c.mark(5)
 	c.prefaultPages(partitions[0])
-	c.mark(6)
 	c.resumeThread(&process.Threads[0])
 
 	for index := 1; index < len(process.Threads); index++ {
@@ -100,7 +95,6 @@ func (c *compiler) compileProcess(process *image.Process) {
 		c.arriveAtBarrier()
 		c.waitForFlag(memoryMapped, futexPrivate)
 		c.prefaultPages(steps)
-		c.mark(8)
 		c.Call("exit", unix.SYS_EXIT, 0)
 	}
 }

@@ -33,7 +33,7 @@ func (c *compiler) buildThreadTree(process *image.Process, workerCount int) *thr
 	for range tree.ids {
 		tree.entries = append(tree.entries, c.NewLabel())
 	}
-	if len(process.Timers) > 0 || len(process.Limits) > 1 || X["flat"] == 1 {
+	if len(process.Timers) > 0 || len(process.Limits) > 1 {
 		// The leader goes on to restore timers, which need their target threads,
 		// and limits besides RLIMIT_NOFILE, which may forbid new threads.
 		tree.leaderFanOut = len(tree.ids)
@@ -103,9 +103,6 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 func (c *compiler) resumeThread(thread *image.Thread) {
 	c.arriveAtBarrier()
 	c.waitForFlag(barrierReleased, futexShared)
-	if thread.ID == c.state.RootPID {
-		c.mark(7)
-	}
 	if thread.RseqAddress != 0 {
 		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)
 	}

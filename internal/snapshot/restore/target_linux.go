@@ -79,7 +79,7 @@ func (t *Target) sendCommand(options Options) error {
 		if err := t.image.EvictFromPageCache(); err != nil {
 			return err
 		}
-	} else if plan.X["nofetch"] == 0 {
+	} else {
 		loadIntoPageCache(int(file.Fd()), t.image.WorkingSetSection())
 	}
 	summary := t.image.Summary()
@@ -107,7 +107,7 @@ func (t *Target) sendCommand(options Options) error {
 	programFile, section := attach(int(file.Fd())), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
-	if t.mode != plan.Mapped || plan.X["jit"] == 1 {
+	if t.mode != plan.Mapped {
 		compiled, size, err := t.compileToMemory()
 		if err != nil {
 			return err

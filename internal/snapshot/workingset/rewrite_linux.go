@@ -104,7 +104,6 @@ func findOverlaps(ranges []image.Range, bounds image.Range) []image.Range {
 }
 
 func divideSegments(segments []image.Segment, workingSet []image.Range) (divided []image.Segment) {
-	maxUnusedGap := uint64(cmp.Or(plan.X["gap"]*image.PageSize, maxUnusedGap))
 	for _, segment := range segments {
 		var used []image.Range
 		for _, pages := range findOverlaps(workingSet, segment.Range) {
