@@ -131,7 +131,7 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 		return err
 	}
 	defer closeDescriptors(descriptors)
-	err = s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors})
+	err = s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors, OpenSocket: s.openSocket})
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)
 	}

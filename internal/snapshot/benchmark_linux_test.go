@@ -27,7 +27,7 @@ func BenchmarkWake(b *testing.B) {
 
 func benchmarkServer(b *testing.B, command []string) {
 	b.Run("exec", func(b *testing.B) {
-		measureWakes(b, "/", func(s *sandbox) func() { return func() { s.startApp(command...) } })
+		measureWakes(b, "/", func(s *sandbox) func() error { return func() error { s.startApp(command...); return nil } })
 	})
 	booted := bootApp(b, command...)
 	time.Sleep(300 * time.Millisecond) // a compilation in progress would be repeated by every restore
@@ -46,12 +46,11 @@ func benchmarkServer(b *testing.B, command []string) {
 		{"optimized-evicted", optimized, plan.Mapped, true},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
-			measureWakes(b, "/", func(s *sandbox) func() {
-				target := s.prepareTarget()
+			measureWakes(b, "/", func(s *sandbox) func() error {
 				if variant.evicted {
 					require.NoError(b, variant.source.EvictFromPageCache())
 				}
-				return func() { require.NoError(b, target.Start(variant.source, restore.Options{Mode: variant.mode})) }
+				return s.prepareRestore(variant.source, restore.Options{Mode: variant.mode})
 			})
 			b.ReportMetric(float64(variant.source.Size())/(1<<20), "image-MiB")
 			b.ReportMetric(float64(variant.source.WorkingSetSection().Size())/(1<<20), "set-MiB")
@@ -85,9 +84,8 @@ func BenchmarkChurn(b *testing.B) {
 		saved := optimizeImage(b, bootApp(b, getServerCommand(b, name, "200")...).saveImage())
 		for modeName, mode := range map[string]plan.Mode{"eager": plan.Eager, "mapped": plan.Mapped} {
 			b.Run(name+"-200/"+modeName, func(b *testing.B) {
-				measureWakes(b, "/churn", func(s *sandbox) func() {
-					target := s.prepareTarget()
-					return func() { require.NoError(b, target.Start(saved, restore.Options{Mode: mode})) }
+				measureWakes(b, "/churn", func(s *sandbox) func() error {
+					return s.prepareRestore(saved, restore.Options{Mode: mode})
 				})
 			})
 		}
@@ -95,13 +93,13 @@ func BenchmarkChurn(b *testing.B) {
 }
 
 // measureWakes times the function that prepare returns, and the first request.
-func measureWakes(b *testing.B, path string, prepare func(*sandbox) func()) {
+func measureWakes(b *testing.B, path string, prepare func(*sandbox) func() error) {
 	var latencies, processorTimes []time.Duration
 	for b.Loop() {
 		s := startSandbox(b, 1)
 		start := prepare(s)
 		setupTime, startTime := sumProcessorTime(s.pid), time.Now()
-		start()
+		require.NoError(b, start())
 		s.getBody(path)
 		latencies = append(latencies, time.Since(startTime))
 		processorTimes = append(processorTimes, sumProcessorTime(s.pid)-setupTime)

@@ -172,12 +172,19 @@ func (s *sandbox) startApp(arguments ...string) {
 	require.ErrorIs(s.tb, err, stub.ErrClosed)
 }
 
-func (s *sandbox) prepareTarget() *restore.Target {
+// prepareRestore parks the sandbox, and returns the function that starts the restore.
+func (s *sandbox) prepareRestore(source *image.Image, options restore.Options) func() error {
 	s.tb.Helper()
-	var err error
+	p := stub.NewProgram()
+	socket := p.CallResult("socket", unix.SYS_SOCKET, source.Summary().Listener.Family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
+	p.Return(socket)
+	p.Call("close", unix.SYS_CLOSE, socket)
+	listener, err := s.channel.Run(s.ctx, p)
+	require.NoError(s.tb, err)
+	options.OpenSocket = func(int) (int, error) { return listener[0], nil }
 	s.target, err = restore.Prepare(s.ctx, s.channel)
 	require.NoError(s.tb, err)
-	return s.target
+	return func() error { return s.target.Start(source, options) }
 }
 
 // sendRequest connects and sends a GET. Only a booting app may refuse.
@@ -251,7 +258,7 @@ func (s *sandbox) saveImage() *image.Image {
 func restoreImage(tb testing.TB, source *image.Image, mode plan.Mode) *sandbox {
 	tb.Helper()
 	s := startSandbox(tb, 3)
-	require.NoError(tb, s.prepareTarget().Start(source, restore.Options{Mode: mode}))
+	require.NoError(tb, s.prepareRestore(source, restore.Options{Mode: mode})())
 	require.NoError(tb, s.target.Wait(s.ctx))
 	return s
 }

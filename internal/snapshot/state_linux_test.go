@@ -149,7 +149,7 @@ func TestConnectionsQueueDuringTheRestore(t *testing.T) {
 	prologue.Call("wait for the test", unix.SYS_READ, stub.Received(0), prologue.Buffer(1), 1)
 
 	s := startSandbox(t, 1)
-	require.NoError(t, s.prepareTarget().Start(saved, restore.Options{Prologue: prologue, Descriptors: []int{int(reader.Fd())}}))
+	require.NoError(t, s.prepareRestore(saved, restore.Options{Prologue: prologue, Descriptors: []int{int(reader.Fd())}})())
 	require.Equal(t, "127.0.0.1:8080", saved.ListenAddress().String())
 	connection := s.sendRequest("/")
 	writer.Close()
@@ -161,12 +161,12 @@ func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
 	booted := bootApp(t, "/mnt/server", "0")
 	options := booted.newCheckpointOptions()
 	saved := booted.saveImageWith(options)
-	target := startSandbox(t, 1).prepareTarget()
+	startRestore := startSandbox(t, 1).prepareRestore(saved, restore.Options{})
 	content, err := os.ReadFile(options.Path)
 	require.NoError(t, err)
 	content[len(content)/2] ^= 1
 	require.NoError(t, os.WriteFile(options.Path, content, 0o600))
-	require.ErrorIs(t, target.Start(saved, restore.Options{}), image.ErrCorrupt)
+	require.ErrorIs(t, startRestore(), image.ErrCorrupt)
 }
 
 func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
@@ -175,7 +175,7 @@ func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
 	prologue := stub.NewProgram()
 	prologue.Call("replace Python", unix.SYS_MOUNT, "/mnt/server", "/usr/bin/python3", 0, unix.MS_BIND, 0)
 	s := startSandbox(t, 1)
-	require.NoError(t, s.prepareTarget().Start(saved, restore.Options{Prologue: prologue}))
+	require.NoError(t, s.prepareRestore(saved, restore.Options{Prologue: prologue})())
 	err := s.target.Wait(s.ctx)
 	require.ErrorIs(t, err, image.ErrIncompatible)
 	require.ErrorContains(t, err, "/usr/bin/python3")

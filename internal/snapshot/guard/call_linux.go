@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +31,7 @@ type blockedCall struct {
 // handle completes the call. If that is impossible, it kills the process and
 // returns the cause: runtimes ignore madvise errors and would use stale memory.
 func (c *blockedCall) handle() error {
-	err := c.inspectAddressSpace()
+	err := retryWhileExhausted(c.inspectAddressSpace)
 	if err == nil && len(c.regions) == 0 && len(c.gaps) == 0 {
 		_ = c.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
 		return nil
@@ -48,6 +49,19 @@ func (c *blockedCall) handle() error {
 		return nil // the thread was killed, and its ID may have been reused
 	}
 	return errors.Join(err, unix.Kill(int(c.threadID), unix.SIGKILL))
+}
+
+// retryWhileExhausted repeats step while the host lacks a descriptor or memory,
+// so that a passing shortage delays an app instead of killing it.
+func retryWhileExhausted(step func() error) error {
+	const timeout, interval = 10 * time.Second, 5 * time.Millisecond
+	for deadline := time.Now().Add(timeout); ; time.Sleep(interval) {
+		err := step()
+		exhausted := errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM)
+		if !exhausted || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 func (c *blockedCall) isBlocked() bool {
@@ -132,11 +146,13 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread) (err error) {
 		return nil
 	}
 	if c.allowsConcurrentAccess() {
-		status, err := procfs.ReadFields(thread.ID, "status")
-		if err != nil {
+		if err := retryWhileExhausted(func() error {
+			status, err := procfs.ReadFields(thread.ID, "status")
+			if err == nil {
+				stopped, err = tracee.StopProcess(status.GetInt("Tgid"), stopped)
+			}
 			return err
-		}
-		if stopped, err = tracee.StopProcess(status.GetInt("Tgid"), stopped); err != nil {
+		}); err != nil {
 			return err
 		}
 	}

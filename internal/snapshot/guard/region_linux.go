@@ -52,8 +52,11 @@ func replaceWithZeros(thread *tracee.Thread, r region) error {
 // copyToAnonymous fills a new anonymous area with the content of r, and moves it
 // over r. The new pages are charged to the app's cgroup.
 func copyToAnonymous(thread *tracee.Thread, r region) error {
-	memory, err := procfs.OpenMemory(thread.ID)
-	if err != nil {
+	var memory *procfs.Memory
+	if err := retryWhileExhausted(func() (err error) {
+		memory, err = procfs.OpenMemory(thread.ID)
+		return err
+	}); err != nil {
 		return err
 	}
 	defer memory.Close()

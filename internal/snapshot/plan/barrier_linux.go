@@ -16,7 +16,11 @@ const (
 )
 
 // The int32 variables of the barrier that all threads of all processes pass.
-var barrierCount, barrierReleased = stub.Address(BarrierAddress), stub.Address(BarrierAddress + 4)
+var (
+	barrierCount    = stub.Address(BarrierAddress) // threads that have yet to arrive
+	barrierComplete = barrierCount.Add(4)          // set by the last one, for init
+	barrierReleased = barrierCount.Add(8)          // set by init, for the app's threads
+)
 
 func (c *compiler) wakeWaiters(flag stub.Value, scope int) {
 	c.Call("wake threads", unix.SYS_FUTEX, flag, futexWake|scope, wakeFanOut)
@@ -35,27 +39,29 @@ func (c *compiler) waitForFlag(flag stub.Value, scope int) {
 	c.wakeWaiters(flag, scope)
 }
 
-// arriveAtBarrier counts the calling thread. The last one sets barrierReleased.
+// arriveAtBarrier counts the calling thread, whose remaining steps cannot fail.
 func (c *compiler) arriveAtBarrier() {
 	c.arrivalCount++
 	done := c.NewLabel()
 	c.DecrementAndJump(barrierCount, done)
-	c.setFlag(barrierReleased, futexShared)
+	c.setFlag(barrierComplete, futexShared)
 	c.Bind(done)
 }
 
-// superviseBarrier is init's wait at the barrier. It fails if the root process is
-// killed first, for example by the memory limit.
+// superviseBarrier makes init wait for all threads, reply, and release them. The
+// reply is first, so a host that never gets it knows that the app read nothing.
+// It fails if the root process is killed, for example by the memory limit.
 func (c *compiler) superviseBarrier() {
 	const pollNanoseconds, pidOffset = 20_000_000, 16
 	c.arriveAtBarrier()
 	wait, done, info := c.NewLabel(), c.NewLabel(), c.Buffer(128)
 	c.Bind(wait)
-	c.CallOptional("wait at the barrier", unix.SYS_FUTEX, barrierReleased, futexWait|futexShared, 0, c.Words(0, pollNanoseconds))
+	c.CallOptional("wait at the barrier", unix.SYS_FUTEX, barrierComplete, futexWait|futexShared, 0, c.Words(0, pollNanoseconds))
+	c.JumpIfEqual(barrierComplete.Load(), 1, done)
 	c.Call("poll the root process", unix.SYS_WAITID, unix.P_PID, c.state.RootPID, info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, 0)
-	c.JumpIfEqual(barrierReleased.Load(), 1, done)
 	c.JumpIfEqual(info.Add(pidOffset).Load(), 0, wait)
 	c.Fail("the app exited during the restore (check its memory and process limits)", unix.ESRCH)
 	c.Bind(done)
-	c.wakeWaiters(barrierReleased, futexShared)
+	c.Reply()
+	c.setFlag(barrierReleased, futexShared)
 }

@@ -70,7 +70,7 @@ func (c *compiler) createFile(index int) {
 	case image.FileConnection:
 		c.createResetConnection(file.Socket.Family, target)
 	}
-	if file.Flags&unix.O_PATH == 0 && (file.Flags&^unix.O_ACCMODE != 0 || file.Kind == image.FileInherited) {
+	if file.Flags&unix.O_PATH == 0 && (file.Flags&^unix.O_ACCMODE != 0 || file.Kind == image.FileInherited || index == c.state.Listener) {
 		c.Call("set status flags", unix.SYS_FCNTL, target, unix.F_SETFL, file.Flags)
 	}
 }

@@ -144,7 +144,6 @@ func (c *compiler) compileInit() {
 	c.Call("make init non-dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	c.setCapabilities(0)
 	c.superviseBarrier()
-	c.Reply()
 	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
 	c.ReapUntil(c.state.RootPID)
 }

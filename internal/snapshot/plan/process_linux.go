@@ -80,12 +80,14 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.restoreLimits(process)
 	c.restoreThread(process, &process.Threads[0])
 	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
+	c.arriveAtBarrier()
 	c.prefaultPages(partitions[0])
 	c.resumeThread(&process.Threads[0])
 
 	for index := 1; index < len(process.Threads); index++ {
 		c.startThread(threads, index)
 		c.restoreThread(process, &process.Threads[index])
+		c.arriveAtBarrier()
 		c.resumeThread(&process.Threads[index])
 	}
 	// Pre-faulting changes no content, so the app does not wait for the workers.

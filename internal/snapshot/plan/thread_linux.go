@@ -101,7 +101,6 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 
 // resumeThread waits for the whole tree and then enters the app.
 func (c *compiler) resumeThread(thread *image.Thread) {
-	c.arriveAtBarrier()
 	c.waitForFlag(barrierReleased, futexShared)
 	if thread.RseqAddress != 0 {
 		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)

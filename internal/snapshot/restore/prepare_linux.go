@@ -67,8 +67,7 @@ func openForWriting(program *stub.Program, path string, descriptor int) {
 	program.Call("close", unix.SYS_CLOSE, opened)
 }
 
-// Prepare parks a stub for one restore. It creates the time namespace and the
-// socket that becomes the app's listener.
+// Prepare parks a stub for one restore. It creates the time namespace.
 //
 // The stub has been through Initialize, or was forked by one that has. It is pid
 // 1 and the only process of its pid namespace, has /proc mounted and loopback
@@ -90,21 +89,8 @@ func Prepare(ctx context.Context, channel *stub.Channel) (*Target, error) {
 	program.Copy(limit, limit.Add(8), 8)
 	program.Call("raise RLIMIT_NOFILE", unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, limit)
 
-	// A socket belongs to the network namespace of its creator. The app's address
-	// family is not known yet, so create one of each.
-	done := program.NewLabel()
-	socket := program.CallResult("create an IPv4 socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_STREAM, 0)
-	program.Return(socket)
-	program.Call("close", unix.SYS_CLOSE, socket)
-	socket = program.Try("create an IPv6 socket", unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM, 0)
-	program.JumpIfEqual(socket, -int(unix.EAFNOSUPPORT), done)
-	program.Return(socket)
-	program.Call("close", unix.SYS_CLOSE, socket)
-	program.Bind(done)
-
-	sockets, err := channel.Run(ctx, program)
-	if err != nil {
+	if _, err := channel.Run(ctx, program); err != nil {
 		return nil, fmt.Errorf("prepare a stub for a restore: %w", err)
 	}
-	return &Target{channel: channel, sockets: sockets}, nil
+	return &Target{channel: channel}, nil
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -15,9 +14,12 @@ import (
 	"cirrus.example/cirrus/internal/stub"
 )
 
-// Options configures one restore. The zero value is the default.
+// Options configures one restore.
 type Options struct {
-	Mode plan.Mode
+	// OpenSocket returns a new TCP socket of the address family in the sandbox's
+	// network namespace, which becomes the app's listener. It is required.
+	OpenSocket func(family int) (int, error)
+	Mode       plan.Mode
 	// Prologue, if set, runs in pid 1 just before the restore, with the stub's
 	// capabilities. It is not modified.
 	Prologue *stub.Program
@@ -30,30 +32,10 @@ type Target struct {
 	channel *stub.Channel
 	image   *image.Image
 	mode    plan.Mode
-
-	mutex   sync.Mutex
-	sockets []int // unbound: IPv4, then IPv6 if the kernel has it
 }
 
-// Close releases the target and its channel. It does not kill the processes.
-func (t *Target) Close() error {
-	closeDescriptors(t.takeSockets())
-	return t.channel.Close()
-}
-
-func (t *Target) takeSockets() []int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	sockets := t.sockets
-	t.sockets = nil
-	return sockets
-}
-
-func closeDescriptors(descriptors []int) {
-	for _, descriptor := range descriptors {
-		unix.Close(descriptor)
-	}
-}
+// Close closes the target's channel. It does not kill the processes.
+func (t *Target) Close() error { return t.channel.Close() }
 
 // Start begins the restore. When it returns, the app's listener accepts
 // connections at source.ListenAddress in the sandbox's network namespace, and
@@ -67,8 +49,6 @@ func (t *Target) Start(source *image.Image, options Options) error {
 }
 
 func (t *Target) sendCommand(options Options) error {
-	sockets := t.takeSockets()
-	defer closeDescriptors(sockets)
 	file, err := t.image.OpenFile()
 	if err != nil {
 		return err
@@ -83,7 +63,11 @@ func (t *Target) sendCommand(options Options) error {
 		loadIntoPageCache(int(file.Fd()), t.image.WorkingSetSection())
 	}
 	summary := t.image.Summary()
-	listener, err := bindListener(sockets, &summary.Listener)
+	listener, err := options.OpenSocket(summary.Listener.Family)
+	if err == nil {
+		defer unix.Close(listener)
+		err = bindListener(listener, &summary.Listener)
+	}
 	if err != nil {
 		return fmt.Errorf("listen on %s: %w", t.image.ListenAddress(), err)
 	}
@@ -124,18 +108,12 @@ func (t *Target) sendCommand(options Options) error {
 	return t.channel.Start(command, descriptors...)
 }
 
-// bindListener makes the socket of the saved family listen, and returns it.
-func bindListener(sockets []int, saved *image.Socket) (int, error) {
+// bindListener makes socket listen with the saved address and options.
+func bindListener(socket int, saved *image.Socket) error {
 	bound := image.ParseInternetAddress(saved.Address)
-	var address unix.Sockaddr
-	var socket int
-	switch {
-	case saved.Family == unix.AF_INET && len(sockets) > 0 && bound.Addr().Is4():
-		socket, address = sockets[0], &unix.SockaddrInet4{Port: int(bound.Port()), Addr: bound.Addr().As4()}
-	case saved.Family == unix.AF_INET6 && len(sockets) > 1:
-		socket, address = sockets[1], &unix.SockaddrInet6{Port: int(bound.Port()), Addr: bound.Addr().As16()}
-	default:
-		return 0, fmt.Errorf("the target has no unused socket of family %d", saved.Family)
+	var address unix.Sockaddr = &unix.SockaddrInet6{Port: int(bound.Port()), Addr: bound.Addr().As16()}
+	if saved.Family == unix.AF_INET && bound.Addr().Is4() {
+		address = &unix.SockaddrInet4{Port: int(bound.Port()), Addr: bound.Addr().As4()}
 	}
 	// A reused network namespace may have connections in TIME_WAIT on the port.
 	err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
@@ -143,9 +121,9 @@ func bindListener(sockets []int, saved *image.Socket) (int, error) {
 		err = errors.Join(err, unix.SetsockoptString(socket, option.Level, option.Name, string(option.Value)))
 	}
 	if err := errors.Join(err, unix.Bind(socket, address)); err != nil {
-		return 0, err
+		return err
 	}
-	return socket, unix.Listen(socket, plan.ListenBacklog)
+	return unix.Listen(socket, plan.ListenBacklog)
 }
 
 func (t *Target) compileProgram() (*stub.Program, error) {
@@ -178,9 +156,10 @@ func (t *Target) compileToMemory() (*os.File, uint64, error) {
 	return file, uint64(len(code)), nil
 }
 
-// Wait blocks until the app runs, or returns the step that failed; the caller
-// then kills pid 1. The error wraps image.ErrIncompatible if a file that the app
-// uses is missing or has changed.
+// Wait blocks until the restore reports success, which it does before any app
+// code runs. Otherwise it returns the step that failed, and the caller kills pid
+// 1. The error wraps image.ErrIncompatible if a file that the app uses is missing
+// or has changed.
 func (t *Target) Wait(ctx context.Context) error {
 	_, err := t.channel.Wait(ctx)
 	if err == nil {
