@@ -59,6 +59,7 @@ func BenchmarkControlPlane(b *testing.B) {
 		return r.hosts[index].WaitUntilReady(b.Context())
 	})
 	r.waitForPlacement()
+	b.ReportMetric(r.readControllerCPU().Seconds(), "first-start-controller-cpu-s")
 	var err error
 	r.digest, err = r.clients[0].UploadDirectory(b.Context(), "", b.TempDir(), nil)
 	require.NoError(b, err)
@@ -109,7 +110,7 @@ func (r *scaleRun) waitForPlacement() {
 	for revision := int64(0); revision != r.hosts[0].Follower.GetRevision(); {
 		revision = r.hosts[0].Follower.GetRevision()
 		time.Sleep(2 * time.Second)
-		require.NoError(r, r.hosts[0].Follower.Sync(r.Context()))
+		harness.WaitUntil(r, "a controller answers", func() bool { return r.hosts[0].Follower.Sync(r.Context()) == nil })
 	}
 }
 
@@ -181,6 +182,7 @@ func (r *scaleRun) measureRestart() {
 		return err == nil && listing.UnavailableShardCount == 0
 	})
 	r.ReportMetric(time.Since(startTime).Seconds(), "cluster-restart-s")
+	r.ReportMetric(r.readControllerCPU().Seconds(), "restart-controller-cpu-s")
 	recordCount := 0
 	for _, host := range r.hosts {
 		recordCount += host.CountServices()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -49,7 +50,9 @@ type Host struct {
 	// Stop ends the host without deregistering it, as a crash does.
 	Stop func()
 
-	hooks    Hooks
+	hooks       Hooks
+	incarnation atomic.Int64
+
 	mutex    sync.Mutex
 	services map[string]*clusterv1.ServiceRecord
 }
@@ -62,7 +65,10 @@ func StartHost(t testing.TB, config node.Config, hooks Hooks) *Host {
 	h := &Host{Config: config, hooks: hooks, services: map[string]*clusterv1.ServiceRecord{}}
 	h.Client = clusterclient.NewForNode(config)
 	h.Follower = clusterclient.NewFollower(h.Client, clusterclient.FollowerConfig{HostName: config.Name, Apply: h.applyUpdate})
-	h.Agent, err = agent.New(agent.Config{Node: config, ClusterAddress: listener.Addr().String(), SessionAddress: listener.Addr().String()})
+	h.Agent, err = agent.New(agent.Config{
+		Node: config, ClusterAddress: listener.Addr().String(), SessionAddress: listener.Addr().String(),
+		OnStatus: func(status agent.Status) { h.incarnation.Store(status.Incarnation) },
+	})
 	require.NoError(t, err)
 	_, handler := hostv1connect.NewHostServiceHandler(h)
 
@@ -105,7 +111,7 @@ func (h *Host) applyUpdate(update *clusterclient.Update) {
 func (h *Host) WaitUntilReady(ctx context.Context) error {
 	select {
 	case <-h.Agent.Registered():
-		return h.Follower.Sync(ctx)
+		return h.Follower.WaitForRevision(ctx, h.incarnation.Load())
 	case <-ctx.Done():
 		return errors.Join(fmt.Errorf("host %s has not registered", h.Config.Name), ctx.Err())
 	}
