@@ -46,6 +46,9 @@ func (c *cluster) waitForResults() {
 	}
 }
 
+// hasTimer reports whether the core has any timer. Without one, it asks for its next tick in an hour.
+func (h *host) hasTimer() bool { return h.isRunning() && h.nextTick-h.readClock() < 30*time.Minute }
+
 // waitUntilIdle checks that an idle cluster has no lease, instance, extra holder, timer or escrow message.
 func (c *cluster) waitUntilIdle() {
 	var busyHost *host
@@ -67,7 +70,7 @@ func (c *cluster) waitUntilIdle() {
 		if count := c.statistics[MessageCount] + c.statistics[TickCount] + c.store.current.revision; count != activityCount {
 			activityCount, quietSince = count, c.now
 		}
-		return c.now-quietSince >= quietInterval && c.now >= c.lastArrivalAt && c.isHealthy()
+		return c.now-quietSince >= quietInterval && c.now >= c.lastArrivalAt && !slices.ContainsFunc(c.hosts, (*host).hasTimer) && c.isHealthy()
 	}
 	if !c.runUntil(recoveryTimeout, isQuiet) {
 		c.reportViolation(Leak, "hosts still run timers or send messages %v after the last request", recoveryTimeout)

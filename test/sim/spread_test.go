@@ -62,7 +62,9 @@ func TestSpreadServiceReachesItsCap(t *testing.T) {
 	// The cap permits 5,000 requests per second at this duration, and twice as many arrive.
 	successCount := s.statistics[SuccessCount]
 	s.runOpenLoop(20_000, 100*time.Microsecond, 40*time.Millisecond)
-	require.Greater(t, s.statistics[SuccessCount]-successCount, int64(9500))
+	successCount = s.statistics[SuccessCount] - successCount
+	t.Logf("%d of at most 10,000 requests succeeded", successCount)
+	require.Greater(t, successCount, int64(9500))
 }
 
 func TestShortBurstStaysOnHome(t *testing.T) {
