@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/session"
 )
@@ -156,6 +157,9 @@ func (s *hostSession) OnDrain() { s.isDraining = true }
 
 func (s *hostSession) OnClosed(err error) {
 	d := s.dispatcher
+	if errors.Is(err, reactor.ErrStopped) {
+		return
+	}
 	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getKeeper(s.host) == d) {
 		slog.Info("session ended", "host", s.host.Name, "open_requests", len(s.exchanges), "error", err)
 	}

@@ -57,8 +57,13 @@ func (c *lingeringConn) waitForClientClose() {
 
 func (c *lingeringConn) hasUnacknowledgedOutput() bool {
 	byteCount := 0 // stays zero if the socket is closed
-	if socket, err := c.SyscallConn(); err == nil {
-		_ = socket.Control(func(fd uintptr) { byteCount, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
-	}
+	controlSocket(c.TCPConn, func(fd int) { byteCount, _ = unix.IoctlGetInt(fd, unix.SIOCOUTQ) })
 	return byteCount > 0
+}
+
+// controlSocket calls control with the descriptor of conn, unless conn is closed.
+func controlSocket(conn *net.TCPConn, control func(fd int)) {
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = socket.Control(func(fd uintptr) { control(int(fd)) })
+	}
 }

@@ -64,6 +64,9 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		conn.Close()
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
+	// Nothing answers a TLS 1.3 Finished message, so a client with Nagle's algorithm
+	// would hold its request until the delayed acknowledgement, 40 ms later.
+	controlSocket(conn.TCPConn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	if tlsConn.ConnectionState().NegotiatedProtocol == "h2" {
 		i.serveHTTP2(ctx, tlsConn, conn, nil, peer)
 	} else {
