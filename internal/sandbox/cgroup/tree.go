@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -46,14 +45,9 @@ func NewTree() (*Tree, error) {
 		}
 	}
 	if parent.isUnified {
-		err = enableControllers(tree.location)
-	} else {
-		// Under v1 the tree competes with each thread of the host. With the
-		// default weight, all instances together would count as one thread.
-		err = writeControl(tree.location.cpu, "cpu.shares", 1024*runtime.NumCPU())
-	}
-	if err != nil {
-		return nil, errors.Join(err, tree.Close())
+		if err := enableControllers(tree.location); err != nil {
+			return nil, errors.Join(err, tree.Close())
+		}
 	}
 	return tree, nil
 }
