@@ -42,9 +42,6 @@ func (s *Sandbox) MountApp(ctx context.Context, layers []string) (*os.Root, erro
 // looked up in the PATH of environment.
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
 	program := stub.NewProgram()
-	// A restored sandbox allocates pids from 2 again. Booting in a higher range
-	// keeps a crashed worker's replacement from taking over its pid at once.
-	addWriteFile(program, "/proc/sys/kernel/ns_last_pid", "20000")
 	program.Call("drop all capabilities", unix.SYS_CAPSET, program.Words(unix.LINUX_CAPABILITY_VERSION_3), program.Buffer(24))
 	child := program.NewLabel()
 	pid := program.Fork(child)

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -139,9 +140,12 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 }
 
 // WaitRestored returns when the app runs, or with the step of the restore that failed.
-func (s *Sandbox) WaitRestored(ctx context.Context) error {
+// After an error, no code of the app has run: at timeout it kills the sandbox
+// and keeps reading, because a success reply may already be on its way.
+func (s *Sandbox) WaitRestored(timeout time.Duration) error {
+	defer time.AfterFunc(timeout, func() { s.SendSignal(unix.SIGKILL) }).Stop()
 	defer s.channel.Close()
-	return s.target.Wait(ctx)
+	return s.target.Wait(context.Background())
 }
 
 // Output returns the read end of the app's stdout and stderr. Release closes it.

@@ -36,9 +36,7 @@ type instance struct {
 // supervise owns the sandbox from the start of the restore until its release.
 func (i *instance) supervise(sink driver.LogSink) {
 	waitForOutput := forwardOutput(i.sandbox.Output(), sink)
-	ctx, cancel := context.WithTimeout(context.Background(), restoreTimeout)
-	restoreError := i.sandbox.WaitRestored(ctx)
-	cancel()
+	restoreError := i.sandbox.WaitRestored(restoreTimeout)
 	if restoreError == nil {
 		close(i.restored)
 	} else {
