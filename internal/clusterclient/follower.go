@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,6 +138,9 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 
 	f.mutex.RLock()
 	request := &clusterv1.WatchFeedRequest{AfterRevision: f.records.revision, ClusterId: f.records.cluster.GetClusterId()}
+	if f.config.HostName != "" {
+		request.KnownNodes = slices.Collect(maps.Keys(f.records.nodes))
+	}
 	f.mutex.RUnlock()
 	stream, err := controller.WatchFeed(ctx, connect.NewRequest(request))
 	if err != nil {
@@ -267,7 +272,7 @@ func (f *Follower) GetCluster() *clusterv1.ClusterRecord {
 	return f.records.cluster
 }
 
-// GetNode returns nil for an unknown name.
+// GetNode returns nil for a node that is unknown or not in scope.
 func (f *Follower) GetNode(name string) *clusterv1.NodeRecord {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()

@@ -24,10 +24,12 @@ const (
 
 type WatchFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The caller has all records in its scope up to this revision of cluster_id.
-	// A host's first update has all its shards and services regardless.
+	// A router has all its records up to this revision of cluster_id. A host's first
+	// update has its whole scope regardless.
 	AfterRevision int64  `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Hosts only: the nodes whose records the host has. They stay in its scope.
+	KnownNodes    []string `protobuf:"bytes,3,rep,name=known_nodes,json=knownNodes,proto3" json:"known_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,13 @@ func (x *WatchFeedRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *WatchFeedRequest) GetKnownNodes() []string {
+	if x != nil {
+		return x.KnownNodes
+	}
+	return nil
 }
 
 // FeedUpdate carries the records that changed. One without records is a heartbeat.
@@ -1385,11 +1394,13 @@ var File_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\x1a\x12host/v1/host.proto\"X\n" +
+	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\x1a\x12host/v1/host.proto\"y\n" +
 	"\x10WatchFeedRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\xf7\x02\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1f\n" +
+	"\vknown_nodes\x18\x03 \x03(\tR\n" +
+	"knownNodes\"\xf7\x02\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +

@@ -22,6 +22,7 @@ type Hub struct {
 
 	// The remaining fields are accessed only by observers and inside store.View.
 	controllers []string
+	directory   *directory
 	hosts       map[string]*subscriber
 	routers     map[string]*subscriber
 	// shards advances with each observed change, whereas the store's table advances by batches.
@@ -33,12 +34,14 @@ type Hub struct {
 
 // NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
 func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord, listControllers func() []string) *Hub {
+	shardCount := s.Cluster.Get(store.SingletonKey).ShardCount
 	h := &Hub{
 		store:           s,
-		shardCount:      s.Cluster.Get(store.SingletonKey).ShardCount,
+		shardCount:      shardCount,
 		openDomain:      openDomain,
 		listControllers: listControllers,
 		controllers:     listControllers(),
+		directory:       newDirectory(shardCount),
 		hosts:           map[string]*subscriber{},
 		routers:         map[string]*subscriber{},
 		shards:          map[uint32]*clusterv1.ShardRecord{},
@@ -50,7 +53,10 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 	s.Services.Observe(h.observeService)
 	s.Domains.Observe(h.observeDomain)
 	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
-		h.forEachSubscriber(func(target *subscriber) { enqueue(target, &target.pending.Nodes, record) })
+		h.directory.publishRecord(record, h.hosts)
+		for _, target := range h.routers {
+			enqueue(target, &target.pending.Nodes, record)
+		}
 	})
 	return h
 }
@@ -86,26 +92,18 @@ func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
 		}
 	}
 	for _, host := range hosts {
-		if slices.Contains(previousHosts, host) {
-			continue
-		}
-		if h.shardsByHost[host] == nil {
-			h.shardsByHost[host] = map[uint32]struct{}{}
-		}
-		h.shardsByHost[host][record.Index] = struct{}{}
-		if target := h.hosts[host]; target != nil {
-			h.appendShard(target.pending, record.Index)
-			target.notify()
+		putNested(h.shardsByHost, host, record.Index, struct{}{})
+		if target := h.hosts[host]; target != nil && slices.Contains(previousHosts, host) {
+			h.directory.followNodes(target, hosts...)
+		} else if target != nil {
+			h.sendWholeShard(target, record.Index)
 		}
 	}
 }
 
 func (h *Hub) observeService(key string, _, record *clusterv1.ServiceRecord) {
 	index := naming.ComputeShard(key, h.shardCount)
-	if h.servicesByShard[index] == nil {
-		h.servicesByShard[index] = map[string]*clusterv1.ServiceRecord{}
-	}
-	h.servicesByShard[index][key] = record
+	putNested(h.servicesByShard, index, key, record)
 	for _, host := range store.ListShardHosts(h.shards[index]) {
 		if target := h.hosts[host]; target != nil {
 			enqueue(target, &target.pending.Services, record)
@@ -120,30 +118,38 @@ func (h *Hub) observeDomain(name string, _, record *clusterv1.DomainRecord) {
 	}
 }
 
-func (h *Hub) appendShard(update *clusterv1.FeedUpdate, index uint32) {
-	update.Shards = append(update.Shards, h.shards[index])
-	update.Services = slices.AppendSeq(update.Services, maps.Values(h.servicesByShard[index]))
+func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
+	h.directory.followNodes(target, store.ListShardHosts(h.shards[index])...)
+	target.pending.Shards = append(target.pending.Shards, h.shards[index])
+	target.pending.Services = slices.AppendSeq(target.pending.Services, maps.Values(h.servicesByShard[index]))
+	target.notify()
 }
 
-// buildFirstUpdate needs no history of changes, because none of these records is ever deleted.
-func (h *Hub) buildFirstUpdate(caller pki.Peer, request *clusterv1.WatchFeedRequest) *clusterv1.FeedUpdate {
+// sendFirstUpdate needs no history of changes, because none of these records is ever deleted.
+func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clusterv1.WatchFeedRequest) {
 	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
+	target.pending = update
+	if caller.Role == pki.RoleHost {
+		h.directory.followNodes(target, slices.Concat(request.KnownNodes, h.directory.groups[h.directory.computeGroup(caller.Name)])...)
+		for index := range h.shardsByHost[caller.Name] {
+			h.sendWholeShard(target, index)
+		}
+		return
+	}
 	afterRevision := request.AfterRevision
 	if request.ClusterId != update.Cluster.ClusterId {
 		afterRevision = 0
 	}
-	update.Nodes = selectNewer(h.store.Nodes.List(), afterRevision)
-	if caller.Role == pki.RoleHost {
-		for index := range h.shardsByHost[caller.Name] {
-			h.appendShard(update, index)
-		}
-		return update
-	}
-	update.Shards = selectNewer(slices.Collect(maps.Values(h.shards)), afterRevision)
-	update.Domains = selectNewer(slices.Collect(maps.Values(h.domains)), afterRevision)
-	return update
+	update.Nodes = selectNewer(h.directory.records, afterRevision)
+	update.Shards = selectNewer(h.shards, afterRevision)
+	update.Domains = selectNewer(h.domains, afterRevision)
 }
 
-func selectNewer[T store.Record](records []T, afterRevision int64) []T {
-	return slices.DeleteFunc(records, func(record T) bool { return record.GetStoreRevision() <= afterRevision })
+func selectNewer[Key comparable, T store.Record](records map[Key]T, afterRevision int64) (newer []T) {
+	for _, record := range records {
+		if record.GetStoreRevision() > afterRevision {
+			newer = append(newer, record)
+		}
+	}
+	return newer
 }

@@ -25,12 +25,13 @@ const (
 	quorumTimeout = 3 * time.Second
 )
 
-// subscriber is one stream. pending and pendingCount are guarded like the Hub's maps.
+// subscriber is one stream. Its fields are guarded like the Hub's maps.
 type subscriber struct {
-	pending      *clusterv1.FeedUpdate
-	pendingCount int
-	hasPending   chan struct{}
-	cancel       context.CancelCauseFunc
+	pending       *clusterv1.FeedUpdate
+	pendingCount  int
+	followedNodes []string
+	hasPending    chan struct{}
+	cancel        context.CancelCauseFunc
 }
 
 func (s *subscriber) notify() {
@@ -65,9 +66,10 @@ func (h *Hub) Serve(ctx context.Context, caller pki.Peer, request *clusterv1.Wat
 			previous.cancel(rpcerror.NewUnavailable("node %q opened another feed", caller.Name))
 		}
 		subscribers[caller.Name] = stream
-		stream.pending = h.buildFirstUpdate(caller, request)
+		h.sendFirstUpdate(stream, caller, request)
 	})
 	defer h.store.View(func(int64) {
+		h.directory.removeFollower(stream)
 		if subscribers[caller.Name] == stream {
 			delete(subscribers, caller.Name)
 		}

@@ -76,10 +76,10 @@ const (
 
 // ClusterServiceClient is a client for the cirrus.cluster.v1.ClusterService service.
 type ClusterServiceClient interface {
-	// Streams the records in the caller's scope. All nodes receive the cluster
-	// and node records. A router receives all shards and domains. A host
-	// receives the shards that list it as a replica or holder, with all their services.
-	// Each update is a consistent cut of the store.
+	// Streams the cluster record and the records in the caller's scope. A router receives
+	// all nodes, shards and domains. A host receives the shards that list it as a replica
+	// or holder, their services and hosts, and the hosts to which it may spill. Each
+	// update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest]) (*connect.ServerStreamForClient[v1.FeedUpdate], error)
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
@@ -281,10 +281,10 @@ func (c *clusterServiceClient) SetAcmeLock(ctx context.Context, req *connect.Req
 
 // ClusterServiceHandler is an implementation of the cirrus.cluster.v1.ClusterService service.
 type ClusterServiceHandler interface {
-	// Streams the records in the caller's scope. All nodes receive the cluster
-	// and node records. A router receives all shards and domains. A host
-	// receives the shards that list it as a replica or holder, with all their services.
-	// Each update is a consistent cut of the store.
+	// Streams the cluster record and the records in the caller's scope. A router receives
+	// all nodes, shards and domains. A host receives the shards that list it as a replica
+	// or holder, their services and hosts, and the hosts to which it may spill. Each
+	// update is a consistent cut of the store.
 	WatchFeed(context.Context, *connect.Request[v1.WatchFeedRequest], *connect.ServerStream[v1.FeedUpdate]) error
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
