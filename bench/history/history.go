@@ -57,6 +57,8 @@ type Record struct {
 	FirstByteTime int64         `json:"first_byte_time,omitempty"`
 	EndTime       int64         `json:"end_time"`
 	AppDelay      time.Duration `json:"app_delay,omitempty"`
+	// OpenUntilTime is a time before which the app cannot have sent a stream's last received message.
+	OpenUntilTime int64 `json:"open_until_time,omitempty"`
 
 	Outcome      Outcome `json:"outcome"`
 	Error        string  `json:"error,omitempty"`

@@ -173,7 +173,7 @@ func (e *exchange) runEvents() error {
 		} else if err != nil {
 			return err
 		}
-		e.countMessage()
+		e.countMessage(e.record.StartTime + int64(index)*int64(e.MessageInterval))
 	}
 	return payload.Verify(body, e.record.ID, 0)
 }
@@ -195,15 +195,19 @@ func (e *exchange) runWebSocket(ctx context.Context) error {
 			case <-ctx.Done():
 			}
 		}
-		if err := payload.ExchangeMessage(context.Background(), socket, e.record.ID, index); err != nil {
+		sendTime := time.Now()
+		if err := payload.ExchangeMessage(context.Background(), socket, e.record.ID, index); websocket.CloseStatus(err) != -1 {
+			return fmt.Errorf("%w: %w", payload.ErrMismatch, err) // The app never sends the first close frame.
+		} else if err != nil {
 			return err
 		}
-		e.countMessage()
+		e.countMessage(sendTime.UnixNano())
 	}
 	return socket.Close(websocket.StatusNormalClosure, "")
 }
 
-func (e *exchange) countMessage() {
+func (e *exchange) countMessage(earliestSendTime int64) {
+	e.record.OpenUntilTime = earliestSendTime
 	e.record.MessageCount++
 	e.generator.MessageCount.Add(1)
 }

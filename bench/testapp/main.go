@@ -2,7 +2,8 @@
 //
 // Environment: PORT; VERSION, reported by /info and the App-Version header;
 // HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
-// "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT.
+// "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
+// EVENT_SOCKET (see event_socket.go).
 // It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1 and h2c.
 package main
 
@@ -48,6 +49,9 @@ func main() {
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{Addr: ":" + os.Getenv("PORT"), Handler: a.countRequests(a.buildRoutes()), Protocols: protocols, IdleTimeout: keepAliveTimeout}
+	if eventSocketPath != "" {
+		server.ConnContext = storeConnection
+	}
 	log.Fatal(server.ListenAndServe())
 }
 
@@ -61,6 +65,7 @@ func (a *app) countRequests(next http.Handler) http.Handler {
 		a.peakActiveCount = max(a.peakActiveCount, activeCount)
 		a.mutex.Unlock()
 		a.logEvent("begin", r)
+		sendEvent("begin", r, time.Now())
 		defer func() {
 			a.logEvent("end", r)
 			a.mutex.Lock()

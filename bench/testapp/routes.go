@@ -38,6 +38,7 @@ func waitForDuration(r *http.Request, name string) bool {
 	if duration, _ := time.ParseDuration(r.FormValue(name)); duration > 0 {
 		select {
 		case <-time.After(duration):
+			reportIfOpen(r)
 		case <-r.Context().Done():
 			return false
 		}
@@ -125,6 +126,7 @@ func serveWebSocket(w http.ResponseWriter, r *http.Request) {
 	connection.SetReadLimit(-1)
 	for {
 		messageType, message, err := connection.Read(r.Context())
+		reportIfOpen(r)
 		if err != nil || connection.Write(r.Context(), messageType, message) != nil {
 			return
 		}

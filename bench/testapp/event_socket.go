@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// eventSocketPath names a Unix socket that gets a line "EVENT ID UNIX_NANOS" for
+// each event of a request with an id parameter. Unlike standard output, it does
+// not pass through the platform, so a killed or paused host loses no line.
+var eventSocketPath = os.Getenv("EVENT_SOCKET")
+
+// getEventSocket connects at the first event, which comes after the restore.
+var getEventSocket = sync.OnceValue(func() net.Conn {
+	socket, err := net.Dial("unix", eventSocketPath)
+	if err != nil {
+		log.Fatal(err)
+	}
+	return socket
+})
+
+type connectionKey struct{}
+
+func storeConnection(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func sendEvent(event string, r *http.Request, eventTime time.Time) {
+	if id := r.FormValue("id"); eventSocketPath != "" && id != "" {
+		if _, err := fmt.Fprintln(getEventSocket(), event, id, eventTime.UnixNano()); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+// reportIfOpen sends the event "open" with a time at which the platform had not
+// closed the connection of r. It asks the kernel, because r.Context ends later.
+func reportIfOpen(r *http.Request) {
+	connection, isStored := r.Context().Value(connectionKey{}).(*net.TCPConn)
+	if !isStored {
+		return
+	}
+	checkTime, isOpen := time.Now(), false
+	if raw, err := connection.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+			isOpen = err == nil && info.State == unix.BPF_TCP_ESTABLISHED
+		})
+	}
+	if isOpen {
+		sendEvent("open", r, checkTime)
+	}
+}

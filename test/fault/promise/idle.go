@@ -1,0 +1,88 @@
+package promise
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/test/fault/observe"
+)
+
+// ReleaseTimeout is how long an instance may outlive its idle timeout.
+const ReleaseTimeout = time.Minute
+
+// versionUse holds the periods in which instances of one app version may exist.
+// The process table does not show which of the services that share a version an instance has.
+type versionUse struct {
+	startTimes, endTimes []int64
+}
+
+func (u *versionUse) includes(time int64) bool {
+	if u == nil {
+		return false
+	}
+	startedCount, _ := slices.BinarySearch(u.startTimes, time)
+	endedCount, _ := slices.BinarySearch(u.endTimes, time)
+	return startedCount > endedCount
+}
+
+func (c *checker) indexVersionUses(services []*service) map[string]*versionUse {
+	uses := map[string]*versionUse{}
+	for _, service := range services {
+		addUse := func(version string, record *history.Record) {
+			if uses[version] == nil {
+				uses[version] = &versionUse{}
+			}
+			use := uses[version]
+			use.startTimes = append(use.startTimes, record.StartTime-int64(c.ClockSkew))
+			use.endTimes = append(use.endTimes, record.EndTime+int64(service.idleTimeout+ReleaseTimeout+c.ClockSkew))
+		}
+		versions := map[string]bool{service.initialVersion: true}
+		for _, deploy := range service.deploys {
+			versions[deploy.AppVersion] = true
+			addUse(deploy.AppVersion, deploy)
+		}
+		for _, r := range service.requests {
+			if r.hasAppResponse() {
+				versions[r.AppVersion] = true
+				addUse(r.AppVersion, r.Record)
+			}
+		}
+		for _, r := range service.requests {
+			if !r.hasAppResponse() && r.Outcome != history.ConnectFailed { // It may have woken any revision.
+				for version := range versions {
+					addUse(version, r.Record)
+				}
+			}
+		}
+	}
+	for _, use := range uses {
+		slices.Sort(use.startTimes)
+		slices.Sort(use.endTimes)
+	}
+	return uses
+}
+
+// checkIdleInstances checks promise 5.
+func (c *checker) checkIdleInstances(services []*service) {
+	uses := c.indexVersionUses(services)
+	lastSamples := map[string]observe.Observation{}
+	for _, sample := range c.Observations {
+		if sample.Kind != observe.Sample {
+			continue
+		}
+		if sample.Time > lastSamples[sample.Machine].Time {
+			lastSamples[sample.Machine] = sample
+		}
+		c.report.Counts[CountProcesses] += len(sample.Processes)
+		for _, process := range sample.Processes {
+			if age := time.Duration(sample.Time - process.StartTime); age > ReleaseTimeout && !uses[process.AppVersion].includes(sample.Time) {
+				c.report.addViolation(UnreleasedInstance, nil, "%s: process %d on %s has app version %q and is %s old",
+					formatTime(sample.Time), process.PID, sample.Machine, process.AppVersion, age.Round(time.Second))
+			}
+		}
+	}
+	for _, sample := range lastSamples {
+		c.report.Counts[CountUnsettledMachines] += min(1, len(sample.Processes))
+	}
+}

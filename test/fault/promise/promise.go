@@ -1,0 +1,116 @@
+// Package promise checks the record of a run against the five promises in
+// docs/guarantees.md. It uses nothing that the platform reports about itself,
+// except the headers of responses.
+//
+// A reported violation is certain, given the list of faults: where the evidence
+// leaves a time open, each check assumes the time that favors the platform.
+package promise
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/observe"
+)
+
+// Evidence is the record of a run.
+type Evidence struct {
+	Groups []workload.Group
+	// Records must hold the operations of every client.
+	Records []*history.Record
+	// Observations may lack app events, process samples or both. App events, if
+	// there are any, must come from every host.
+	Observations []observe.Observation
+	Faults       []Fault
+	// ClockSkew bounds the difference between any two machines' clocks.
+	ClockSkew time.Duration
+}
+
+// service is the evidence about one service.
+type service struct {
+	name           string
+	maxConcurrency int
+	idleTimeout    time.Duration
+	initialVersion string
+	requests       []*request
+	deploys        []*history.Record
+}
+
+// request is a request or stream, as its client and the app saw it.
+type request struct {
+	*history.Record
+	deliveryCount    int
+	deliveryTime     int64
+	appOpenUntilTime int64
+}
+
+type checker struct {
+	Evidence
+	report       *Report
+	hasAppEvents bool
+}
+
+// Check returns an error if the evidence is malformed, and otherwise its verdict.
+func Check(evidence Evidence) (*Report, error) {
+	c := &checker{Evidence: evidence, report: newReport()}
+	services, err := c.groupByService()
+	if err != nil {
+		return nil, err
+	}
+	for _, service := range services {
+		c.checkResults(service)
+		c.checkDeploys(service)
+		c.checkCap(service)
+		c.checkCapRefusals(service)
+	}
+	c.checkProgress(services)
+	c.checkIdleInstances(services)
+	return c.report, nil
+}
+
+func (c *checker) groupByService() ([]*service, error) {
+	var services []*service
+	servicesByName := map[string]*service{}
+	for _, group := range c.Groups {
+		maxConcurrency, capError := strconv.Atoi(cmp.Or(group.Settings["max-concurrency"], "1000"))
+		idleTimeout, timeoutError := time.ParseDuration(cmp.Or(group.Settings["idle-timeout"], "30s"))
+		if err := errors.Join(capError, timeoutError); err != nil {
+			return nil, fmt.Errorf("settings of group %q: %w", group.Name, err)
+		}
+		for index := range group.Count {
+			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
+			services, servicesByName[added.name] = append(services, added), added
+		}
+	}
+	requests := make(map[string]*request, len(c.Records))
+	for _, record := range c.Records {
+		switch service := servicesByName[record.Service]; {
+		case service == nil:
+			return nil, fmt.Errorf("operation %s: service %q is not in the workload", record.ID, record.Service)
+		case requests[record.ID] != nil:
+			return nil, fmt.Errorf("operation %s is in the histories twice", record.ID)
+		case record.Kind == workload.KindDeploy:
+			service.deploys = append(service.deploys, record)
+		default:
+			requests[record.ID] = &request{Record: record}
+			service.requests = append(service.requests, requests[record.ID])
+		}
+	}
+	for _, event := range c.Observations {
+		switch request := requests[event.ID]; {
+		case request == nil: // a sample, or an event of another run
+		case event.Kind == observe.Begin:
+			c.hasAppEvents = true
+			request.deliveryCount++
+			request.deliveryTime = event.Time
+		case event.Kind == observe.Open:
+			request.appOpenUntilTime = max(request.appOpenUntilTime, event.Time)
+		}
+	}
+	return services, nil
+}
