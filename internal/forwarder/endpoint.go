@@ -3,6 +3,7 @@ package forwarder
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Protocol is what an app speaks on its port: the service setting `protocol`.
@@ -24,10 +25,11 @@ type Instance interface {
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
-	instance Instance
-	protocol Protocol
-	reuse    reusePolicy
-	h2c      h2cPool
+	instance      Instance
+	protocol      Protocol
+	reuse         reusePolicy
+	h2c           h2cPool
+	wakeExtension atomic.Int64 // a time.Duration
 
 	// Counts of HTTP/1.1 connections, over all loops.
 	openCount      atomic.Int32
@@ -43,6 +45,10 @@ type Endpoint struct {
 func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
 	return &Endpoint{instance: instance, protocol: protocol}
 }
+
+// ExtendWake records how long the restore continued after the instance's first
+// leases. It is added to each non-zero Leased.WakeDuration.
+func (e *Endpoint) ExtendWake(duration time.Duration) { e.wakeExtension.Store(int64(duration)) }
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.

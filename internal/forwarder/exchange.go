@@ -204,6 +204,10 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	if !head.IsValid() {
 		return fmt.Errorf("app sent the invalid status %d", head.Status)
 	}
+	if extension := e.endpoint.wakeExtension.Load(); extension != 0 && e.leased.WakeDuration != 0 && e.headCount == 1 {
+		e.leased.WakeDuration += time.Duration(extension)
+		e.isLeasedDeferred = true // A repeated LEASED shares the write of the head.
+	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
 	return nil

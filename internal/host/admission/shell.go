@@ -7,11 +7,13 @@ package admission
 import (
 	"context"
 	"crypto/rand"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/forwarder"
@@ -52,6 +54,7 @@ type Shell struct {
 	cancel         context.CancelFunc
 	instancePrefix string
 	metrics        metrics
+	overlapSlots   *semaphore.Weighted
 	goroutines     sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -75,6 +78,7 @@ func New(config Config) (*Shell, error) {
 	s := &Shell{
 		config:         config,
 		instancePrefix: config.Core.Name + "-" + strings.ToLower(rand.Text()[:processTagSize]) + "-",
+		overlapSlots:   semaphore.NewWeighted(int64(max(1, runtime.NumCPU()/2))),
 		core:           core,
 		waiters:        map[gate.LeaseID]forwarder.Waiter{},
 		instances:      map[gate.InstanceID]*instance{},

@@ -209,6 +209,28 @@ func TestSnapshotThatTheDriverRejectsIsRebuiltWithinTheWake(t *testing.T) {
 	require.NotNil(t, decision.Endpoint)
 }
 
+func TestHungOverlappedRestoreIsKilledAndNotOverlappedAgain(t *testing.T) {
+	instances := make(chan *fakedriver.Instance, 2)
+	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {
+		instance.IsHung = true
+		instances <- instance
+		return nil
+	}})
+	shell.config.Core.Gate.SlowRestoreTimeout = 10 * time.Millisecond
+	deployService(shell, "web", time.Hour)
+	request := forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}
+	waiter := make(channelWaiter, 1)
+	lease, _ := shell.Acquire(request, waiter)
+	require.NotNil(t, (<-waiter).Endpoint, "the lease precedes the end of the restore")
+	<-(<-instances).Exited()
+	lease.Release(forwarder.OutcomeUnreachable)
+
+	shell.Acquire(request, waiter)
+	(<-instances).Exit(driver.ErrRestoreFailed)
+	require.Equal(t, failure.RestoreFailed, (<-waiter).Rejection.Code)
+	waitUntilEmpty(t, shell)
+}
+
 func TestCrashedInstanceIsReplaced(t *testing.T) {
 	instances := make(chan *fakedriver.Instance, 2)
 	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {

@@ -78,26 +78,29 @@ func (d *Driver) ReadMemory() driver.Memory {
 	return driver.Memory{HeadroomBytes: 1 << 30}
 }
 
-// Restore returns an instance that is already restored.
-func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
+// Restore returns an instance that is already restored, unless it is hung.
+func (d *Driver) Restore(ctx context.Context, _ driver.RestoreSpec) (driver.Instance, error) {
 	if d.IsFull.Load() {
 		return nil, driver.ErrNoCapacity
 	}
-	instance := &Instance{Spec: spec, driver: d, restored: make(chan struct{}), exited: make(chan struct{})}
+	instance := &Instance{driver: d, restored: make(chan struct{}), exited: make(chan struct{})}
 	if d.BeforeRestore != nil {
 		if err := d.BeforeRestore(ctx, instance); err != nil {
 			return nil, err
 		}
 	}
 	d.InstanceCount.Add(1)
-	close(instance.restored)
+	if !instance.IsHung {
+		close(instance.restored)
+	}
 	return instance, nil
 }
 
 // Instance is the result of Driver.Restore. It accepts no connection.
 type Instance struct {
 	driver.Instance
-	Spec             driver.RestoreSpec
+	// IsHung, if BeforeRestore sets it, keeps the restore from completing.
+	IsHung           bool
 	driver           *Driver
 	restored, exited chan struct{}
 	exitOnce         sync.Once

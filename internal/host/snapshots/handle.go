@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,8 @@ type Handle struct {
 	Snapshot driver.Snapshot
 	// Secrets holds the values of the app's secrets, for the redaction of its output.
 	Secrets []string
+	// HasLastRestoreFailed is maintained by the handle's users.
+	HasLastRestoreFailed atomic.Bool
 
 	store     *Store
 	version   fileVersion
