@@ -43,7 +43,7 @@ type Request struct {
 	Revision naming.Revision
 	// IsAwaited means that other requests wait for this one's OnLeased.
 	IsAwaited bool
-	// Refusal, if set, is the answer: the request waited for one that got it.
+	// Refusal, if set, is the answer: the request failed while it waited for a pin.
 	Refusal failure.Code
 }
 

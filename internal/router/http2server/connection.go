@@ -89,11 +89,13 @@ func (c *connection) waitForPin(ctx context.Context, request *dispatch.Request) 
 		if first == nil || request.IsAwaited {
 			return first, nil
 		}
-		select {
-		case <-first.done:
-			request.Refusal = first.refusalCode
-		case <-ctx.Done():
+		switch {
+		case !c.dispatcher.WaitInBuffer(ctx, request, first.done):
+			request.Refusal = failure.QueueFull
+		case ctx.Err() != nil:
 			return nil, ctx.Err()
+		default:
+			request.Refusal = first.refusalCode
 		}
 	}
 	return nil, nil

@@ -222,3 +222,44 @@ func TestSiblingStreamsShareTheFirstLease(t *testing.T) {
 		(<-results).requireRefusal(t, failure.RestoreFailed)
 	}
 }
+
+func TestSiblingStreamsWaitInTheBuffer(t *testing.T) {
+	f := startFixture(t, writeOK, func(f *fixture) { f.limits.PerService.Requests = 20 })
+	waiters := f.hosts[0].queueService("app")
+	client := f.newClient("h2")
+	client.fetch(http.MethodGet, "opens-the-connection", nil)
+	first := client.startRequests("app", 1)
+	waiter := <-waiters
+	siblings := client.startRequests("app", 49)
+	for range 30 {
+		(<-siblings).requireRefusal(t, failure.QueueFull)
+	}
+	f.hosts[0].decide.Store(nil)
+	waiter.Deliver(f.hosts[0].grantLease(1))
+	require.Equal(t, "ok", (<-first).body)
+	for range 19 {
+		require.Equal(t, "ok", (<-siblings).body)
+	}
+}
+
+func TestConnectionPinnedToADeletedRevisionIsRefusedAndClosed(t *testing.T) {
+	f := startFixture(t, writeOK)
+	client := f.sendRaw(getRequest)
+	client.readResponse()
+	f.hosts[0].rejectAll(failure.Unavailable, session.RetryUnpinned)
+	client.sendText(getRequest).readResponse().requireRefusal(t, failure.Unavailable)
+	client.requireEOF()
+}
+
+func TestSessionTimeoutReportsSentRequestsAsLost(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, func(f *fixture) {
+		f.dispatch.SessionTimeouts = session.Timeouts{Silence: time.Minute, Unreachable: 2 * time.Second, Unresponsive: 3 * time.Second}
+	})
+	sent := f.sendRaw(getRequest)
+	f.waitForCount(&f.appCalls, 1)
+	f.hosts[0].pauseLoop(t)
+	f.sendRaw(getRequest)
+	sent.readResponse().requireRefusal(t, failure.HostLost)
+	require.Positive(t, f.lostCount.Load())
+}
