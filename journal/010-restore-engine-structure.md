@@ -1,23 +1,11 @@
-# 010: Our own checkpoint and restore engine
+# The structure of the restore engine
 
 ## Problem
 
 A request to a dormant service must get its first byte in 5 ms at the median, and
 the service must hold no memory while it sleeps. The engine has to work without
-root, for unmodified apps, and it cannot trust them.
-
-## Options
-
-The figures in this table come from a throw-away prototype that preceded the
-project (median milliseconds to a first response, 0 / 200 MB of heap). They were
-not measured again.
-
-| Option | Node | Python | Verdict |
-| --- | --- | --- | --- |
-| Execute the app again | 85 / 525 | 89 / 241 | Too slow, and runs boot code again |
-| CRIU 4.3.1 | 39 / 255 | 40 / 215 | Copies all memory; a C dependency; rejects Go's MPTCP listener |
-| Own engine, memory mapped from the image | 6.3 / 17.5 | 6.7 / 6.4 | Chosen |
-| Keep a frozen process, or fork from one | | | Holds memory while idle |
+root, for unmodified apps, and it cannot trust them. [002](002-own-restore-engine.md)
+says why we wrote our own; this entry records the choices inside it.
 
 ## Decisions
 
