@@ -50,15 +50,8 @@ type Client struct {
 
 // NewForNode returns a client for the controllers in config and those that the node's feed has announced.
 func NewForNode(config node.Config) *Client {
-	client := New(node.NewRPCClient(config.Identity, pki.RoleController, ""), controllerlist.Load(config.DataDir, config.Controllers))
-	client.dataDir, client.configured = config.DataDir, config.Controllers
-	return client
-}
-
-// New returns a client for the controllers' cluster listeners at addresses.
-func New(httpClient *http.Client, addresses []string) *Client {
-	client := &Client{httpClient: httpClient}
-	client.setAddresses(addresses)
+	client := &Client{httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""), dataDir: config.DataDir, configured: config.Controllers}
+	client.setAddresses(controllerlist.Load(config.DataDir, config.Controllers))
 	client.cursor.Store(uint64(rand.Uint32()))
 	return client
 }
@@ -83,9 +76,6 @@ func (c *Client) setAddresses(addresses []string) {
 
 // learnControllers keeps the configured addresses too, because the advertised ones may not be reachable from here.
 func (c *Client) learnControllers(advertised []string) {
-	if c.dataDir == "" {
-		return
-	}
 	if err := controllerlist.Save(c.dataDir, advertised); err != nil {
 		slog.Warn("cannot store the controllers' addresses", "error", err)
 	}

@@ -1,18 +1,24 @@
 package controllers_test
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
+
+var crashRoundCount = flag.Int("crash-rounds", 6, "number of erased disks in TestAcknowledgedWritesSurviveKillsDuringRejoin")
 
 func TestDeployTakesEffectOnceWhenControllerIsKilledAtEachStep(t *testing.T) {
 	t.Parallel()
@@ -49,5 +55,37 @@ func TestDeployTakesEffectOnceWhenControllerIsKilledAtEachStep(t *testing.T) {
 		info := cluster.GetAppInfo(t, "web")
 		require.Contains(t, info.Environment, "STEP="+step)
 		require.Equal(t, result.Revision, info.ResponseHeader.Get("Cirrus-Revision"))
+	}
+}
+
+// The kills fall into the steps of a start: the disk check, the addition as a learner, the catch-up and the promotion.
+func TestAcknowledgedWritesSurviveKillsDuringRejoin(t *testing.T) {
+	t.Parallel()
+	site, random := installCluster(t, "8"), rand.New(rand.NewPCG(1, 2))
+	site.joinNode(pki.RoleController, "controller-1")
+	site.joinNode(pki.RoleController, "controller-2")
+	api := site.newClient()
+	for round := range *crashRoundCount {
+		require.NoError(t, api.Retry(t.Context(), func() error {
+			_, err := api.SetProject(t.Context(), &cirrusv1.SetProjectRequest{Name: fmt.Sprint("project-", round)})
+			return err
+		}))
+		erased := site.controllers[random.IntN(3)]
+		erased.stopProcess(syscall.SIGKILL)
+		require.NoError(t, os.RemoveAll(filepath.Join(erased.dataDir, "store")))
+		erased.startProcess()
+		for _, victim := range []*machine{erased, site.controllers[random.IntN(3)], site.controllers[random.IntN(3)]} {
+			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
+			victim.stopProcess(syscall.SIGKILL)
+			victim.startProcess()
+		}
+		for _, controller := range site.controllers {
+			controller.waitUntilReady()
+		}
+	}
+	for _, url := range site.listAPIURLs() {
+		listing, err := site.newClient(url).ListProjects(t.Context(), &cirrusv1.ListProjectsRequest{})
+		require.NoError(t, err)
+		require.Len(t, listing.Projects, 1+*crashRoundCount)
 	}
 }

@@ -29,7 +29,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		if err != nil {
 			return 0, err
 		}
-		err = d.runStep(progress, StepStore, "Storing the files", func() error { return d.config.Repository.Persist(ctx, project, spec.ArtifactDigest) })
+		err = d.runStep(progress, StepStore, "storing the files", func() error { return d.config.Repository.Persist(ctx, project, spec.ArtifactDigest) })
 		if err != nil {
 			return 0, err
 		}

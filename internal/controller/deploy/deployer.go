@@ -108,7 +108,7 @@ func (d *Deployer) applyChange(ctx context.Context, key string, request idempote
 	if err != nil {
 		return 0, err
 	}
-	return revision, d.runStep(progress, StepPush, "Updating the hosts", func() error { return d.pushRecord(ctx, key) })
+	return revision, d.runStep(progress, StepPush, "updating the hosts", func() error { return d.pushRecord(ctx, key) })
 }
 
 func (d *Deployer) commitChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (uint64, error) {
@@ -132,7 +132,7 @@ func (d *Deployer) commitChange(ctx context.Context, key string, request idempot
 	}
 	a.record.Generation = 0
 	s.Services.Put(a.txn, key, a.record)
-	return operation.Revision, d.runStep(progress, StepCommit, "Committing the change", func() error {
+	return operation.Revision, d.runStep(progress, StepCommit, "committing the change", func() error {
 		_, err := a.txn.Commit(ctx)
 		if errors.Is(err, store.ErrUnavailable) {
 			return rpcerror.NewUnavailable("the change may or may not have been committed: %w", errors.Unwrap(err))

@@ -33,7 +33,7 @@ var errNoReplica = errors.New("none of the service's hosts is active")
 
 // prepareSnapshot builds the snapshot on one replica and copies it to the others.
 func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) error {
-	return d.runStep(a.progress, StepSnapshot, "Booting the app and taking its snapshot", func() error {
+	return d.runStep(a.progress, StepSnapshot, "booting the app and taking its snapshot", func() error {
 		ctx, cancel := context.WithTimeout(ctx, boot.BootTimeout.AsDuration()+transferTimeout)
 		defer cancel()
 		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}

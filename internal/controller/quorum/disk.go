@@ -55,6 +55,10 @@ func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
 		return false, nil
 	}
 	position, defect := readLogPosition(m.config.DataDir)
+	if defect == nil && position.lastIndex == 0 {
+		// The first start was interrupted before the log had the entry that names the members.
+		return false, os.RemoveAll(getStoreDirectory(m.config.DataDir))
+	}
 	startTime := time.Now()
 	err = retryUntilSuccess(ctx, "verify that the store on this disk is current", func() error {
 		statuses := m.PollPeers(ctx, true)
