@@ -2,6 +2,7 @@ package snapshots
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -119,5 +120,25 @@ func TestKeyCannotNameAnotherFile(t *testing.T) {
 	for _, key := range []string{"", "../a", "a/../b"} {
 		require.ErrorContains(t, store.Export(key, &bytes.Buffer{}), "not lowercase hexadecimal")
 		require.ErrorContains(t, store.Import(key, &bytes.Buffer{}), "not lowercase hexadecimal")
+	}
+}
+
+func BenchmarkDecryptIntoMemory(b *testing.B) {
+	const size = 200 << 20
+	dataKey, keyError := seal.NewKey(make([]byte, seal.KeySize))
+	plain, plainError := createMemoryFile()
+	sealed, sealedError := os.CreateTemp(b.TempDir(), "")
+	require.NoError(b, errors.Join(keyError, plainError, sealedError))
+	defer sealed.Close()
+	_, err := plain.Write(bytes.Repeat([]byte{1}, size))
+	require.NoError(b, errors.Join(err, dataKey.SealFile(sealed, plain, ""), plain.Close()))
+	b.SetBytes(size)
+	for b.Loop() {
+		target, err := createMemoryFile()
+		require.NoError(b, err)
+		require.NoError(b, dataKey.OpenFile(target, sealed, ""))
+		b.StopTimer()
+		target.Close()
+		b.StartTimer()
 	}
 }
