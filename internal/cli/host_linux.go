@@ -32,11 +32,13 @@ func newHostCommand() *cobra.Command {
 				}
 				config.DeniedNetworks = append(config.DeniedNetworks, network)
 			}
-			size, err := humanize.ParseBytes(decryptedCacheSize)
-			if err != nil {
-				return fmt.Errorf("--decrypted-cache-size %q is not a size such as 512MiB: %w", decryptedCacheSize, err)
+			if decryptedCacheSize != "" {
+				size, err := humanize.ParseBytes(decryptedCacheSize)
+				if err != nil {
+					return fmt.Errorf("--decrypted-cache-size %q is not a size such as 512MiB: %w", decryptedCacheSize, err)
+				}
+				config.MaxDecryptedBytes = &size
 			}
-			config.MaxDecryptedBytes = int64(size)
 			return runNode(command, &config.Config, pki.RoleHost, func(ctx context.Context) error { return host.Run(ctx, config) })
 		},
 	}
@@ -47,6 +49,6 @@ func newHostCommand() *cobra.Command {
 	flags.StringSliceVar(&deniedNetworks, "deny-network", nil, "network that instances cannot reach, as ADDRESS/BITS; repeatable (default: link-local)")
 	flags.IntVar(&config.EventLoopCount, "event-loops", 0, "threads that forward requests (default: by the number of cores)")
 	flags.DurationVar(&config.GarbageDelay, "garbage-delay", host.DefaultGarbageDelay, "minimum age of an unreferenced snapshot or artifact that is deleted")
-	flags.StringVar(&decryptedCacheSize, "decrypted-cache-size", humanize.IBytes(host.DefaultMaxDecryptedBytes), "memory for the decrypted snapshots of dormant services with secrets")
+	flags.StringVar(&decryptedCacheSize, "decrypted-cache-size", "", "memory for the decrypted snapshots of dormant services with secrets (default: an eighth of the memory)")
 	return command
 }

@@ -8,13 +8,13 @@ import (
 	"cirrus.example/cirrus/internal/node"
 )
 
-// Defaults of Config.
-const (
-	DefaultGarbageDelay      = 10 * time.Minute
-	DefaultMaxDecryptedBytes = 1 << 30
-)
+// DefaultGarbageDelay is the default of Config.GarbageDelay.
+const DefaultGarbageDelay = 10 * time.Minute
 
-const minGarbageDelay = time.Second
+const (
+	minGarbageDelay        = time.Second
+	decryptedMemoryDivisor = 8
+)
 
 // Config configures a host.
 type Config struct {
@@ -31,8 +31,8 @@ type Config struct {
 	// because no revision refers to it.
 	GarbageDelay time.Duration
 	// MaxDecryptedBytes bounds the memory that keeps the snapshots of dormant
-	// services with secrets ready to restore.
-	MaxDecryptedBytes int64
+	// services with secrets ready to restore. Nil selects an eighth of the memory.
+	MaxDecryptedBytes *uint64
 }
 
 func (c *Config) validate() error {
@@ -41,8 +41,6 @@ func (c *Config) validate() error {
 		return fmt.Errorf("--garbage-delay %v is below the minimum of %v", c.GarbageDelay, minGarbageDelay)
 	case c.EventLoopCount < 0:
 		return fmt.Errorf("--event-loops %d is negative", c.EventLoopCount)
-	case c.MaxDecryptedBytes < 0:
-		return fmt.Errorf("--decrypted-cache-size %d is out of range", c.MaxDecryptedBytes)
 	case len(c.Controllers) == 0:
 		return fmt.Errorf("--controllers must list the cluster address of at least one controller")
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -106,7 +107,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		ReadClock:     readClock,
 		SendMessage:   network.Send,
 		UpdateHolders: func(update home.HolderUpdate) { go h.updateHolders(ctx, update) },
-		FreeMemory:    h.snapshots.DropDecrypted,
+		FreeMemory:    h.snapshots.ShrinkDecrypted,
 		Metrics:       h.metrics,
 	})
 	if err != nil {
@@ -124,13 +125,17 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 }
 
 func (h *host) openStorage(ctx context.Context, dataKey *seal.Key, network *peers.Network) (err error) {
+	maxDecryptedBytes := h.driver.ReadMemory().TotalBytes / decryptedMemoryDivisor
+	if h.config.MaxDecryptedBytes != nil {
+		maxDecryptedBytes = int64(min(*h.config.MaxDecryptedBytes, math.MaxInt64))
+	}
 	// The caches go first: on a full disk, they free space by deleting unfinished files.
 	artifacts, artifactsError := dircache.Open(filepath.Join(h.config.DataDir, "artifacts"))
 	h.snapshots, err = snapshots.Open(snapshots.Config{
 		Directory:         filepath.Join(h.config.DataDir, "snapshots"),
 		Verifier:          h.driver,
 		DataKey:           dataKey,
-		MaxDecryptedBytes: h.config.MaxDecryptedBytes,
+		MaxDecryptedBytes: maxDecryptedBytes,
 	})
 	if err = errors.Join(artifactsError, err); err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 
 const (
 	loadInterval = 250 * time.Millisecond
+	// Caches shrink when the headroom is below this fraction of the memory, before a wake is refused.
+	lowMemoryDivisor = 10
 	// The gap between the two CPU utilizations keeps the load level from oscillating.
 	busyUtilization   = 0.85
 	normalUtilization = 0.70
@@ -30,8 +32,11 @@ func (s *Shell) monitorLoad() {
 		if cpu.sampleIsBusy() {
 			load = gate.LoadBusy
 		}
-		if s.config.Driver.ReadMemory().HeadroomBytes <= 0 {
+		memory := s.config.Driver.ReadMemory()
+		if memory.HeadroomBytes <= memory.TotalBytes/lowMemoryDivisor {
 			s.config.FreeMemory()
+		}
+		if memory.HeadroomBytes <= 0 {
 			load = gate.LoadFull
 		}
 		now := s.lockCore()

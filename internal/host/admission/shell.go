@@ -42,7 +42,7 @@ type Config struct {
 	// SendMessage and UpdateHolders run under the mutex and must not block.
 	SendMessage   func(home.Envelope)
 	UpdateHolders func(home.HolderUpdate)
-	// FreeMemory is called when no further instance fits.
+	// FreeMemory is called repeatedly while memory is scarce.
 	FreeMemory func()
 	Metrics    prometheus.Registerer // optional
 }

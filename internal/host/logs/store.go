@@ -15,6 +15,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -31,6 +33,7 @@ const (
 // Store holds the logs of one host. It is safe for concurrent use.
 type Store struct {
 	directory string
+	warnings  rate.Sometimes
 
 	// flushMutex makes Flush wait for the output that an earlier call has taken.
 	flushMutex sync.Mutex
@@ -49,7 +52,12 @@ func Open(directory string) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("open log store: %w", err)
 	}
-	return &Store{directory: directory, unwritten: map[string]*buffer{}, followers: map[string][]*Follower{}}, nil
+	return &Store{
+		directory: directory,
+		warnings:  rate.Sometimes{Interval: time.Minute},
+		unwritten: map[string]*buffer{},
+		followers: map[string][]*Follower{},
+	}, nil
 }
 
 func (s *Store) formatPath(serviceKey, suffix string) string {
@@ -92,7 +100,7 @@ func (s *Store) Flush() {
 		}
 	}
 	if lastError != nil {
-		slog.Warn("dropped service output that could not be written", "error", lastError)
+		s.warnings.Do(func() { slog.Warn("dropped service output that could not be written", "error", lastError) })
 	}
 }
 

@@ -94,7 +94,11 @@ func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
 			lastError = err
 			continue
 		}
-		files.Release()
+		if files.Artifact.Release(); p.config.Catalog.IsHome(shard) {
+			files.Snapshot.Release()
+		} else {
+			files.Snapshot.ReleaseForEviction()
+		}
 	}
 	return lastError
 }

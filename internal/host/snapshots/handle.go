@@ -156,7 +156,13 @@ func (h *Handle) RemoveCorrupt(cause error) error {
 }
 
 // Release ends one reference.
-func (h *Handle) Release() {
+func (h *Handle) Release() { h.release(false) }
+
+// ReleaseForEviction is Release for a snapshot that is unlikely to be restored
+// here. Its decrypted copy is the next to be evicted.
+func (h *Handle) ReleaseForEviction() { h.release(true) }
+
+func (h *Handle) release(shouldEvictFirst bool) {
 	s := h.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -168,6 +174,9 @@ func (h *Handle) Release() {
 		return
 	}
 	s.addToUnusedLocked(h)
+	if shouldEvictFirst && h.unusedElement != nil {
+		s.unusedDecrypted.MoveToFront(h.unusedElement)
+	}
 	s.trimLocked(s.config.MaxDecryptedBytes)
 }
 
@@ -179,11 +188,11 @@ func (h *Handle) close() {
 	}
 }
 
-// DropDecrypted frees the decrypted snapshots that no instance uses.
-func (s *Store) DropDecrypted() {
+// ShrinkDecrypted frees half of the decrypted snapshots that no instance uses.
+func (s *Store) ShrinkDecrypted() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.trimLocked(0)
+	s.trimLocked(s.unusedDecryptedBytes / 2)
 }
 
 func (s *Store) trimLocked(maxBytes int64) {

@@ -88,10 +88,12 @@ func TestUnusedDecryptedSnapshotsAreEvictedInOrderOfUse(t *testing.T) {
 		require.EqualValues(t, 3, verifier.OpenCount.Load())
 		require.NotContains(t, store.verified, "c")
 
-		store.DropDecrypted()
+		acquireSnapshot(t, store, "c").ReleaseForEviction()
+		require.NotContains(t, store.verified, "c")
+
+		store.ShrinkDecrypted()
 		synctest.Wait()
-		require.EqualValues(t, 1, verifier.OpenCount.Load())
-		acquireSnapshot(t, store, "c").Release()
+		require.EqualValues(t, 2, verifier.OpenCount.Load())
 	})
 }
 
