@@ -65,16 +65,15 @@ func (c *checker) hasPathFailed(r *request) bool {
 	})
 }
 
-func (f *Fault) affectsHosts() bool { return len(f.FailedHosts)+len(f.PartitionedHosts) > 0 }
-
 // mayBeUnavailable reports whether a fault of a host, or of the request's own router, explains a 503.
 func (c *checker) mayBeUnavailable(r *request) bool {
 	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool {
-		return f.affectsHosts() || slices.Contains(f.FailedRouters, r.Router)
+		isPartitioned := len(f.PartitionedHosts) > 0 && (len(f.PartitionedRouters) == 0 || slices.Contains(f.PartitionedRouters, r.Router))
+		return isPartitioned || len(f.FailedHosts) > 0 || slices.Contains(f.FailedRouters, r.Router)
 	})
 }
 
 // mayHaveChargedSlots reports whether a failed node may hold slots that no client is using.
 func (c *checker) mayHaveChargedSlots(r *request) bool {
-	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool { return f.affectsHosts() || len(f.FailedRouters) > 0 })
+	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool { return len(f.FailedRouters)+len(f.FailedHosts)+len(f.PartitionedHosts) > 0 })
 }

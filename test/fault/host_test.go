@@ -1,0 +1,140 @@
+package fault
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/observe"
+	"cirrus.example/cirrus/test/fault/testbed"
+	"cirrus.example/cirrus/test/harness"
+)
+
+// slowAnswerTime separates the requests that a failover delayed in the logged figures.
+const slowAnswerTime = 500 * time.Millisecond
+
+func TestHomeGoesSilent(t *testing.T) {
+	t.Parallel()
+	for name, pausedRouterCount := range map[string]int{"all-routers-answer": 0, "one-router-paused": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			description := loadWorkload(t, newGroup("cap1", 6, "1", "1s"), newGroup("cap3", 6, "3", "1s"), newGroup("cap4", 6, "4", "1s"))
+			cluster := startCluster(t, testbed.Options{Workload: description})
+			home, workingRouters := cluster.FindHome("cap4-0"), cluster.Routers[pausedRouterCount:]
+			requestsByService := map[string][]*history.Record{}
+			for _, group := range description.Groups {
+				for index := range group.Count {
+					if service := group.FormatService(index); cluster.FindHome(service) == home {
+						requestsByService[service] = nil
+					}
+				}
+			}
+			probes := []workload.Traffic{newPoissonTraffic(workload.KindRequest, "cap1", 30), newPoissonTraffic(workload.KindRequest, "cap3", 30), newPoissonTraffic(workload.KindRequest, "cap4", 60)}
+			time.Sleep(fencingPeriod) // A router that started moments ago cannot report what it has open.
+			pause := cluster.Pause(cluster.Routers[:pausedRouterCount]...)
+			outage := cluster.PowerOff(home)
+			stopProbes := cluster.StartTraffic(workingRouters, probes...)
+			waitForNodeState(t, cluster, home, "dead")
+			time.Sleep(loadPeriod)
+			repairFaults(cluster, outage, pause)
+			stopProbes()
+
+			records := cluster.RequirePromises()
+			requireLiveStreams(t, records, outage)
+			for _, record := range selectPeriod(records, outage.Start, outage.End) {
+				requests, hasThisHome := requestsByService[record.Service]
+				if hasThisHome && slices.ContainsFunc(workingRouters, func(router *testbed.Machine) bool { return router.Address == record.Router }) {
+					requestsByService[record.Service] = append(requests, record)
+				}
+			}
+			for _, service := range slices.Sorted(maps.Keys(requestsByService)) {
+				requireFailover(t, service, requestsByService[service], outage.Start)
+			}
+		})
+	}
+}
+
+// requireFailover requires that an app answered one of requests, and logs how soon.
+func requireFailover(t *testing.T, service string, requests []*history.Record, faultStart time.Time) {
+	t.Helper()
+	var startTimes, answerTimes []int64
+	exceptionCounts := map[string]int{}
+	for _, request := range requests {
+		startTimes = append(startTimes, request.StartTime)
+		if request.ErrorCode != "" {
+			exceptionCounts[request.ErrorCode]++
+		} else if request.FirstByteTime != 0 {
+			answerTime := request.FirstByteTime - int64(request.AppDelay)
+			if answerTimes = append(answerTimes, answerTime); time.Duration(answerTime-request.StartTime) > slowAnswerTime {
+				exceptionCounts["slow"]++
+			}
+		}
+	}
+	require.NotEmpty(t, answerTimes, "%s did not answer while its home was silent", service)
+	t.Logf("figure: %s: first request after %s, first answer after %s; %d requests, of which %v", service,
+		time.Unix(0, slices.Min(startTimes)).Sub(faultStart).Round(time.Millisecond), time.Unix(0, slices.Min(answerTimes)).Sub(faultStart).Round(time.Millisecond), len(requests), exceptionCounts)
+}
+
+func TestHostReachesOnlyRouters(t *testing.T) {
+	t.Parallel()
+	full, reaped := newGroup("full", 1, "4", "1s"), newGroup("reaped", 10, "4", "12s")
+	cluster := startCluster(t, testbed.Options{Workload: loadWorkload(t, full, reaped)})
+	home := cluster.FindHome("full-0")
+	stopStreams := cluster.StartTraffic(cluster.Routers, newHeldStreams(full, 4, 100))
+	waitForLeaseCount(t, cluster, "full-0", 4)
+	stopExcess := cluster.StartTraffic(cluster.Routers, newPoissonTraffic(workload.KindRequest, full.Name, 10))
+	wakes := cluster.RunBurst(testbed.NewBurst("wake-once", workload.KindRequest, reaped, 1))
+	require.NotEmpty(t, selectRecords(wakes, func(r *history.Record) bool { return strings.HasPrefix(r.Instance, home.Name) }))
+
+	partition := cluster.Partition([]*testbed.Machine{home}, slices.Concat(cluster.Controllers, testbed.Exclude(cluster.Hosts, home)))
+	time.Sleep(selectSize(survivalPeriod, 2*time.Minute))
+	harness.WaitUntil(t, "the idle instances have exited", func() bool {
+		return !slices.ContainsFunc(cluster.SampleInstances(), func(process observe.Process) bool { return strings.HasPrefix(process.AppVersion, reaped.Name) })
+	})
+	repairFaults(cluster, partition)
+	excess, streams := stopExcess(), stopStreams()
+
+	records := cluster.RequirePromises()
+	requireLiveStreams(t, records, partition)
+	require.Empty(t, selectRecords(streams, (*history.Record).HasFailed))
+	require.Empty(t, selectRecords(excess, func(r *history.Record) bool { return r.Delivery != "none" }))
+	deploys := selectRecords(selectPeriod(records, partition.Start, partition.End), isAcknowledgedDeploy)
+	require.NotEmpty(t, deploys)
+	t.Logf("figure: %d requests above the cap refused; %d deploys acknowledged, the first after %s", len(excess), len(deploys), time.Unix(0, deploys[0].EndTime).Sub(partition.Start))
+}
+
+// A stream holds the only slot when its host fails. The app goes on running it
+// while the host is paused, so an early release of the slot would overlap with it.
+func TestCapOneAcrossRolloutsAndFailover(t *testing.T) {
+	t.Parallel()
+	for name, inject := range map[string]injector{"pause": (*testbed.Cluster).Pause, "drop-output": dropOutput} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			group := newGroup("exclusive", 1, "1", "1s")
+			cluster := startCluster(t, testbed.Options{RouterCount: 6, Workload: loadWorkload(t, group)})
+			home := cluster.FindHome("exclusive-0")
+			stopStream := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 1, 50))
+			waitForLeaseCount(t, cluster, "exclusive-0", 1)
+			requests := newPoissonTraffic(workload.KindRequest, group.Name, 50)
+			requests.AppDelayMillis = workload.Distribution{Median: 20, Sigma: 1, Max: 500}
+			stopTraffic := cluster.StartTraffic(cluster.Routers, requests, newPoissonTraffic(workload.KindDeploy, group.Name, 0.5))
+			time.Sleep(fencingPeriod) // so that the routers can report what they have open
+
+			fault := inject(cluster, home)
+			waitForNodeState(t, cluster, home, "dead")
+			time.Sleep(loadPeriod)
+			repairFaults(cluster, fault)
+			stopStream()
+			records := stopTraffic()
+			cluster.RequirePromises()
+			require.NotEmpty(t, selectRecords(records, isAcknowledgedDeploy))
+			requireFailover(t, "exclusive-0", selectPeriod(records, fault.Start, fault.End), fault.Start)
+		})
+	}
+}

@@ -1,0 +1,111 @@
+package fault
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/promise"
+	"cirrus.example/cirrus/test/fault/testbed"
+	"cirrus.example/cirrus/test/harness"
+)
+
+// defect is a statement to insert at the start of one function of the product.
+type defect struct {
+	packagePath string
+	// signature is the start of the function's declaration.
+	signature string
+	statement string
+}
+
+// buildWithDefects compiles cirrus from an overlay, so the checkout stays unchanged.
+func buildWithDefects(t *testing.T, defects []defect) string {
+	directory, replacements := t.TempDir(), map[string]string{}
+	for _, defect := range defects {
+		pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(defect.signature) + `.*\{$`)
+		paths, _ := filepath.Glob(harness.GetRepositoryPath(defect.packagePath + "/*.go"))
+		matchCount := 0
+		for _, path := range paths {
+			source, err := os.ReadFile(cmp.Or(replacements[path], path))
+			require.NoError(t, err)
+			if pattern.Match(source) {
+				matchCount++
+				replacements[path] = filepath.Join(directory, filepath.Base(path))
+				require.NoError(t, os.WriteFile(replacements[path], pattern.ReplaceAll(source, []byte("$0\n"+defect.statement)), 0o600))
+			}
+		}
+		require.Equal(t, 1, matchCount, "declarations in %s that start with %q; update the defect if the function has changed", defect.packagePath, defect.signature)
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "cirrus")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	command := exec.Command("go", "build", "-ldflags=-w", "-overlay", overlayPath, "-o", executable, harness.GetRepositoryPath("cmd/cirrus"))
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	_, err = harness.CaptureOutput(command)
+	require.NoError(t, err)
+	return executable
+}
+
+func killBusiestHome(_ *testing.T, cluster *testbed.Cluster) {
+	slowRequests := newPoissonTraffic(workload.KindRequest, "busy", 30)
+	slowRequests.AppDelayMillis = workload.Distribution{Median: 3000, Max: 3000}
+	stop := cluster.StartTraffic(cluster.Routers, slowRequests)
+	time.Sleep(loadPeriod)
+	repairFaults(cluster, cluster.Kill(cluster.FindHome("busy-0")))
+	stop()
+}
+
+func TestCheckerCatchesDefect(t *testing.T) {
+	t.Parallel()
+	testbed.SkipUnlessIsolated(t)
+	for name, mutation := range map[string]struct {
+		defects      []defect
+		runScenario  func(*testing.T, *testbed.Cluster)
+		expectedRule promise.Rule
+	}{
+		"replay": {
+			[]defect{{"internal/router/dispatch", "func (h *streamHandler) OnReset(", "h.isSent = false"}},
+			killBusiestHome, promise.Replay,
+		},
+		"silent-truncation": {
+			[]defect{{"internal/router/http1server", "func (c *connection) OnAborted(", "if c.framing == framingChunked { c.OnResponseEnd(nil); return }"}},
+			killBusiestHome, promise.WrongResponse,
+		},
+		"leak": {
+			[]defect{{"internal/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"}},
+			func(_ *testing.T, cluster *testbed.Cluster) { repairFaults(cluster, cluster.Kill(cluster.Routers[0])) },
+			promise.UnreleasedInstance,
+		},
+		"over-admission": {
+			[]defect{{"internal/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"}},
+			func(*testing.T, *testbed.Cluster) { time.Sleep(loadPeriod) },
+			promise.OverAdmission,
+		},
+		"early-acknowledgement": {
+			[]defect{{"internal/controller/deploy", "func (d *Deployer) pushRecord(", "return nil"}, {"internal/controller/deploy", "func (d *Deployer) prepareSnapshot(", "if revision > 1 { return nil }"}},
+			func(_ *testing.T, cluster *testbed.Cluster) {
+				partition := cluster.Partition([]*testbed.Machine{cluster.FindHome("busy-0")}, cluster.Controllers)
+				cluster.RunBurst(testbed.NewBurst("deploy", workload.KindDeploy, workload.Group{Name: "busy", Count: 1}, 1))
+				time.Sleep(loadPeriod)
+				repairFaults(cluster, partition)
+			},
+			promise.StaleRevision,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, testbed.Options{Executable: buildWithDefects(t, mutation.defects)})
+			mutation.runScenario(t, cluster)
+			require.Contains(t, cluster.Finish().ViolationCounts, mutation.expectedRule)
+		})
+	}
+}

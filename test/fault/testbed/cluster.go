@@ -1,0 +1,195 @@
+package testbed
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/load"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/dev"
+	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/test/fault/observe"
+	"cirrus.example/cirrus/test/fault/promise"
+	"cirrus.example/cirrus/test/harness"
+)
+
+const sampleInterval = 5 * time.Second
+
+var keepsFiles = flag.Bool("keep", false, "keep the directory of a failed test, with its logs, history and observations")
+
+// Options describes a cluster. It has 3 controllers, and by default 3 routers and 3 hosts.
+type Options struct {
+	RouterCount, HostCount int
+	Workload               *workload.Workload
+	// Executable replaces the cirrus that is built from the checkout.
+	Executable string
+	// LosesUnsyncedWrites gives each machine its own filesystem, from which PowerOff drops unsynced writes.
+	LosesUnsyncedWrites bool
+	// HostCPUs, if set, confines hosts and their instances.
+	HostCPUs *unix.CPUSet
+}
+
+// Cluster is a running cluster. Call its methods from the test's goroutine.
+type Cluster struct {
+	API                                   *client.Client
+	Machines, Controllers, Routers, Hosts []*Machine
+
+	t             *testing.T
+	options       Options
+	directory     string
+	layout        *dev.Layout
+	network       *network
+	observations  *observe.Log
+	deployer      *load.Deployer
+	lastLoadStart time.Time
+	stopLoad      func() []*history.Record
+	records       []*history.Record
+	// The End of a repaired fault is written by a goroutine of recoveries.
+	faults     []*promise.Fault
+	recoveries sync.WaitGroup
+}
+
+// Start runs a cluster, deploys the workload's services and starts its traffic, which lasts until Finish.
+func Start(t *testing.T, options Options) *Cluster {
+	SkipUnlessIsolated(t)
+	if options.Executable == "" {
+		options.Executable = harness.BuildProgram(t, "cmd/cirrus")
+	}
+	c := &Cluster{t: t, options: options}
+	c.createDirectory()
+	c.createMachines()
+	c.startObservers()
+	t.Cleanup(func() {
+		c.recoveries.Wait()
+		for _, machine := range c.Machines {
+			machine.killNode()
+			machine.destroyNetwork()
+		}
+	})
+	for _, machine := range c.Machines {
+		machine.connectNetwork()
+	}
+	for _, machine := range c.Machines {
+		machine.startNode()
+	}
+	description := c.layout.Describe()
+	require.NoError(t, dev.WaitUntilReady(t.Context(), description.Nodes))
+	var err error
+	c.API, err = client.New(client.Config{URLs: description.ListAPIURLs(), Token: description.Token})
+	require.NoError(t, err)
+	t.Cleanup(c.API.Close)
+	c.deployServices()
+	c.stopLoad = c.StartTraffic(c.Routers, options.Workload.Traffic...)
+	return c
+}
+
+// SkipUnlessIsolated skips a test for which Main could not create namespaces.
+func SkipUnlessIsolated(t *testing.T) {
+	if !isInPrivateNamespace {
+		t.Skip("the fault suite needs root, for network namespaces and loop devices")
+	}
+}
+
+func (c *Cluster) createDirectory() {
+	directory, err := os.MkdirTemp("", "cirrus-fault-")
+	require.NoError(c.t, err)
+	c.directory, err = filepath.EvalSymlinks(directory)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() {
+		if c.t.Failed() && *keepsFiles {
+			c.t.Logf("kept %s", directory)
+			return
+		} else if c.t.Failed() {
+			harness.PrintLogs(c.t, directory)
+		}
+		require.NoError(c.t, os.RemoveAll(directory))
+	})
+}
+
+func (c *Cluster) createMachines() {
+	nodeCounts := map[pki.Role]int{pki.RoleController: 3, pki.RoleRouter: cmp.Or(c.options.RouterCount, 3), pki.RoleHost: cmp.Or(c.options.HostCount, 3)}
+	var err error
+	c.network, err = newNetwork(nodeCounts[pki.RoleController] + nodeCounts[pki.RoleRouter] + nodeCounts[pki.RoleHost])
+	require.NoError(c.t, err)
+	c.layout, err = dev.LoadLayout(c.directory)
+	require.NoError(c.t, err)
+	for _, role := range []pki.Role{pki.RoleController, pki.RoleRouter, pki.RoleHost} {
+		for index := range nodeCounts[role] {
+			name, networkIndex := fmt.Sprintf("%s-%d", role, index), clientIndex+1+len(c.Machines)
+			spec := dev.NodeSpec{Name: name, Role: role, Machine: name, IP: c.network.formatIP(networkIndex).String(), Port: 7000, SecondaryPort: 7001, ClusterPort: 7002, AdminPort: 7003}
+			c.layout.Nodes = append(c.layout.Nodes, spec)
+			c.Machines = append(c.Machines, &Machine{cluster: c, spec: spec, networkIndex: networkIndex})
+		}
+	}
+	require.NoError(c.t, c.layout.Save())
+	for index, node := range c.layout.Describe().Nodes {
+		machine := c.Machines[index]
+		machine.Node = node
+		machine.runTool("cp", "-a", machine.DataDir, machine.getCredentialsPath())
+		if c.options.LosesUnsyncedWrites {
+			machine.createFilesystem()
+		}
+	}
+	c.Controllers, c.Routers, c.Hosts = selectRole(c.Machines, pki.RoleController), selectRole(c.Machines, pki.RoleRouter), selectRole(c.Machines, pki.RoleHost)
+}
+
+func selectRole(machines []*Machine, role pki.Role) []*Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(machine *Machine) bool { return machine.Role != role })
+}
+
+// Exclude returns machines without those in excluded.
+func Exclude(machines []*Machine, excluded ...*Machine) []*Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(machine *Machine) bool { return slices.Contains(excluded, machine) })
+}
+
+func (c *Cluster) getObservationPath() string {
+	return filepath.Join(c.directory, "observations.jsonl")
+}
+
+// getMarker returns the environment entry that all instances of this cluster, and no others, have.
+func (c *Cluster) getMarker() string {
+	return "EVENT_SOCKET=" + filepath.Join(eventDirectory, filepath.Base(c.directory))
+}
+
+func (c *Cluster) startObservers() {
+	var err error
+	c.observations, err = observe.OpenLog(c.getObservationPath())
+	require.NoError(c.t, err)
+	var observers sync.WaitGroup
+	c.t.Cleanup(func() {
+		observers.Wait()
+		require.NoError(c.t, c.observations.Close())
+	})
+	for _, host := range c.Hosts {
+		require.NoError(c.t, os.Mkdir(host.getSocketDirectory(), 0o755))
+		listener, err := observe.ListenForAppEvents(filepath.Join(host.getSocketDirectory(), filepath.Base(c.directory)))
+		require.NoError(c.t, err)
+		observers.Go(func() { c.observations.RecordAppEvents(c.t.Context(), listener, host.Name) })
+	}
+	observers.Go(func() { c.observations.RecordSamples(c.t.Context(), "all machines", c.getMarker(), sampleInterval) })
+}
+
+// SampleInstances returns the cluster's instances from the process table.
+func (c *Cluster) SampleInstances() []observe.Process {
+	return c.observations.RecordSample("all machines", c.getMarker())
+}
+
+// FindHome returns the machine of the home of service.
+func (c *Cluster) FindHome(service string) *Machine {
+	status, err := c.API.GetService(c.t.Context(), &cirrusv1.GetServiceRequest{Service: service})
+	require.NoError(c.t, err)
+	return c.Hosts[slices.IndexFunc(c.Hosts, func(host *Machine) bool { return host.Name == status.GetHome() })]
+}

@@ -1,0 +1,138 @@
+package testbed
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/load"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/observe"
+	"cirrus.example/cirrus/test/fault/promise"
+	"cirrus.example/cirrus/test/harness"
+)
+
+const (
+	// maxProbedCap is the largest cap that the final probe fills.
+	maxProbedCap     = 8
+	probeDelayMillis = 500
+)
+
+func (c *Cluster) deployServices() {
+	for _, group := range c.options.Workload.Groups {
+		group.Settings["env"] = c.getMarker()
+	}
+	digest, err := c.API.UploadDirectory(c.t.Context(), "", harness.BuildTestApp(c.t), nil)
+	require.NoError(c.t, err)
+	c.deployer = &load.Deployer{API: c.API, ArtifactDigest: digest}
+	require.NoError(c.t, c.deployer.DeployAll(c.t.Context(), c.options.Workload.Groups))
+}
+
+func (c *Cluster) startGenerator(ctx context.Context, duration time.Duration, routers []*Machine, traffic []workload.Traffic) (wait func() []*history.Record) {
+	schedule := *c.options.Workload
+	schedule.Traffic, schedule.Duration.Duration = traffic, duration
+	generator := &load.Generator{Workload: &schedule, Routers: listRouterAddresses(routers), Domain: c.layout.Describe().Domain, Deployer: c.deployer}
+	time.Sleep(time.Until(c.lastLoadStart.Add(time.Millisecond))) // Operation IDs contain the start's millisecond.
+	start, result := time.Now(), make(chan []*history.Record, 1)
+	c.lastLoadStart = start
+	go func() { result <- generator.Run(ctx, start) }()
+	return sync.OnceValue(func() []*history.Record {
+		records := <-result
+		c.records = append(c.records, records...)
+		return records
+	})
+}
+
+// StartTraffic sends traffic through routers until stop, which must precede Finish.
+func (c *Cluster) StartTraffic(routers []*Machine, traffic ...workload.Traffic) (stop func() []*history.Record) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	wait := c.startGenerator(ctx, 24*time.Hour, routers, traffic)
+	return func() []*history.Record {
+		cancel()
+		return wait()
+	}
+}
+
+// RunBurst runs requests or deploys that all arrive at offset zero, and returns when they have ended.
+func (c *Cluster) RunBurst(traffic ...workload.Traffic) []*history.Record {
+	return c.startGenerator(c.t.Context(), time.Millisecond, c.Routers, traffic)()
+}
+
+// NewBurst returns traffic that sends operationsPerService operations to each service of group at once.
+func NewBurst(name string, kind workload.Kind, group workload.Group, operationsPerService int) workload.Traffic {
+	return workload.Traffic{
+		Name: name, Kind: kind, Group: group.Name,
+		Arrival:    workload.Arrival{Type: "burst", Count: group.Count * operationsPerService},
+		Popularity: workload.Popularity{Type: "sequential"},
+	}
+}
+
+// probeServices requests every service, up to its whole cap if that is small. It
+// repeats until all requests succeed, or no fault can explain a failure any more.
+func (c *Cluster) probeServices() {
+	var probes []workload.Traffic
+	for _, group := range c.options.Workload.Groups {
+		requestCount, err := strconv.Atoi(group.Settings["max-concurrency"])
+		if err != nil || requestCount > maxProbedCap {
+			requestCount = len(c.Routers)
+		}
+		probe := NewBurst("final-probe", workload.KindRequest, group, requestCount)
+		probe.AppDelayMillis = workload.Distribution{Median: probeDelayMillis, Max: probeDelayMillis}
+		probes = append(probes, probe)
+	}
+	for deadline, isLast := time.Now().Add(promise.RecoveryTime), false; !isLast; {
+		isLast = time.Now().After(deadline)
+		if !slices.ContainsFunc(c.RunBurst(probes...), (*history.Record).HasFailed) {
+			return
+		}
+	}
+}
+
+// Finish ends the load, probes every service, waits until no instance is left
+// or one is overdue, and checks the whole run. Every fault must have been repaired.
+func (c *Cluster) Finish() *promise.Report {
+	c.WaitForRecovery()
+	c.stopLoad()
+	c.probeServices()
+	var maxIdleTimeout time.Duration
+	for _, group := range c.options.Workload.Groups {
+		idleTimeout, err := time.ParseDuration(group.Settings["idle-timeout"])
+		require.NoError(c.t, err)
+		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
+	}
+	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && len(c.SampleInstances()) > 0; {
+		time.Sleep(time.Second)
+	}
+	c.SampleInstances()
+
+	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records}
+	for _, fault := range c.faults {
+		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)
+		evidence.Faults = append(evidence.Faults, *fault)
+	}
+	var err error
+	evidence.Observations, err = observe.ReadLog(c.getObservationPath())
+	require.NoError(c.t, err)
+	require.NoError(c.t, history.WriteFile(filepath.Join(c.directory, "history.zst"), c.records))
+	report, err := promise.Check(evidence)
+	require.NoError(c.t, err)
+	c.t.Logf("\n%s", report)
+	return report
+}
+
+// RequirePromises calls Finish, requires that no promise was violated, and returns the history.
+func (c *Cluster) RequirePromises() []*history.Record {
+	c.t.Helper()
+	report := c.Finish()
+	require.Empty(c.t, report.ViolationCounts)
+	for _, name := range []string{promise.CountDeliveries, promise.CountRequestsAfterDeploy, promise.CountServicesAtCap, promise.CountProcesses} {
+		require.Positive(c.t, report.Counts[name], name)
+	}
+	return c.records
+}

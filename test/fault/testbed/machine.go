@@ -1,0 +1,118 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/dev"
+	"cirrus.example/cirrus/internal/pki"
+)
+
+// eventDirectory is where instances find their machine's event socket. They see
+// the host's /usr, and the mount on it exists only in the host's mount namespace.
+const eventDirectory = "/usr/src"
+
+// Machine runs one node.
+type Machine struct {
+	clusterfile.Node
+
+	cluster        *Cluster
+	spec           dev.NodeSpec
+	networkIndex   int
+	stack          *stack // nil while the power is off
+	blockedSources []net.IP
+	process        *process
+}
+
+type process struct {
+	*os.Process
+	exited         chan struct{}
+	isExitExpected atomic.Bool
+}
+
+func (m *Machine) getSocketDirectory() string { return m.DataDir + ".sockets" }
+
+func (m *Machine) connectNetwork() {
+	var err error
+	m.stack, err = m.cluster.network.createStack(m.networkIndex)
+	require.NoError(m.cluster.t, err)
+	m.applyBlockedSources()
+}
+
+func (m *Machine) applyBlockedSources() {
+	if m.stack != nil {
+		require.NoError(m.cluster.t, m.stack.setBlockedSources(m.blockedSources))
+	}
+}
+
+// destroyNetwork discards the machine's sockets without a FIN or a reset.
+func (m *Machine) destroyNetwork() {
+	if m.stack != nil {
+		m.stack.namespace.Close()
+		m.stack = nil
+	}
+}
+
+// prepareHostThread sets what the host inherits from the calling thread.
+func (m *Machine) prepareHostThread() error {
+	if cpus := m.cluster.options.HostCPUs; cpus != nil {
+		if err := unix.SchedSetaffinity(0, cpus); err != nil {
+			return fmt.Errorf("set the CPU affinity: %w", err)
+		}
+	}
+	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
+		return fmt.Errorf("create a mount namespace: %w", err)
+	}
+	return os.NewSyscallError("mount "+eventDirectory, unix.Mount(m.getSocketDirectory(), eventDirectory, "", unix.MS_BIND, ""))
+}
+
+// startNode fails the test if the node later exits by itself.
+func (m *Machine) startNode() {
+	c, stack := m.cluster, m.stack
+	started, pids := &process{exited: make(chan struct{})}, make(chan int)
+	go func() {
+		defer close(started.exited)
+		err := stack.runInside(func() error {
+			if m.Role == pki.RoleHost {
+				if err := m.prepareHostThread(); err != nil {
+					return err
+				}
+			}
+			return dev.RunProcess(context.Background(), c.options.Executable, c.layout.BuildArguments(m.spec), m.LogFile, func(pid int) {
+				started.Process, _ = os.FindProcess(pid)
+				pids <- pid
+			})
+		})
+		if !started.isExitExpected.Load() {
+			c.t.Errorf("%s exited: %v", m.Name, err)
+		}
+	}()
+	select {
+	case m.PID = <-pids:
+		m.process = started
+	case <-started.exited:
+		c.t.FailNow()
+	}
+}
+
+func (m *Machine) signalNode(signal syscall.Signal) {
+	if signal == syscall.SIGKILL {
+		m.process.isExitExpected.Store(true)
+	}
+	_ = m.process.Signal(signal) // startNode reports an earlier exit.
+}
+
+func (m *Machine) killNode() {
+	if m.process != nil {
+		m.signalNode(syscall.SIGKILL)
+		<-m.process.exited
+	}
+}

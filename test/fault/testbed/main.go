@@ -1,0 +1,67 @@
+// Package testbed runs a cluster with each node on an emulated machine, injects
+// faults into it under load, and checks the promises.
+//
+// A machine is a network namespace and a data directory. The tests themselves
+// run in a further private namespace, which holds the bridges and the clients.
+package testbed
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/test/harness"
+)
+
+const childVariable = "CIRRUS_TESTBED_CHILD"
+
+var isInPrivateNamespace bool
+
+// Main runs the tests in new network and mount namespaces. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	switch {
+	case !sandbox.IsPrivileged():
+		m.Run() // Start skips each test.
+	case os.Getenv(childVariable) == "":
+		err = runChild()
+	default:
+		if err = preparePrivateNamespace(); err == nil {
+			harness.Main(m)
+		}
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runChild() error {
+	runtime.LockOSThread() // Pdeathsig follows the thread.
+	command := exec.Command("/proc/self/exe", os.Args[1:]...)
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	command.Env = append(os.Environ(), childVariable+"=1", "NO_PROXY=*")
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	// The child builds programs, but cannot download their modules.
+	if _, err := harness.CaptureOutput(exec.Command("go", "list", "-deps", harness.GetRepositoryPath("cmd/cirrus"))); err != nil {
+		return err
+	}
+	return command.Run()
+}
+
+func preparePrivateNamespace() error {
+	addresses, err := net.InterfaceAddrs()
+	if err != nil || len(addresses) > 0 {
+		return errors.Join(err, fmt.Errorf("%s is set, but the network namespace is not new: it has the addresses %v", childVariable, addresses))
+	}
+	isInPrivateNamespace = true
+	return netlink.LinkSetUp(newLinkReference("lo"))
+}
