@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"errors"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/gate"
 )
@@ -53,24 +56,34 @@ type cpuMonitor struct {
 	isBusy                    bool
 }
 
-// sampleIsBusy judges the interval since the previous call.
+// sampleIsBusy judges the interval since the previous call, on the CPUs that
+// this process and so its instances may use.
 func (m *cpuMonitor) sampleIsBusy() bool {
 	var statistics procfs.Stat
+	var allowedCPUs unix.CPUSet
 	fileSystem, err := procfs.NewDefaultFS()
 	if err == nil {
 		statistics, err = fileSystem.Stat()
 	}
-	if err != nil {
+	if err = errors.Join(err, unix.SchedGetaffinity(os.Getpid(), &allowedCPUs)); err != nil {
 		slog.Debug("cannot read CPU times", "error", err)
-		return m.isBusy
+	} else {
+		m.addSample(statistics.CPU, &allowedCPUs)
 	}
-	times := statistics.CPUTotal
-	idle := times.Idle + times.Iowait
-	total := idle + times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ + times.Steal
+	return m.isBusy
+}
+
+func (m *cpuMonitor) addSample(timesByCPU map[int64]procfs.CPUStat, allowedCPUs *unix.CPUSet) {
+	var idle, total float64
+	for index, times := range timesByCPU {
+		if allowedCPUs.IsSet(int(index)) {
+			idle += times.Idle + times.Iowait
+			total += times.Idle + times.Iowait + times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ + times.Steal
+		}
+	}
 	if m.totalSeconds > 0 && total > m.totalSeconds {
 		utilization := 1 - (idle-m.idleSeconds)/(total-m.totalSeconds)
 		m.isBusy = utilization > busyUtilization || m.isBusy && utilization > normalUtilization
 	}
 	m.idleSeconds, m.totalSeconds = idle, total
-	return m.isBusy
 }
