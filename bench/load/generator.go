@@ -55,6 +55,12 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 	streamContext, abortStreams := context.WithCancel(ctx)
 	var operations sync.WaitGroup
 	var records []*history.Record
+	limits := map[string]chan struct{}{}
+	for _, traffic := range g.Workload.Traffic {
+		if traffic.MaxConnections > 0 {
+			limits[traffic.Name] = make(chan struct{}, traffic.MaxConnections)
+		}
+	}
 	idPrefix := strconv.FormatInt(start.UnixMilli(), 36) + "-"
 	for operation := range g.Workload.GenerateSchedule() {
 		if operation.Index%cmp.Or(g.PartCount, 1) != g.PartIndex || (operation.Traffic.Kind == workload.KindDeploy && g.Deployer == nil) {
@@ -72,7 +78,14 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 			break
 		}
 		records = append(records, record)
-		operations.Go(func() { g.runOperation(streamContext, operation, record) })
+		limit := limits[operation.Traffic.Name]
+		operations.Go(func() {
+			if limit != nil {
+				limit <- struct{}{}
+				defer func() { <-limit }()
+			}
+			g.runOperation(streamContext, operation, record)
+		})
 	}
 	sleepUntil(ctx, start.Add(g.Workload.GetEnd()))
 	abortStreams()

@@ -94,6 +94,8 @@ func (p Peer) startBackends(ctx context.Context, target *Target, lastHop *hop) e
 			}
 			command := exec.Command(p.TestApp)
 			command.Env = []string{"PORT=" + port, "HEAP_MB=" + strconv.Itoa(group.HeapMegabytes)}
+			// The app gets as many threads as it has in a Cirrus instance.
+			command.Env = append(command.Env, "GOMAXPROCS=2")
 			if err := target.startServer(ctx, command, address); err != nil {
 				return err
 			}

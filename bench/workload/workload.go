@@ -60,6 +60,10 @@ type Traffic struct {
 	Group      string     `json:"group"`
 	Arrival    Arrival    `json:"arrival"`
 	Popularity Popularity `json:"popularity"`
+	// MaxConnections, if positive, bounds the operations in progress. Others wait,
+	// and that counts as latency. Without it, a brief stall at a high rate starts
+	// so many connections that no target recovers.
+	MaxConnections int `json:"max_connections"`
 	// NewConnectionFraction of the requests do not use a pooled connection. Streams never do.
 	NewConnectionFraction float64      `json:"new_connection_fraction"`
 	SlowReaderFraction    float64      `json:"slow_reader_fraction"`
