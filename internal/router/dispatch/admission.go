@@ -167,13 +167,16 @@ func (a *admission) sendRequest() {
 func (a *admission) handleLease(leased *session.Leased) {
 	e, d := a.exchange, a.exchange.dispatcher
 	d.loop.StopTimer(&a.timer)
+	if !e.isSent {
+		a.sendRequest()
+	}
+	if leased.IsRestoring {
+		return // the request travels during the restore, and stays in the buffer until it ends
+	}
 	d.updateSpread(e.service, leased.Holders)
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
 	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
 	a.lease = gateway.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
-	if !e.isSent {
-		a.sendRequest()
-	}
 	e.client.OnLeased()
 	a.releaseBuffer()
 	a.resumeBody()
