@@ -48,7 +48,7 @@ func benchmarkServer(b *testing.B, command []string) {
 		b.Run(variant.name, func(b *testing.B) {
 			measureWakes(b, "/", func(s *sandbox) func() error {
 				if variant.evicted {
-					require.NoError(b, variant.source.EvictFromPageCache())
+					evictImage(b, variant.source)
 				}
 				return s.prepareRestore(variant.source, restore.Options{Mode: variant.mode})
 			})
@@ -90,6 +90,18 @@ func BenchmarkChurn(b *testing.B) {
 			})
 		}
 	}
+}
+
+// evictImage returns once no page of source is cached. Eviction skips pages that
+// the previous instance has not released yet.
+func evictImage(tb testing.TB, source *image.Image) {
+	file, err := source.OpenFile()
+	require.NoError(tb, err)
+	defer file.Close()
+	require.Eventually(tb, func() bool {
+		var status unix.Cachestat_t
+		return source.EvictFromPageCache() == nil && unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &status, 0) == nil && status.Cache == 0
+	}, timeout, time.Millisecond)
 }
 
 // measureWakes times the function that prepare returns, and the first request.

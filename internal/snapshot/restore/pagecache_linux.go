@@ -12,8 +12,9 @@ const (
 	maxParallelReads = 8
 )
 
-// loadIntoPageCache reads a section of a file unless it is cached. It is only an
-// optimization, so it ignores errors.
+// loadIntoPageCache reads a section of a file unless it is cached. It returns once
+// the end is loaded, where the program is, and reads the rest while the restore
+// maps memory. It is only an optimization, so it ignores errors.
 //
 // A fault in a mapping with MADV_HUGEPAGE reads one 2 MiB folio, which is three
 // times as fast as the single pages of POSIX_FADV_WILLNEED. MADV_RANDOM stops
@@ -31,13 +32,19 @@ func loadIntoPageCache(descriptor int, section image.Range) {
 	}
 	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	_ = unix.Madvise(memory, unix.MADV_RANDOM)
-	var reads errgroup.Group
-	reads.SetLimit(maxParallelReads)
-	for offset := 0; offset < len(memory); offset += hugePageSize {
-		reads.Go(func() error { return unix.Madvise(memory[offset:offset+1], unix.MADV_POPULATE_READ) })
-	}
-	_ = reads.Wait()
-	_ = unix.Munmap(memory)
-	// A kernel without transparent huge pages has read one page of each folio.
-	_ = unix.Fadvise(descriptor, int64(section.Start), int64(section.Size()), unix.FADV_WILLNEED)
+	lastOffset, lastLoaded := (len(memory)-1)&^(hugePageSize-1), make(chan struct{})
+	go func() {
+		var reads errgroup.Group
+		reads.SetLimit(maxParallelReads)
+		for offset := 0; offset < lastOffset; offset += hugePageSize {
+			reads.Go(func() error { return unix.Madvise(memory[offset:offset+1], unix.MADV_POPULATE_READ) })
+		}
+		_ = reads.Wait()
+		<-lastLoaded
+		// A kernel without transparent huge pages has read one page of each folio.
+		_ = unix.Madvise(memory, unix.MADV_WILLNEED)
+		_ = unix.Munmap(memory)
+	}()
+	_ = unix.Madvise(memory[lastOffset:lastOffset+1], unix.MADV_POPULATE_READ)
+	close(lastLoaded)
 }
