@@ -79,7 +79,7 @@ func TestOutboundTraffic(t *testing.T) {
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
-	const deniedAddress, laterHostAddress = "10.77.0.130", "10.77.0.9"
+	const deniedAddress, laterHostAddress = "198.51.100.130", "198.51.100.9"
 	var forbiddenCount atomic.Int32
 	countForbidden := func(*net.TCPConn) { forbiddenCount.Add(1) }
 	sandboxtest.AddRemoteMachine(t, func() {
@@ -100,7 +100,7 @@ func TestOutboundTraffic(t *testing.T) {
 	resolverPath := filepath.Join(t.TempDir(), "resolv.conf")
 	require.NoError(t, os.WriteFile(resolverPath, []byte("# the first is down\r\nnameserver 127.0.0.2\r\nnameserver 127.0.0.1\r\n"), 0o600))
 
-	d := startDriver(t, Config{ResolverPath: resolverPath, DeniedNetworks: []netip.Prefix{netip.MustParsePrefix("10.77.0.128/25")}})
+	d := startDriver(t, Config{ResolverPath: resolverPath, DeniedNetworks: []netip.Prefix{netip.MustParsePrefix("198.51.100.128/25")}})
 	sandboxtest.AddAddress(t, sandboxtest.HostDevice, laterHostAddress)
 	spec := buildSnapshot(t, d, driver.BuildSpec{})
 	restored, neighbor := restoreSnapshot(t, d, spec), restoreSnapshot(t, d, spec)

@@ -15,9 +15,9 @@ import (
 // The link that AddRemoteMachine creates.
 const (
 	HostDevice    = "host0"
-	HostAddress   = "10.77.0.1"
+	HostAddress   = "198.51.100.1"
 	RemoteDevice  = "remote0"
-	RemoteAddress = "10.77.0.2"
+	RemoteAddress = "198.51.100.2"
 )
 
 // AddRemoteMachine links a second network namespace to that of
