@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/reseed"
 	"cirrus.example/cirrus/internal/sandbox"
 	"cirrus.example/cirrus/internal/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/snapshot/checkpoint"
@@ -146,7 +147,13 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		Path:               path,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
-			return inspectProcesses(processes, manifest)
+			for _, process := range processes {
+				manifest.PIDs = append(manifest.PIDs, process.PID)
+			}
+			if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
+				return nil, nil
+			}
+			return reseed.FindPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error { return writeAttachment(output, manifest, upper) },
 	})

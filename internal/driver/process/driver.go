@@ -28,8 +28,8 @@ import (
 
 const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
-	// change to the sandbox, the attachment or an extension invalidates snapshots.
-	sandboxVersion = 1
+	// change to the sandbox, the attachment or reseeding invalidates snapshots.
+	sandboxVersion = 2
 	// reservePercent of a host's dormant services can wake at once without
 	// waiting for a sandbox: the share that wakes in the largest expected burst.
 	reservePercent = 7
@@ -145,8 +145,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if err != nil {
 		return err
 	}
-	files := listExtensionFiles()
-	files["/etc/resolv.conf"] = d.poolConfig.Proxy.FormatResolverFile()
+	files := map[string][]byte{"/etc/resolv.conf": d.poolConfig.Proxy.FormatResolverFile()}
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}

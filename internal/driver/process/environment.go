@@ -25,11 +25,7 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 		environment[key] = value
 	}
 	environment["PORT"] = strconv.Itoa(appPort)
-	for _, extension := range extensions {
-		if extension.adjustEnvironment != nil {
-			extension.adjustEnvironment(environment, limits)
-		}
-	}
+	setRuntimeSizes(environment, limits)
 	var variables []string
 	for key, value := range environment {
 		variables = append(variables, key+"="+value)

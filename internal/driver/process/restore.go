@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/snapshot/plan"
 )
 
-// restoreTimeout bounds a restore, and separately its after-restore actions.
+// restoreTimeout bounds a restore, and separately its after-restore hook.
 const restoreTimeout = 30 * time.Second
 
 // Restore implements driver.Driver.
@@ -41,7 +41,7 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 	}
 	restored := &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{})}
 	go restored.supervise(spec.Log)
-	if err := restored.runAfterRestoreActions(ctx); err != nil {
+	if err := restored.runAfterRestoreHook(ctx); err != nil {
 		restored.Stop(0)
 		if !errors.Is(err, driver.ErrRestoreFailed) {
 			err = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, err)
@@ -75,19 +75,16 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 	return box, nil
 }
 
-// runAfterRestoreActions runs what must precede the first request. It waits for
-// the restore only if there is any.
-func (i *instance) runAfterRestoreActions(ctx context.Context) error {
+// runAfterRestoreHook precedes the first request. It waits for the restore only if
+// the service has a hook.
+func (i *instance) runAfterRestoreHook(ctx context.Context) error {
 	manifest := &i.snapshot.manifest
-	if manifest.AfterRestorePath == "" && len(manifest.ExtensionStates) == 0 {
+	if manifest.AfterRestorePath == "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
 	defer cancel()
 	if err := i.waitRestored(ctx); err != nil {
-		return err
-	}
-	if err := runExtensionActions(ctx, i); err != nil || manifest.AfterRestorePath == "" {
 		return err
 	}
 	if err := i.newClient().sendRequest(ctx, http.MethodPost, manifest.AfterRestorePath); err != nil {

@@ -24,8 +24,6 @@ type manifest struct {
 	AfterRestorePath string `json:"after_restore_path,omitempty"`
 	// PIDs are the app's processes, as numbered inside the sandbox.
 	PIDs []int `json:"pids"`
-	// ExtensionStates holds, by extension name, the input of its afterRestore action.
-	ExtensionStates map[string][]byte `json:"extension_states,omitempty"`
 }
 
 func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error {

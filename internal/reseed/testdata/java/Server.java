@@ -1,0 +1,68 @@
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+
+/** Answers with one line of "name value" for each generator. */
+public class Server {
+    static long readClientRandom() throws Exception {
+        var engine = SSLContext.getDefault().createSSLEngine();
+        engine.setUseClientMode(true);
+        var hello = ByteBuffer.allocate(1 << 16);
+        engine.wrap(ByteBuffer.allocate(0), hello);
+        return hello.getLong(20);
+    }
+
+    static List<Integer> shuffleNumbers() {
+        var numbers = new ArrayList<>(IntStream.range(0, 24).boxed().toList());
+        Collections.shuffle(numbers);
+        return numbers;
+    }
+
+    public static void main(String[] arguments) throws Exception {
+        var generators = new LinkedHashMap<String, Callable<Object>>();
+        generators.put("Math.random", Math::random);
+        generators.put("StrictMath.random", StrictMath::random);
+        generators.put("ThreadLocalRandom", () -> ThreadLocalRandom.current().nextLong());
+        generators.put("newThread", () -> CompletableFuture
+                .supplyAsync(() -> ThreadLocalRandom.current().nextLong(), task -> new Thread(task).start()).get());
+        generators.put("newRandom", () -> new Random().nextLong());
+        generators.put("SplittableRandom", () -> new SplittableRandom().nextLong());
+        generators.put("RandomGenerator", () -> RandomGenerator.getDefault().nextLong());
+        generators.put("shuffle", Server::shuffleNumbers);
+        generators.put("UUID", UUID::randomUUID);
+        generators.put("tls", Server::readClientRandom);
+        for (String algorithm : List.of("NativePRNG", "NativePRNGBlocking", "DRBG", "SHA1PRNG")) {
+            generators.put(algorithm, SecureRandom.getInstance(algorithm)::nextLong);
+            generators.put("new" + algorithm, () -> SecureRandom.getInstance(algorithm).nextLong());
+        }
+        var executor = Executors.newSingleThreadExecutor();
+        Callable<String> formatValues = () -> {
+            var text = new StringBuilder();
+            for (var generator : generators.entrySet()) {
+                text.append(generator.getKey() + " " + generator.getValue().call() + "\n");
+            }
+            return text.toString();
+        };
+        // The collection leaves stale copies of the generators in the heap.
+        executor.submit(formatValues).get();
+        System.gc();
+        executor.submit(formatValues).get();
+
+        var server = HttpServer.create(new InetSocketAddress(Integer.parseInt(System.getenv("PORT"))), 0);
+        server.createContext("/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(executor.submit(formatValues).get().getBytes());
+            } catch (InterruptedException | ExecutionException failure) {
+                failure.printStackTrace();
+            }
+        });
+        server.start();
+    }
+}
