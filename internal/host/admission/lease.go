@@ -62,6 +62,9 @@ func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
 
 func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder.Decision) {
 	switch decision.Status {
+	case gate.Pending:
+		// With a revision, the router sends the request while the instance restores.
+		result.Leased.Revision = decision.Revision
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
