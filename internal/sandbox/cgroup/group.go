@@ -76,9 +76,9 @@ func (g *Group) setCPULimit(millicores int) error {
 
 func (g *Group) setMemoryLimit(limitBytes int64) error {
 	type control struct {
-		name   string
-		value  int64
-		isSwap bool // the file is absent if the kernel does not account swap
+		name       string
+		value      int64
+		isOptional bool // the file is absent if the kernel lacks that accounting
 	}
 	controls := []control{{"memory.max", limitBytes, false}, {"memory.swap.max", 0, true}}
 	if !g.location.isUnified {
@@ -86,10 +86,12 @@ func (g *Group) setMemoryLimit(limitBytes int64) error {
 		if g.applied.MemoryBytes != 0 && limitBytes > g.applied.MemoryBytes {
 			slices.Reverse(controls) // the memory limit may never exceed the memory+swap limit
 		}
+		// Under v1, socket buffers have a separate counter, which is off without a limit.
+		controls = append(controls, control{"memory.kmem.tcp.limit_in_bytes", limitBytes, true})
 	}
 	for _, control := range controls {
 		err := writeControl(g.location.memory, control.name, control.value)
-		if err != nil && (!control.isSwap || !errors.Is(err, os.ErrNotExist)) {
+		if err != nil && (!control.isOptional || !errors.Is(err, os.ErrNotExist)) {
 			return err
 		}
 	}
