@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
-	"os/exec"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,23 +53,8 @@ func TestWakeRestoresBootStateWithoutBooting(t *testing.T) {
 
 func TestExampleAnswersThePrintedCommand(t *testing.T) {
 	t.Parallel()
-	userIDs := map[string]uint32{"current user": 0}
+	harness.RunExample(t, harness.Options{})
 	if os.Geteuid() == 0 {
-		userIDs["unprivileged"] = nobodyUserID
-	}
-	for name, userID := range userIDs {
-		t.Run(name, func(t *testing.T) {
-			cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1, Arguments: []string{"--example"}, UserID: userID})
-			var curlCommand string
-			harness.WaitUntil(t, "cirrus dev prints a curl command", func() bool {
-				curlCommand = regexp.MustCompile(`curl .*\n`).FindString(cluster.ReadOutput())
-				require.NotContains(t, cluster.ReadOutput(), "cirrus: ")
-				return curlCommand != ""
-			})
-			output, err := harness.CaptureOutput(exec.Command("sh", "-c", curlCommand))
-			require.NoError(t, err)
-			require.Contains(t, output, "Cirrus-Wake: true")
-			require.Contains(t, output, "Hello from a snapshot.")
-		})
+		require.Contains(t, harness.RunExample(t, harness.Options{UserID: nobodyUserID}), "warning: cannot enforce")
 	}
 }

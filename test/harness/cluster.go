@@ -36,6 +36,8 @@ type Options struct {
 	Arguments []string
 	// UserID, if not zero, runs the cluster as that user and group. It needs root.
 	UserID uint32
+	// Executable, if set, runs the cluster in place of a build of the checkout.
+	Executable string
 }
 
 // Cluster is a running cirrus dev. It stops when the test ends.
@@ -57,6 +59,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	if options.UserID != 0 {
 		require.NoError(t, os.Chown(directory, int(options.UserID), int(options.UserID)))
+	}
+	if options.Executable == "" {
+		options.Executable = BuildProgram(t, "cmd/cirrus")
 	}
 	cluster := &Cluster{DataDir: directory, t: t, options: options}
 	t.Cleanup(func() {
@@ -86,7 +91,7 @@ func PrintLogs(t testing.TB, directory string) {
 // Start runs cirrus dev on the cluster's data directory. Call it again after Stop to resume.
 func (c *Cluster) Start() {
 	c.t.Helper()
-	command := exec.Command(BuildProgram(c.t, "cmd/cirrus"), append([]string{
+	command := exec.Command(c.options.Executable, append([]string{
 		"dev", "--data-dir", c.DataDir, "--port", "0",
 		"--controllers", strconv.Itoa(cmp.Or(c.options.Controllers, 3)),
 		"--routers", strconv.Itoa(cmp.Or(c.options.Routers, 2)),
