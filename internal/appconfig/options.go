@@ -58,10 +58,12 @@ var Options = []Option{
 		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.Deadline) }},
 	{Flag: "queue-timeout", Usage: "`duration` to wait for a slot at the cap before refusing (default 0s)",
 		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.QueueTimeout) }},
-	{Flag: "boot-timeout", Usage: "longest `duration` from start to readiness",
+	{Flag: "boot-timeout", Usage: "longest `duration` from start to readiness (default 30s)",
 		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.BootTimeout) }},
 	{Flag: "memory", Usage: "memory limit per instance, as a `size` (default 512MiB)",
 		set: func(r *request, text string) error { return ParseSize(text, &r.Settings.MemoryBytes) }},
+	{Flag: "cpu", Usage: "CPU limit per instance, in `cores` (default 2)",
+		set: func(r *request, text string) error { return ParseCores(text, &r.Settings.CpuMillicores) }},
 	{Flag: "protocol", Usage: "`protocol` that the app speaks: http1, or h2c for gRPC (default http1)",
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
 	{Flag: "readiness-path", Usage: "`path` that must answer 2xx before the snapshot is taken",
@@ -96,6 +98,16 @@ func ParseCount(text string, target **int32) error {
 		return fmt.Errorf("%q is not an integer up to %d", text, math.MaxInt32)
 	}
 	*target = new(int32(count))
+	return nil
+}
+
+// ParseCores stores the number of cores in text, as millicores, in an optional field.
+func ParseCores(text string, target **int32) error {
+	cores, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(cores) || math.Abs(cores) > math.MaxInt32/1000 {
+		return fmt.Errorf("%q is not a number of cores such as 0.5 or 4", text)
+	}
+	*target = new(int32(math.Round(cores * 1000)))
 	return nil
 }
 

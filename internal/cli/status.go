@@ -39,6 +39,7 @@ func newStatusCommand() *cobra.Command {
 			{"Instance concurrency", settings.GetInstanceConcurrency()},
 			{"Deadline", settings.GetDeadline().AsDuration()},
 			{"Queue timeout", settings.GetQueueTimeout().AsDuration()},
+			{"CPU cores", fmt.Sprint(float64(settings.GetCpuMillicores()) / 1000)},
 			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
 			{"Protocol", settings.GetProtocol()},
 			{"Home", result.GetHome()},

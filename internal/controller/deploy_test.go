@@ -66,6 +66,7 @@ func TestRejectedDeployChangesNothing(t *testing.T) {
 		"max_concurrency 0 is below the minimum of 1":   {Service: "web", Settings: &settings{MaxConcurrency: new(int32(0))}},
 		"memory 512B is below the minimum":              {Service: "web", Settings: &settings{MemoryBytes: new(int64(512))}},
 		`readiness_path "/a\r\nX: y" must start with /`: {Service: "web", Settings: &settings{ReadinessPath: new("/a\r\nX: y")}},
+		"cpu 0.05 is below the minimum of 0.1":          {Service: "web", Settings: &settings{CpuMillicores: new(int32(50))}},
 		`protocol "h3" is neither`:                      {Service: "web", Settings: &settings{Protocol: new("h3")}},
 		"env PORT is set by the platform":               {Service: "web", Env: map[string]string{"PORT": "80"}},
 		`env name "A=B" must match`:                     {Service: "web", Env: map[string]string{"A=B": ""}},

@@ -18,7 +18,8 @@ func TestJoinedClusterSurvivesReplacementOfEveryController(t *testing.T) {
 	site.joinNode(pki.RoleController, "controller-1")
 	site.joinNode(pki.RoleController, "controller-2")
 	host, router := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
-	site.deployTestApp("web")
+	site.deployTestApp("web", "--cpu", "2.5")
+	require.Contains(t, router.waitForAppInfo("web").Body, "ActiveProcessorCount=3")
 
 	token := site.createJoinToken(pki.RoleHost)
 	tryJoin := func(role, name, token string) error {

@@ -647,8 +647,10 @@ type Quota struct {
 	// Total stored size of the project's artifacts.
 	MaxStorageBytes *int64 `protobuf:"varint,4,opt,name=max_storage_bytes,json=maxStorageBytes,proto3,oneof" json:"max_storage_bytes,omitempty"`
 	MaxDomains      *int32 `protobuf:"varint,5,opt,name=max_domains,json=maxDomains,proto3,oneof" json:"max_domains,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Upper bound of each revision's cpu_millicores.
+	MaxCpuMillicores *int32 `protobuf:"varint,6,opt,name=max_cpu_millicores,json=maxCpuMillicores,proto3,oneof" json:"max_cpu_millicores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -712,6 +714,13 @@ func (x *Quota) GetMaxStorageBytes() int64 {
 func (x *Quota) GetMaxDomains() int32 {
 	if x != nil && x.MaxDomains != nil {
 		return *x.MaxDomains
+	}
+	return 0
+}
+
+func (x *Quota) GetMaxCpuMillicores() int32 {
+	if x != nil && x.MaxCpuMillicores != nil {
+		return *x.MaxCpuMillicores
 	}
 	return 0
 }
@@ -1418,19 +1427,21 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x11DrainNodeResponse\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveNodeResponse\"\xc3\x02\n" +
+	"\x12RemoveNodeResponse\"\x8d\x03\n" +
 	"\x05Quota\x12&\n" +
 	"\fmax_services\x18\x01 \x01(\x05H\x00R\vmaxServices\x88\x01\x01\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x01R\x0emaxConcurrency\x88\x01\x01\x12-\n" +
 	"\x10max_memory_bytes\x18\x03 \x01(\x03H\x02R\x0emaxMemoryBytes\x88\x01\x01\x12/\n" +
 	"\x11max_storage_bytes\x18\x04 \x01(\x03H\x03R\x0fmaxStorageBytes\x88\x01\x01\x12$\n" +
 	"\vmax_domains\x18\x05 \x01(\x05H\x04R\n" +
-	"maxDomains\x88\x01\x01B\x0f\n" +
+	"maxDomains\x88\x01\x01\x121\n" +
+	"\x12max_cpu_millicores\x18\x06 \x01(\x05H\x05R\x10maxCpuMillicores\x88\x01\x01B\x0f\n" +
 	"\r_max_servicesB\x12\n" +
 	"\x10_max_concurrencyB\x13\n" +
 	"\x11_max_memory_bytesB\x14\n" +
 	"\x12_max_storage_bytesB\x0e\n" +
-	"\f_max_domains\"\x8f\x01\n" +
+	"\f_max_domainsB\x15\n" +
+	"\x13_max_cpu_millicores\"\x8f\x01\n" +
 	"\aProject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12#\n" +

@@ -336,8 +336,10 @@ type Settings struct {
 	// Receives POST after each restore. Empty: no hook.
 	AfterRestorePath *string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3,oneof" json:"after_restore_path,omitempty"`
 	// "http1" or "h2c".
-	Protocol      *string              `protobuf:"bytes,10,opt,name=protocol,proto3,oneof" json:"protocol,omitempty"`
-	BootTimeout   *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
+	Protocol    *string              `protobuf:"bytes,10,opt,name=protocol,proto3,oneof" json:"protocol,omitempty"`
+	BootTimeout *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
+	// CPU limit per instance; 1000 is one core.
+	CpuMillicores *int32 `protobuf:"varint,12,opt,name=cpu_millicores,json=cpuMillicores,proto3,oneof" json:"cpu_millicores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +449,13 @@ func (x *Settings) GetBootTimeout() *durationpb.Duration {
 		return x.BootTimeout
 	}
 	return nil
+}
+
+func (x *Settings) GetCpuMillicores() int32 {
+	if x != nil && x.CpuMillicores != nil {
+		return *x.CpuMillicores
+	}
+	return 0
 }
 
 type Warmup struct {
@@ -2741,7 +2750,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\xab\x05\n" +
+	"\x12UploadBlobResponse\"\xea\x05\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -2754,13 +2763,15 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x12after_restore_path\x18\t \x01(\tH\x04R\x10afterRestorePath\x88\x01\x01\x12\x1f\n" +
 	"\bprotocol\x18\n" +
 	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12<\n" +
-	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeoutB\x12\n" +
+	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12*\n" +
+	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01B\x12\n" +
 	"\x10_max_concurrencyB\x17\n" +
 	"\x15_instance_concurrencyB\x0f\n" +
 	"\r_memory_bytesB\x11\n" +
 	"\x0f_readiness_pathB\x15\n" +
 	"\x13_after_restore_pathB\v\n" +
-	"\t_protocol\">\n" +
+	"\t_protocolB\x11\n" +
+	"\x0f_cpu_millicores\">\n" +
 	"\x06Warmup\x124\n" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +

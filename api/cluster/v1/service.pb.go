@@ -278,6 +278,7 @@ type RevisionRecord struct {
 	// If set, the host sends POST to this path after each restore, before any request.
 	AfterRestorePath     string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
 	CreateTimeUnixMillis int64  `protobuf:"varint,10,opt,name=create_time_unix_millis,json=createTimeUnixMillis,proto3" json:"create_time_unix_millis,omitempty"`
+	CpuMillicores        uint32 `protobuf:"varint,11,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -378,6 +379,13 @@ func (x *RevisionRecord) GetAfterRestorePath() string {
 func (x *RevisionRecord) GetCreateTimeUnixMillis() int64 {
 	if x != nil {
 		return x.CreateTimeUnixMillis
+	}
+	return 0
+}
+
+func (x *RevisionRecord) GetCpuMillicores() uint32 {
+	if x != nil {
+		return x.CpuMillicores
 	}
 	return 0
 }
@@ -494,7 +502,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0erollback_stack\x18\f \x03(\x04R\rrollbackStack\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\"\xc4\x03\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\"\xeb\x03\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -506,7 +514,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\bprotocol\x18\b \x01(\x0e2\x1e.cirrus.cluster.v1.AppProtocolR\bprotocol\x12,\n" +
 	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\x125\n" +
 	"\x17create_time_unix_millis\x18\n" +
-	" \x01(\x03R\x14createTimeUnixMillis\"\xd5\x01\n" +
+	" \x01(\x03R\x14createTimeUnixMillis\x12%\n" +
+	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\"\xd5\x01\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

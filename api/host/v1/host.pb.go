@@ -39,6 +39,7 @@ type BootSpec struct {
 	// seal.Key.Seal(value, seal.FormatSecretContext(project, name)).
 	SealedSecrets map[string][]byte `protobuf:"bytes,6,rep,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	MemoryBytes   uint64            `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	CpuMillicores uint32            `protobuf:"varint,13,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
 	// Empty means that the app is ready once it listens.
 	ReadinessPath string `protobuf:"bytes,9,opt,name=readiness_path,json=readinessPath,proto3" json:"readiness_path,omitempty"`
 	// Paths that are requested with GET before the snapshot.
@@ -126,6 +127,13 @@ func (x *BootSpec) GetSealedSecrets() map[string][]byte {
 func (x *BootSpec) GetMemoryBytes() uint64 {
 	if x != nil {
 		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *BootSpec) GetCpuMillicores() uint32 {
+	if x != nil {
+		return x.CpuMillicores
 	}
 	return 0
 }
@@ -1329,7 +1337,7 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x86\x05\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xad\x05\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +
@@ -1338,6 +1346,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\venvironment\x18\x05 \x03(\v2).cirrus.host.v1.BootSpec.EnvironmentEntryR\venvironment\x12R\n" +
 	"\x0esealed_secrets\x18\x06 \x03(\v2+.cirrus.host.v1.BootSpec.SealedSecretsEntryR\rsealedSecrets\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12%\n" +
+	"\x0ecpu_millicores\x18\r \x01(\rR\rcpuMillicores\x12%\n" +
 	"\x0ereadiness_path\x18\t \x01(\tR\rreadinessPath\x12!\n" +
 	"\fwarmup_paths\x18\n" +
 	" \x03(\tR\vwarmupPaths\x12,\n" +

@@ -18,6 +18,9 @@ func limitToQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) *cirrusv1.
 	if limit := quota.GetMaxMemoryBytes(); limit > 0 {
 		settings.MemoryBytes = new(min(limit, settings.GetMemoryBytes()))
 	}
+	if limit := quota.GetMaxCpuMillicores(); limit > 0 {
+		settings.CpuMillicores = new(min(limit, settings.GetCpuMillicores()))
+	}
 	return settings
 }
 
@@ -27,6 +30,9 @@ func checkQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) error {
 	}
 	if limit := quota.GetMaxMemoryBytes(); limit > 0 && settings.GetMemoryBytes() > limit {
 		return rpcerror.New(connect.CodeResourceExhausted, "memory %s is above the project's quota of %s", byteSize(settings.GetMemoryBytes()), byteSize(limit))
+	}
+	if limit := quota.GetMaxCpuMillicores(); limit > 0 && settings.GetCpuMillicores() > limit {
+		return rpcerror.New(connect.CodeResourceExhausted, "cpu %v is above the project's quota of %v", float64(settings.GetCpuMillicores())/1000, float64(limit)/1000)
 	}
 	return nil
 }

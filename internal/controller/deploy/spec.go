@@ -100,6 +100,7 @@ func (d *Deployer) buildBootSpec(project string, spec *controllerv1.RevisionSpec
 		Environment:      spec.Env,
 		SealedSecrets:    map[string][]byte{},
 		MemoryBytes:      uint64(spec.Settings.GetMemoryBytes()),
+		CpuMillicores:    uint32(spec.Settings.GetCpuMillicores()),
 		ReadinessPath:    spec.Settings.GetReadinessPath(),
 		AfterRestorePath: spec.Settings.GetAfterRestorePath(),
 	}

@@ -33,7 +33,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
 		Snapshot:          i.files.Snapshot.Snapshot,
 		ArtifactDirectory: i.files.Artifact.Path,
-		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes},
+		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
 	})
 	if err != nil {

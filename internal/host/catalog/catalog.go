@@ -19,6 +19,7 @@ type Settings struct {
 	SnapshotKey    string
 	ArtifactDigest string
 	MemoryBytes    int64
+	CPUMillicores  int
 	Protocol       clusterv1.AppProtocol
 }
 
@@ -96,6 +97,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 				SnapshotKey:    revision.SnapshotKey,
 				ArtifactDigest: revision.ArtifactDigest,
 				MemoryBytes:    revision.MemoryBytes,
+				CPUMillicores:  int(revision.CpuMillicores),
 				Protocol:       revision.Protocol,
 			}),
 			HasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {

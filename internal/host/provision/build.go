@@ -44,7 +44,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			OutputPath:        outputPath,
 			Command:           spec.Command,
 			Environment:       environment,
-			Limits:            driver.Limits{MemoryBytes: int64(spec.MemoryBytes)},
+			Limits:            driver.Limits{MemoryBytes: int64(spec.MemoryBytes), CPUMillicores: int(spec.CpuMillicores)},
 			ReadinessPath:     spec.ReadinessPath,
 			WarmupPaths:       spec.WarmupPaths,
 			AfterRestorePath:  spec.AfterRestorePath,
