@@ -57,6 +57,7 @@ type http1Relay struct {
 	framing          session.BodyFraming
 	isHeadMethod     bool
 	hasRequestEnded  bool
+	isAcknowledging  bool
 	mustClose        bool
 }
 
@@ -137,8 +138,10 @@ func (c *appConn) OnData(data []byte) (consumed int) {
 		headLength, err := c.forwardHead(data[consumed:])
 		if err != nil {
 			c.exchange.failInstance(err)
+			return len(data)
 		}
 		if headLength == 0 {
+			c.acknowledgeInput()
 			return consumed
 		}
 		consumed += headLength
@@ -156,8 +159,19 @@ func (c *appConn) OnData(data []byte) (consumed int) {
 	if c.body.IsDone() {
 		c.mustClose = c.mustClose || consumed < len(data)
 		c.completeExchange()
+	} else {
+		c.acknowledgeInput()
 	}
 	return len(data)
+}
+
+// acknowledgeInput ends delayed acknowledgements for an unfinished response. An
+// app that uses Nagle's algorithm would otherwise send the rest 40 ms late.
+func (c *appConn) acknowledgeInput() {
+	if !c.isAcknowledging {
+		c.isAcknowledging = true
+		_ = syscall.SetsockoptInt(c.conn.FD(), syscall.IPPROTO_TCP, syscall.TCP_QUICKACK, 1) // fails if the socket is not TCP
+	}
 }
 
 // forwardHead returns the length of the head at the start of data, or zero if it is incomplete.

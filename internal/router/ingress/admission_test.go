@@ -40,6 +40,19 @@ func TestWakeAddsPlatformFields(t *testing.T) {
 	})
 }
 
+func TestRequestTravelsDuringTheRestoreAndCanStillBeRejected(t *testing.T) {
+	f := startFixture(t, echoBody)
+	waiters := f.hosts[0].queueService("app")
+	client := f.sendRaw(strings.Replace(getRequest, "\r\n\r\n", "\r\nContent-Length: 4\r\n\r\nbody", 1))
+	waiter := <-waiters
+	waiter.Deliver(forwarder.Decision{Leased: session.Leased{Revision: 7}})
+	waiter.Deliver(forwarder.Decision{Rejection: session.Rejection{Code: failure.RestoreFailed, Retry: session.RetryElsewhere}})
+	response := client.readResponse()
+	require.Equal(t, "body", response.body)
+	require.Equal(t, "host-1", response.Header.Get("Cirrus-Instance"))
+	require.EqualValues(t, 1, f.appCalls.Load())
+}
+
 func TestFloodFillsOnlyItsOwnPartOfTheBuffer(t *testing.T) {
 	f := startFixture(t, writeOK, func(f *fixture) { f.limits.PerService.Requests = 20 })
 	waiters := f.hosts[0].queueService("flooded")
