@@ -7,8 +7,8 @@ import (
 	"cirrus.example/cirrus/internal/failure"
 )
 
-// growthNoticeInterval is the number of admissions between calls of Observer.NoteGrowth.
-const growthNoticeInterval = 256
+// The numbers of requests between calls of Observer.NoteGrowth, normally and on a busy host.
+const growthNoticeInterval, busyGrowthNoticeInterval = 256, 8
 
 // Acquire admits, queues or rejects request. If the reaper has already claimed
 // the last instance, the request waits for a new one.
@@ -25,6 +25,10 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	revision := service.chooseRevision(request.Revision)
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
+	}
+	service.arrivalCount++
+	if service.arrivalCount%growthNoticeInterval == 0 || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval == 0 {
+		service.Observer.NoteGrowth(now)
 	}
 	activity := g.activateService(service)
 	switch {
@@ -91,10 +95,6 @@ func (g *Gate) takeSlot(lease *lease, revision *Revision, now time.Duration) {
 	service.activity.openCount++
 	if lease.requestedRevision == 0 {
 		service.splitPhase += goldenRatioStep
-	}
-	service.admissionCount++
-	if service.admissionCount%growthNoticeInterval == 0 {
-		service.Observer.NoteGrowth(now)
 	}
 }
 

@@ -24,8 +24,8 @@ type Usage struct {
 	QueueLength int
 	// NeedsVerdict means that some request waits for a slot without proof that the service was at its cap.
 	NeedsVerdict bool
-	// AdmissionCount is the cumulative number of requests that got a slot.
-	AdmissionCount uint64
+	// ArrivalCount is the cumulative number of requests, including those refused at the cap.
+	ArrivalCount uint64
 }
 
 // probeState supports the proof that a service was at its cap. Demand is the
@@ -43,7 +43,7 @@ func (s *Service) GetGrant() Grant { return s.grant }
 
 // GetUsage returns the current usage.
 func (s *Service) GetUsage() Usage {
-	usage := Usage{AdmissionCount: s.admissionCount}
+	usage := Usage{ArrivalCount: s.arrivalCount}
 	if activity := s.activity; activity != nil {
 		usage.OpenCount = activity.openCount
 		usage.QueueLength = activity.slotQueue.length

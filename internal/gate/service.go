@@ -27,8 +27,8 @@ type Service struct {
 	Record   Record
 	Observer Observer
 
-	grant          Grant
-	admissionCount uint64
+	grant        Grant
+	arrivalCount uint64
 	// splitPhase survives dormancy, so that sparse traffic is split by weight too.
 	splitPhase uint32
 	activity   *activity // nil while dormant

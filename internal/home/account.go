@@ -21,6 +21,8 @@ type account struct {
 	hasVerdict    bool
 	// isWarming means that the holder joins the spread once it is warm, and needsWarmUp that the next grant asks for that.
 	isWarming, needsWarmUp bool
+	// needsPoll forces a grant, whose report gives the holder's load and request count.
+	needsPoll bool
 }
 
 func (a *account) isAcknowledged() bool { return a.report.GrantSequence >= a.grant.Sequence }
@@ -51,13 +53,13 @@ func (a *account) computeCharge(key string) int {
 
 func (s *service) acceptReport(account *account, report Report, sequence uint64, now time.Duration) {
 	if report.HasOverflowed {
-		s.recordOverflow(&account.link.fullUntil, now)
+		s.recordOverflow(&account.link.load.fullUntil, now)
 	}
 	if sequence <= account.reportSequence || report.GrantSequence < account.grant.Sequence {
 		return
 	}
-	if scaler := s.ledger.scaler; scaler != nil && account.reportSequence != 0 && report.AdmissionCount > account.report.AdmissionCount {
-		scaler.remoteAdmissions += report.AdmissionCount - account.report.AdmissionCount
+	if scaler := s.ledger.scaler; scaler != nil && account.reportSequence != 0 && report.ArrivalCount > account.report.ArrivalCount {
+		scaler.remoteArrivals += report.ArrivalCount - account.report.ArrivalCount
 	}
 	report.Service = s.Record.Key // Shares the key's memory.
 	account.report, account.reportSequence, account.offeredSlots = report, sequence, 0
@@ -98,7 +100,7 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 	// Before the first grant of this ballot, the holder has the reserve that an earlier home set.
 	isReserveStale := reserve != account.grant.Reserve || account.grant.Sequence == 0 && account.report.Slots > 0
 	needsGrant := isReserveStale || account.offeredSlots > 0 || account.probe == probeRequested || account.hasVerdict ||
-		account.needsWarmUp || !slices.Equal(spread, account.grant.Spread)
+		account.needsWarmUp || account.needsPoll || !slices.Equal(spread, account.grant.Spread)
 	if needsGrant && account.isAcknowledged() {
 		escrow.lastSequence++
 		account.grant = Grant{
@@ -106,7 +108,7 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 			Slots: account.offeredSlots, Reserve: reserve, Spread: spread,
 			IsSaturated: account.hasVerdict, IsProbe: account.probe == probeRequested, IsWarmUp: account.needsWarmUp,
 		}
-		account.offeredSlots, account.hasVerdict, account.needsWarmUp = 0, false, false
+		account.offeredSlots, account.hasVerdict, account.needsWarmUp, account.needsPoll = 0, false, false, false
 		if account.grant.IsProbe {
 			account.probe = probeSent
 		}

@@ -30,7 +30,7 @@ func NewDefaultConfig() Config {
 		RequestRatePerHost: 3000,
 		InstancesPerHost:   16,
 		BurstRequestCount:  6000,
-		BurstDuration:      5 * time.Second,
+		BurstDuration:      3 * time.Second,
 		MaxSpreadHosts:     64,
 		ShrinkDelay:        10 * time.Second,
 	}

@@ -50,8 +50,7 @@ type Escrow struct {
 
 	// lastSequence numbers both grants and reports.
 	lastSequence uint64
-	// fullUntil is when this host is a spread target again after an overflow.
-	fullUntil time.Duration
+	load         loadState
 
 	// The work that Flush does, in this order.
 	dirtyServices []*service

@@ -64,7 +64,7 @@ func (s *shard) buildReport(service *service, now time.Duration) Report {
 	report := Report{
 		Service: service.Record.Key, GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
 		Slots: service.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
-		NeedsVerdict: usage.NeedsVerdict, AdmissionCount: usage.AdmissionCount,
+		NeedsVerdict: usage.NeedsVerdict, ArrivalCount: usage.ArrivalCount,
 		MinimumDemand: service.minimumDemand, HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
 	}
 	service.hasOverflowed = false
@@ -100,7 +100,7 @@ func (s *shard) sendReports(kind Kind, reports []Report) {
 	escrow.lastSequence++
 	escrow.actions.Messages = append(escrow.actions.Messages, Envelope{To: s.homeName, Message: Message{
 		Kind: kind, Shard: s.record.Index, Ballot: s.promise, HolderIncarnation: escrow.incarnation,
-		ReportSequence: escrow.lastSequence, Reports: reports,
+		ReportSequence: escrow.lastSequence, Reports: reports, IsBusy: escrow.gate.GetLoad() == gate.LoadBusy,
 	}})
 }
 

@@ -2,6 +2,7 @@ package home
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,19 +11,25 @@ import (
 // holderUpdateInterval is the delay before a HolderUpdate without a visible result is repeated.
 const holderUpdateInterval = 500 * time.Millisecond
 
-// addHolders asks the store to list up to hostCount further hosts. The search
-// starts at a hash of the service key, so that hot services choose different hosts.
+// addHolders asks the store to list up to hostCount hosts on further machines. The
+// search starts at a hash of the service key and the shard version, so that hot
+// services choose different hosts and an evicted host is not chosen again.
 func (s *shard) addHolders(hostCount int, key string, now time.Duration) {
 	escrow := s.escrow
-	hostCount = min(hostCount, escrow.config.MaxSpreadHosts-len(s.links))
+	hostCount = min(hostCount, 2*escrow.config.MaxSpreadHosts-len(s.links))
 	if hostCount <= 0 || now < s.nextHolderUpdateAt {
 		return
 	}
+	isMachineListed := map[string]bool{escrow.hosts[escrow.name].Machine: true}
+	for _, link := range s.links {
+		isMachineListed[link.host.Machine] = isMachineListed[link.host.Machine] || link.host.isAvailable()
+	}
 	var names []string
-	start := int(xxhash.Sum64String(key) >> 33)
+	start := int(xxhash.Sum64String(key+"@"+strconv.FormatInt(s.record.Version, 10)) >> 33)
 	for i := 0; i < len(escrow.hostList) && len(names) < hostCount; i++ {
 		host := escrow.hostList[(start+i)%len(escrow.hostList)]
-		if host.isAvailable() && host.Name != escrow.name && s.findLink(host.Name) == nil {
+		if host.isAvailable() && !isMachineListed[host.Machine] {
+			isMachineListed[host.Machine] = true
 			names = append(names, host.Name)
 		}
 	}

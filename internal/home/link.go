@@ -36,7 +36,7 @@ type link struct {
 	// silentAt is RecallTimeout after the oldest unanswered message, or zero.
 	silentAt   time.Duration
 	lastUsedAt time.Duration
-	fullUntil  time.Duration
+	load       loadState
 }
 
 func (s *shard) findLink(name string) *link {
@@ -144,7 +144,7 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 	if isInventory || l.silentAt != 0 && now >= l.silentAt {
 		l.shard.balanceAll()
 	}
-	l.silentAt = 0
+	l.silentAt, l.load.isBusy = 0, message.IsBusy
 	// If the host record already bounds the holder, an earlier home may have reused its slots.
 	canRecover := isInventory && !l.isBounded
 	if isInventory {
@@ -160,6 +160,9 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 			service.ledger.recoverSlots(report.Slots, report.CapVersion)
 		}
 		service.acceptReport(service.ledger.getOrCreateAccount(l), report, message.ReportSequence, now)
+	}
+	if isInventory {
+		l.shard.fillSpreads(now)
 	}
 }
 

@@ -53,6 +53,8 @@ type Message struct {
 	// ReportSequence orders the messages of a holder.
 	ReportSequence uint64   `json:"report_sequence,omitempty"`
 	Reports        []Report `json:"reports,omitempty"`
+	// IsBusy means that the holder is short of CPU.
+	IsBusy bool `json:"busy,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each
@@ -82,10 +84,10 @@ type Report struct {
 	CapVersion    uint64 `json:"cap_version,omitempty"`
 	Slots         int    `json:"slots,omitempty"`
 	// The next four fields are those of gate.Usage.
-	OpenCount      int    `json:"open,omitempty"`
-	QueueLength    int    `json:"queued,omitempty"`
-	NeedsVerdict   bool   `json:"needs_verdict,omitempty"`
-	AdmissionCount uint64 `json:"admissions,omitempty"`
+	OpenCount    int    `json:"open,omitempty"`
+	QueueLength  int    `json:"queued,omitempty"`
+	NeedsVerdict bool   `json:"needs_verdict,omitempty"`
+	ArrivalCount uint64 `json:"arrivals,omitempty"`
 	// MinimumDemand is the result of the last probe.
 	MinimumDemand int `json:"minimum_demand,omitempty"`
 	// HasOverflowed means that the holder redirected a request since its previous report.

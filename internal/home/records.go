@@ -25,6 +25,8 @@ const (
 // Host is the stored record of a host.
 type Host struct {
 	Name string
+	// Machine is equal for hosts that share CPUs.
+	Machine string
 	// Version is the store revision of the record's last write.
 	Version int64
 	// Incarnation increases with each registration. An earlier incarnation is

@@ -2,10 +2,8 @@ package home
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/gate"
 	"cirrus.example/cirrus/internal/timerheap"
 )
 
@@ -15,9 +13,8 @@ const (
 	rateSmoothing = 0.4
 	// minimumSlotsPerHost keeps a service with a small cap on few hosts, where it needs no recalls.
 	minimumSlotsPerHost = 8
-	// A home that is short of CPU spreads this many times earlier. A CPU-bound
-	// service shows as open requests more than as a high rate.
-	busyRateFactor, busyInstanceFactor = 2, 8
+	// saturatedBurstFactor extends BurstDuration near the cap, where the home already has all the instances that the cap can use.
+	saturatedBurstFactor = 3
 	// overflowExclusion is how long a host that redirected a request is no spread target.
 	overflowExclusion = 3 * time.Second
 )
@@ -33,10 +30,10 @@ type scaler struct {
 	roundDeadline time.Duration
 	roundCap      int
 
-	measuredAt       time.Duration
-	localAdmissions  uint64 // the gate's cumulative count at measuredAt
-	remoteAdmissions uint64 // reported since measuredAt
-	requestRate      float64
+	measuredAt     time.Duration
+	localArrivals  uint64 // the gate's cumulative count at measuredAt
+	remoteArrivals uint64 // reported since measuredAt
+	requestRate    float64
 	// The service has needed several hosts since burstStartedAt, for burstRequestCount requests.
 	burstStartedAt    time.Duration
 	burstRequestCount int
@@ -44,7 +41,9 @@ type scaler struct {
 	// hostCount is the size of the spread, or zero if the service stays on its home. It shrinks at shrinkAt.
 	hostCount int
 	shrinkAt  time.Duration
-	spread    []string
+	// selected lists the hosts of the spread, and spread those of them that routers are told about.
+	selected, spread []string
+	shedder          shedder
 }
 
 func (l *ledger) getSpread() []string {
@@ -56,8 +55,8 @@ func (l *ledger) getSpread() []string {
 
 func (s *service) startScaler(now time.Duration) *scaler {
 	if s.ledger.scaler == nil {
-		started := &scaler{measuredAt: now, burstStartedAt: now, localAdmissions: s.GetUsage().AdmissionCount}
-		started.timer.Fire = s.runScaler
+		started := &scaler{measuredAt: now, burstStartedAt: now, localArrivals: s.GetUsage().ArrivalCount}
+		started.timer.Fire, started.shedder.stepStartedAt = s.runScaler, now
 		s.ledger.scaler = started
 		s.shard.escrow.timers.ScheduleBy(&started.timer, now+scalingInterval)
 	}
@@ -95,23 +94,26 @@ func (s *service) sumDemand() int {
 
 func (s *service) runScaler(now time.Duration) {
 	scaler, escrow := s.ledger.scaler, s.shard.escrow
-	admissionCount := s.GetUsage().AdmissionCount
-	requestCount := admissionCount - scaler.localAdmissions + scaler.remoteAdmissions
+	arrivalCount := s.GetUsage().ArrivalCount
+	requestCount := arrivalCount - scaler.localArrivals + scaler.remoteArrivals
 	latestRate := float64(requestCount) / (now - scaler.measuredAt).Seconds()
 	if scaler.requestRate == 0 {
 		scaler.requestRate = latestRate
 	}
 	scaler.requestRate += rateSmoothing * (latestRate - scaler.requestRate)
-	scaler.measuredAt, scaler.localAdmissions, scaler.remoteAdmissions = now, admissionCount, 0
+	scaler.measuredAt, scaler.localArrivals, scaler.remoteArrivals = now, arrivalCount, 0
 
+	s.runShedder(int(requestCount), now)
 	neededCount := s.computeNeededHosts()
 	scaler.burstRequestCount += int(requestCount)
 	if neededCount == 0 {
 		scaler.burstStartedAt, scaler.burstRequestCount = now, 0
 	}
-	// A service that is at its cap has no further request to place on another host.
-	isSustained := scaler.burstRequestCount >= escrow.config.BurstRequestCount ||
-		now-scaler.burstStartedAt >= escrow.config.BurstDuration && scaler.recallUntil == 0
+	burstDuration := escrow.config.BurstDuration
+	if scaler.recallUntil != 0 {
+		burstDuration *= saturatedBurstFactor
+	}
+	isSustained := scaler.burstRequestCount >= escrow.config.BurstRequestCount || now-scaler.burstStartedAt >= burstDuration
 	if neededCount > scaler.hostCount && isSustained || now >= scaler.shrinkAt && neededCount < scaler.hostCount {
 		scaler.hostCount = neededCount
 	}
@@ -124,8 +126,12 @@ func (s *service) runScaler(now time.Duration) {
 		scaler.recallUntil = 0
 	}
 	s.updateSpread(max(neededCount, scaler.hostCount), now)
-	if neededCount == 0 && scaler.hostCount == 0 && scaler.recallUntil == 0 {
+	mayShed := s.shard.findLoad(escrow.name).isBusy && (scaler.shedder.stepStartedAt != now || len(scaler.shedder.busySteps) > 0)
+	if neededCount == 0 && scaler.hostCount == 0 && scaler.recallUntil == 0 && !mayShed {
 		s.stopScaler()
+	} else if len(scaler.spread) > 0 {
+		// Each run exchanges a message with every host of the spread.
+		escrow.timers.ScheduleBy(&scaler.timer, now+sheddingInterval)
 	} else {
 		escrow.timers.ScheduleBy(&scaler.timer, now+scalingInterval)
 	}
@@ -142,67 +148,10 @@ func (s *service) computeNeededHosts() int {
 	}
 	rateLoad := s.ledger.scaler.requestRate / float64(escrow.config.RequestRatePerHost)
 	instanceLoad := float64(s.sumDemand()) / float64(concurrency*escrow.config.InstancesPerHost)
-	if escrow.gate.GetLoad() == gate.LoadBusy {
-		rateLoad, instanceLoad = rateLoad*busyRateFactor, instanceLoad*busyInstanceFactor
-	}
-	neededCount := min(int(math.Ceil(max(rateLoad, instanceLoad))), escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
+	neededCount := max(int(math.Ceil(max(rateLoad, instanceLoad))), s.ledger.scaler.shedder.computeNeededHosts(s.ledger.scaler.requestRate))
+	neededCount = min(neededCount, escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
 	if neededCount <= 1 {
 		return 0
 	}
 	return neededCount
-}
-
-// updateSpread selects the spread's hosts, replicas first. It keeps preparedCount
-// hosts listed, so that a spread that is about to grow does not wait for the store.
-func (s *service) updateSpread(preparedCount int, now time.Duration) {
-	scaler, shard, escrow := s.ledger.scaler, s.shard, s.shard.escrow
-	var names []string
-	if escrow.gate.CanAdmit(now) && now >= escrow.fullUntil {
-		names = append(names, escrow.name)
-	}
-	joiningCount := 0
-	for _, link := range shard.links {
-		switch {
-		case len(names) >= preparedCount || !link.host.isAvailable() || now < link.fullUntil || link.isSilent(now):
-		case link.canReceiveSlots(now):
-			names = append(names, link.host.Name)
-			link.lastUsedAt = now
-		default:
-			joiningCount++
-		}
-	}
-	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
-
-	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
-}
-
-// assignSpread divides the spare slots among the selected hosts, and announces
-// those that are warm. A host that must first download the snapshot would
-// otherwise collect waiting requests until they filled the cap.
-func (s *service) assignSpread(selected []string, now time.Duration) {
-	scaler := s.ledger.scaler
-	for _, account := range s.ledger.accounts {
-		account.spreadReserve, account.isWarming, account.needsWarmUp = 0, false, false
-	}
-	budget, _ := s.computeBudget()
-	spareSlots := max(0, budget-budget/standingGrantDivisor-s.sumDemand())
-	var names []string
-	for _, name := range selected {
-		if link := s.shard.findLink(name); link != nil {
-			account := s.ledger.getOrCreateAccount(link)
-			if !account.report.IsWarm && !slices.Contains(scaler.spread, name) {
-				account.isWarming, account.needsWarmUp = true, true
-				continue
-			}
-			account.spreadReserve = account.report.OpenCount + spareSlots/len(selected)
-		}
-		names = append(names, name)
-	}
-	if len(names) == 1 && names[0] == s.shard.escrow.name {
-		names = nil
-	}
-	if !slices.Equal(names, scaler.spread) {
-		scaler.spread = names
-	}
-	s.NoteUsage()
 }

@@ -58,7 +58,7 @@ func (s *service) Redirect(code failure.Code, now time.Duration) []string {
 			s.NoteUsage()
 		}
 	case code == failure.NoCapacity:
-		s.recordOverflow(&escrow.fullUntil, now)
+		s.recordOverflow(&escrow.load.fullUntil, now)
 	}
 	var names []string
 	record := &shard.record

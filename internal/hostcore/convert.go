@@ -52,7 +52,7 @@ func ConvertHost(record *clusterv1.NodeRecord) home.Host {
 		state = home.Dead
 	}
 	return home.Host{
-		Name: record.Name, Version: record.StoreRevision, Incarnation: record.Incarnation, State: state,
+		Name: record.Name, Machine: record.Machine, Version: record.StoreRevision, Incarnation: record.Incarnation, State: state,
 		Draining: record.Draining, OpenSlotsKnown: record.OpenSlotsKnown, OpenSlots: record.OpenSlots,
 	}
 }

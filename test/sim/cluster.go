@@ -20,6 +20,8 @@ type options struct {
 	hostCount, routerCount, controllerCount int
 	shardCount                              uint32
 	escrow                                  home.Config
+	// nodesPerMachine groups consecutive nodes under one machine name. They still fail independently.
+	nodesPerMachine int
 	// trace, unless nil, receives a line for each notable event.
 	trace io.Writer
 }

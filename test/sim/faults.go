@@ -14,7 +14,7 @@ const maxHostMachines = 12
 
 // gracefulChanges may happen in a run without faults.
 var gracefulChanges = []func(*cluster){
-	(*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).moveRandomHome, (*cluster).joinHost,
+	(*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).moveRandomHome, (*cluster).joinHost, (*cluster).loadRandomHosts,
 }
 
 var faults = slices.Concat(gracefulChanges, []func(*cluster){
@@ -197,6 +197,14 @@ func (h *host) setFull(isFull bool) {
 		load = drawElement(h.cluster, gate.LoadFull, gate.LoadBusy)
 	}
 	h.core.SetLoad(load, h.readClock())
+}
+
+func (c *cluster) loadRandomHosts() {
+	for _, h := range c.hosts {
+		if !h.isFull {
+			h.core.SetLoad(drawElement(c, gate.LoadNormal, gate.LoadBusy), h.readClock())
+		}
+	}
 }
 
 func (c *cluster) fillRandomHost() {

@@ -12,7 +12,9 @@ type member struct {
 	*machine
 	name   string
 	diskID string
-	lease  *membership.Lease
+	// machineName is equal for nodes that share CPUs.
+	machineName string
+	lease       *membership.Lease
 	// view is the newest store state that the feed has delivered.
 	view             *storeState
 	feedStalledUntil time.Duration
@@ -26,6 +28,7 @@ type member struct {
 
 func (c *cluster) newMember(name string) member {
 	created := member{machine: c.addMachine(name), name: name, handleStatus: func() {}, handleView: func(*storeState) {}}
+	created.machineName = fmt.Sprintf("machine-%d", created.index/max(1, c.nodesPerMachine))
 	created.eraseDisk()
 	return created
 }
@@ -37,7 +40,7 @@ func (m *member) startMembership(role membership.Role) {
 	m.cluster.logf("%s starts on %s", m.address, m.diskID)
 	m.view = newEmptyState(m.cluster.shardCount)
 	m.lease = membership.NewLease(m.cluster.timing, membership.Identity{
-		Name: m.name, Role: role, Machine: m.address, Zone: fmt.Sprintf("zone-%d", m.index%3),
+		Name: m.name, Role: role, Machine: m.machineName, Zone: fmt.Sprintf("zone-%d", m.index%3),
 		DiskID: m.diskID, ProcessID: m.processID, ClusterAddress: m.address,
 	})
 	m.repeat(m.cluster.timing.RenewInterval, m.renewLease)

@@ -17,7 +17,8 @@ type router struct {
 	witness  *membership.Witness
 	sessions []*session
 	// spreads holds the hosts of each service's latest lease.
-	spreads [maxServiceCount][]string
+	spreads     [maxServiceCount][]string
+	spreadIndex int
 	// savedView is an old copy of the routing table on the router's disk.
 	savedView *storeState
 }
@@ -111,7 +112,8 @@ func (r *router) dispatchRequest(request *request) {
 	}
 	shard, candidates := r.view.findShard(request.service.key), request.hints
 	if spread := r.spreads[request.service.index]; len(spread) > 0 && len(candidates) == 0 {
-		candidates = []string{drawElement(r.cluster, spread...)}
+		r.spreadIndex++
+		candidates = []string{spread[r.spreadIndex%len(spread)]}
 	}
 	for _, name := range slices.Concat(candidates, []string{shard.Home, shard.Standby}, shard.Replicas) {
 		if slices.Contains(request.triedHosts, name) {

@@ -28,7 +28,13 @@ func newSettings(maxConcurrency int) settings {
 
 // startScript also checks, when the test ends, that the cluster recovers and that no invariant broke.
 func startScript(t *testing.T, settings settings) *script {
-	options := options{seed: 2, hostCount: 6, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig()}
+	return startScriptWithHosts(t, settings, 6, 1)
+}
+
+func startScriptWithHosts(t *testing.T, settings settings, hostCount, nodesPerMachine int) *script {
+	options := options{
+		seed: 2, hostCount: hostCount, nodesPerMachine: nodesPerMachine, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig(),
+	}
 	if *isTraced {
 		options.trace = os.Stdout
 	}

@@ -67,9 +67,11 @@ type Exchange struct {
 	startTime    time.Duration
 	sessionIndex int32
 
-	isPreview   bool
-	isSent      bool
-	shouldClose bool
+	isPreview bool
+	isSent    bool
+	// isUnanswered means that session.unansweredCount includes this exchange.
+	isUnanswered bool
+	shouldClose  bool
 }
 
 // Begin copies the request head. The caller then passes any part of the body

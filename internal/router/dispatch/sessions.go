@@ -35,6 +35,8 @@ type hostSession struct {
 	record     *clusterv1.NodeRecord // as it was when the session was dialed
 	client     *session.Client
 	exchanges  []*Exchange // indexed by Exchange.sessionIndex
+	// unansweredCount counts the exchanges without a response head. It rises with the host's latency.
+	unansweredCount int
 	// unconfirmedResets holds service keys, oldest first.
 	unconfirmedResets []string
 
@@ -121,9 +123,19 @@ func (s *hostSession) addExchange(exchange *Exchange) {
 	exchange.session, exchange.sessionIndex = s, int32(len(s.exchanges))
 	s.exchanges = append(s.exchanges, exchange)
 	s.lastOpenTime = s.dispatcher.loop.Now()
+	s.unansweredCount++
+	exchange.isUnanswered = true
+}
+
+func (s *hostSession) markAnswered(exchange *Exchange) {
+	if exchange.isUnanswered {
+		exchange.isUnanswered = false
+		s.unansweredCount--
+	}
 }
 
 func (s *hostSession) removeExchange(exchange *Exchange) {
+	s.markAnswered(exchange)
 	lastIndex := len(s.exchanges) - 1
 	last := s.exchanges[lastIndex]
 	s.exchanges[exchange.sessionIndex], last.sessionIndex = last, exchange.sessionIndex

@@ -32,11 +32,28 @@ func (d *Dispatcher) updateSpread(service string, holders []string) {
 }
 
 // selectHolder returns the service's usable holders in round-robin order, or nil.
+// A holder with far more unanswered requests than the next one gives up its turn.
 func (d *Dispatcher) selectHolder(service string) *routing.Host {
 	hint := d.spreads[service]
 	if hint == nil {
 		return nil
 	}
+	selected := d.advanceHolder(hint)
+	if selected == nil {
+		return nil
+	}
+	if selected.unansweredCount > 1 {
+		index := hint.nextIndex
+		if next := d.advanceHolder(hint); next != nil && selected.unansweredCount > 2*next.unansweredCount+1 {
+			return next.host
+		}
+		hint.nextIndex = index
+	}
+	return selected.host
+}
+
+// advanceHolder returns the session to the next usable holder, or nil.
+func (d *Dispatcher) advanceHolder(hint *spread) *hostSession {
 	for range hint.holders {
 		hint.nextIndex = (hint.nextIndex + 1) % len(hint.holders)
 		host := d.config.Table.GetHost(hint.holders[hint.nextIndex])
@@ -45,7 +62,7 @@ func (d *Dispatcher) selectHolder(service string) *routing.Host {
 		}
 		// Other holders serve while the session to a new one connects.
 		if open := d.ensureSession(host); open.client.IsConnected() && !open.isDraining {
-			return host
+			return open
 		}
 	}
 	return nil

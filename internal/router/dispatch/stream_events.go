@@ -25,6 +25,7 @@ func (h *streamHandler) OnHead(head *session.ResponseHead) {
 		}
 		d.headBuffer = lease.AppendFields(append(d.headBuffer[:0], head.Text...), &e.id)
 		head.Text = d.headBuffer
+		e.session.markAnswered(e)
 		e.endAdmission()
 	}
 	e.client.OnResponseHead(head)

@@ -1,0 +1,85 @@
+package home
+
+import (
+	"slices"
+	"time"
+)
+
+// updateSpread selects the spread's hosts on distinct machines: its current
+// hosts, then the home, the replicas and the holders. It keeps preparedCount hosts
+// listed, so that a spread that is about to grow does not wait for the store.
+func (s *service) updateSpread(preparedCount int, now time.Duration) {
+	scaler, shard, escrow := s.ledger.scaler, s.shard, s.shard.escrow
+	candidates := append(slices.Clone(scaler.selected), escrow.name)
+	isMachineTaken := map[string]bool{escrow.hosts[escrow.name].Machine: now < escrow.load.evictedUntil}
+	for _, link := range shard.links {
+		candidates = append(candidates, link.host.Name)
+		if now < link.load.evictedUntil {
+			isMachineTaken[link.host.Machine] = true
+		}
+	}
+	var names []string
+	joiningCount := 0
+	for _, name := range candidates {
+		machine := escrow.hosts[name].Machine
+		if len(names) >= preparedCount || isMachineTaken[machine] {
+			continue
+		}
+		switch link := shard.findLink(name); {
+		case name == escrow.name && escrow.gate.CanAdmit(now) && now >= escrow.load.fullUntil:
+			names = append(names, name)
+		case link == nil || !link.host.isAvailable() || now < link.load.fullUntil || link.isSilent(now):
+			continue
+		case link.canReceiveSlots(now):
+			names = append(names, name)
+			link.lastUsedAt = now
+		default:
+			joiningCount++
+		}
+		isMachineTaken[machine] = true
+	}
+	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
+	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
+}
+
+// fillSpreads gives a newly collected holder to the spreads that lack hosts.
+func (s *shard) fillSpreads(now time.Duration) {
+	for _, service := range s.services {
+		if scaler := service.ledger.scaler; scaler != nil && len(scaler.selected) < scaler.hostCount {
+			service.updateSpread(scaler.hostCount, now)
+		}
+	}
+}
+
+// assignSpread divides the spare slots among the selected hosts, and announces
+// those that are warm. A host that must first download the snapshot would
+// otherwise collect waiting requests until they filled the cap.
+func (s *service) assignSpread(selected []string, now time.Duration) {
+	scaler := s.ledger.scaler
+	scaler.selected = selected
+	for _, account := range s.ledger.accounts {
+		account.spreadReserve, account.isWarming, account.needsWarmUp = 0, false, false
+	}
+	budget, _ := s.computeBudget()
+	spareSlots := max(0, budget-budget/standingGrantDivisor-s.sumDemand())
+	var names []string
+	for _, name := range selected {
+		if link := s.shard.findLink(name); link != nil {
+			account := s.ledger.getOrCreateAccount(link)
+			if !account.report.IsWarm && !slices.Contains(scaler.spread, name) {
+				account.isWarming, account.needsWarmUp = true, true
+				continue
+			}
+			account.spreadReserve = account.report.OpenCount + spareSlots/len(selected)
+			account.needsPoll = true
+		}
+		names = append(names, name)
+	}
+	if len(names) == 1 && names[0] == s.shard.escrow.name {
+		names = nil
+	}
+	if !slices.Equal(names, scaler.spread) {
+		scaler.spread = names
+	}
+	s.NoteUsage()
+}
