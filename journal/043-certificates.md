@@ -14,4 +14,4 @@ TLS-ALPN-01 is answered inside `GetCertificate`, on the handshake's goroutine. H
 
 The controllers hold accounts, challenges and certificates, so one router can order while another is validated. That alone would break HTTPS on a router that restarts while the controllers are down. Each router keeps a copy of the certificates that it has loaded, and uses it if no controller answers within 500 ms.
 
-The test runs Pebble: router 0 orders, router 1 is validated, both serve the same certificate, and router 0 serves it again after SIGKILL with the controller paused. Renewal and the failure back-off have no test.
+The test runs Pebble: router 0 orders, router 1 is validated, both serve the same certificate, and router 0 serves it again after SIGKILL with the controller paused. Journal 110 covers renewal and the failure back-off.

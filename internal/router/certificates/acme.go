@@ -40,6 +40,9 @@ type acmeClient struct {
 	failures sync.Map // names whose issuance failed within failureBackoff
 }
 
+// cancelKey is the context key of the function that ends a handshake's issuance.
+type cancelKey struct{}
+
 func newACMEClient(options Options, table *routing.Table, storage certmagic.Storage, tlsListener net.Listener) (*acmeClient, error) {
 	if tlsListener == nil {
 		return nil, errors.New("--acme-email needs --tls-listen")
@@ -102,15 +105,19 @@ func (c *acmeClient) checkCustomDomain(_ context.Context, name string) error {
 	return nil
 }
 
-func (c *acmeClient) handleEvent(_ context.Context, event string, data map[string]any) error {
+func (c *acmeClient) handleEvent(ctx context.Context, event string, data map[string]any) error {
 	switch name := data["identifier"]; event {
 	case "cert_obtaining":
 		if _, hasFailed := c.failures.Load(name); hasFailed {
-			return certmagic.ErrNoRetry{Err: fmt.Errorf("issuance for %q failed less than %v ago", name, failureBackoff)}
+			return certmagic.ErrNoRetry{Err: newBackoffError(name)}
 		}
 	case "cert_failed":
 		c.failures.Store(name, struct{}{})
 		time.AfterFunc(failureBackoff, func() { c.failures.Delete(name) })
+		// certmagic would hold the handshake and the cluster's lock until its retry, a minute later.
+		if cancel, isHandshake := ctx.Value(cancelKey{}).(context.CancelFunc); isHandshake {
+			cancel()
+		}
 	case "cert_obtained":
 		slog.Info("obtained a certificate", "domain", name)
 	}
@@ -118,10 +125,34 @@ func (c *acmeClient) handleEvent(_ context.Context, event string, data map[strin
 }
 
 func (c *acmeClient) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	name, isChallenge := routing.NormalizeHost(hello.ServerName), slices.Contains(hello.SupportedProtos, acmeChallengeProtocol)
+	if _, hasFailed := c.failures.Load(name); hasFailed && !isChallenge {
+		return c.findValidCertificate(hello.Context(), name)
+	}
 	// Other handshakes wait for the same issuance, so it must outlive this one.
-	certificate, err := c.config.GetCertificateWithContext(context.WithoutCancel(hello.Context()), hello)
-	if err != nil || slices.Contains(hello.SupportedProtos, acmeChallengeProtocol) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(hello.Context()))
+	defer cancel()
+	certificate, err := c.config.GetCertificateWithContext(context.WithValue(ctx, cancelKey{}, cancel), hello)
+	if err != nil || isChallenge {
 		return certificate, err
 	}
 	return certificate, hello.Conn.SetDeadline(time.Now().Add(handshakeRestTimeout))
+}
+
+// findValidCertificate serves during a back-off, when certmagic would take the
+// cluster's lock in every handshake. Another router may have stored a certificate.
+func (c *acmeClient) findValidCertificate(ctx context.Context, name string) (*tls.Certificate, error) {
+	for _, cached := range c.cache.AllMatchingCertificates(name) {
+		if !cached.Expired() {
+			return &cached.Certificate, nil
+		}
+	}
+	if stored, err := c.config.CacheManagedCertificate(ctx, name); err == nil && !stored.Expired() {
+		return &stored.Certificate, nil
+	}
+	return nil, newBackoffError(name)
+}
+
+func newBackoffError(name any) error {
+	return fmt.Errorf("issuance for %q failed less than %v ago", name, failureBackoff)
 }

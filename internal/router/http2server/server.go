@@ -3,9 +3,7 @@
 package http2server
 
 import (
-	"bytes"
 	"context"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -27,7 +25,7 @@ const (
 
 // Config configures a Server.
 type Config struct {
-	// HeaderTimeout bounds the wait for the connection preface.
+	// HeaderTimeout bounds the connection preface and each request head.
 	HeaderTimeout time.Duration
 	IdleTimeout   time.Duration
 }
@@ -45,7 +43,6 @@ type connectionKey struct{}
 func New(config Config) *Server {
 	s := &Server{listener: newChannelListener()}
 	protocols := &http.Protocols{}
-	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	s.server = http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -75,9 +72,7 @@ func New(config Config) *Server {
 // Serve takes ownership of conn: a *tls.Conn that negotiated h2, or a plain
 // connection from which input has already been read.
 func (s *Server) Serve(conn net.Conn, input []byte, peer gateway.Peer, dispatcher *dispatch.Dispatcher) {
-	if len(input) > 0 {
-		conn = &prefixedConn{Conn: conn, reader: io.MultiReader(bytes.NewReader(input), conn)}
-	}
+	conn = applyHeadTimeout(conn, input, s.server.ReadHeaderTimeout)
 	peer.IsHTTP2 = true
 	s.pending.Store(conn, &connection{peer: peer, dispatcher: dispatcher, firstStreams: map[string]*firstStream{}})
 	select {
@@ -99,13 +94,6 @@ func (s *Server) Close() {
 	s.listener.Close()
 	s.server.Close()
 }
-
-type prefixedConn struct {
-	net.Conn
-	reader io.Reader
-}
-
-func (c *prefixedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
 type channelListener struct {
 	conns     chan net.Conn

@@ -1,38 +1,30 @@
 package ingress
 
 import (
-	"bytes"
 	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
 	const size = 512 << 10 // fits the router's socket buffer, but not the client's
 	f := startFixture(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, size)) })
 	client := f.sendRaw(http2.ClientPreface)
-	var block bytes.Buffer
-	encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(client, client)
-	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":authority": "app.localhost", ":path": "/"} {
-		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value}))
-	}
+	framer := http2.NewFramer(client, client)
 	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size}))
 	require.NoError(t, framer.WriteWindowUpdate(0, size))
-	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true}))
+	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: encodeFieldBlock(t, "GET"), EndStream: true, EndHeaders: true}))
 	f.waitForMetric("responses_total", 1)
 	f.ingress.Drain()
 	time.Sleep(1500 * time.Millisecond) // net/http closes one second after the last stream
 
 	require.NoError(t, framer.WriteWindowUpdate(0, 1))
 	for received := 0; received < size; {
-		frame, err := framer.ReadFrame()
+		data, err := readNextData(framer)
 		require.NoError(t, err, "after %d bytes", received)
-		if data, ok := frame.(*http2.DataFrame); ok {
-			received += len(data.Data())
-		}
+		received += len(data)
 	}
 }
