@@ -13,7 +13,7 @@ import (
 
 const (
 	// etcd counts all remaining keys for each page, so small pages make a scan quadratic.
-	scanPageSize = 20_000
+	scanPageSize = 250_000
 	reloadDelay  = 100 * time.Millisecond
 )
 
