@@ -202,7 +202,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 		return fmt.Errorf("app sent more than %d response heads", maxHeadCount)
 	}
 	if !head.IsValid() {
-		return fmt.Errorf("app sent the invalid status %d", head.Status)
+		return fmt.Errorf("response head with status %d and %d bytes is out of range", head.Status, len(head.Text))
 	}
 	if extension := e.endpoint.wakeExtension.Load(); extension != 0 && e.leased.WakeDuration != 0 && e.headCount == 1 {
 		e.leased.WakeDuration += time.Duration(extension)

@@ -58,3 +58,15 @@ func TestH2CStreamResetIsNeverACompleteResponse(t *testing.T) {
 	})
 	require.Equal(t, failure.InstanceFailed, f.performCall(getHead).resetCode)
 }
+
+func TestH2CHeadThatExpandsBeyondAFrameFailsOnlyItsStream(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	f.serveHTTP(func(writer http.ResponseWriter, _ *http.Request) {
+		var names []byte
+		for index := range 10_000 {
+			names = fmt.Appendf(names, "%d,", index)
+		}
+		writer.Header().Set("Trailer", string(names))
+	})
+	require.Equal(t, failure.InstanceFailed, f.performCall(getHead).resetCode)
+}

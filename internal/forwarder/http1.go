@@ -193,8 +193,9 @@ func (c *appConn) forwardHead(data []byte) (length int, err error) {
 	worker.scratch = head.Text
 	if !response.IsInterim() {
 		c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
-		// An app that wrongly sends a body for HEAD would corrupt the next response.
-		c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || c.isHeadMethod
+		// An app that wrongly sends a body where none is allowed would corrupt the next response.
+		maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
+		c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody
 	}
 	if err := c.exchange.forwardHead(&head); err != nil {
 		return 0, err

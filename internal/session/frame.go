@@ -13,8 +13,9 @@ import (
 // A frame is an 8-bit type, a 24-bit payload length, a 32-bit stream ID and the
 // payload. Integers are big-endian in the header and varints in payloads.
 const (
-	frameHeaderSize = 8
-	maxPayloadSize  = 128 << 10
+	frameHeaderSize   = 8
+	maxPayloadSize    = 128 << 10
+	maxHeadPrefixSize = 2 * binary.MaxVarintLen64
 )
 
 type frameType uint8
@@ -212,5 +213,6 @@ func (h *ResponseHead) decode(payload []byte) (ok bool) {
 
 // IsValid reports whether the peer accepts h. An invalid head ends the session.
 func (h *ResponseHead) IsValid() bool {
-	return len(h.Text) > 0 && 100 <= h.Status && h.Status <= 999 && h.BodyLength >= UnknownLength
+	return len(h.Text) > 0 && len(h.Text) <= maxPayloadSize-maxHeadPrefixSize &&
+		100 <= h.Status && h.Status <= 999 && h.BodyLength >= UnknownLength
 }
