@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +25,11 @@ import (
 // random values. See journal/100-reseeding.md.
 const DisablingVariable = "CIRRUS_RESEED=false"
 
-const maxConcurrentFinders = 4
+const (
+	maxConcurrentFinders = 4
+	// searchTimeout bounds the search of memory that is full of near matches.
+	searchTimeout = 5 * time.Minute
+)
 
 // finder adds the patches for one family of generators to space. It fails if the
 // process has such generators and their state cannot be found.
@@ -35,6 +40,8 @@ var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo,
 
 // FindPatches returns the patches that reseed the generators of processes.
 func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, searchTimeout, fmt.Errorf("the search of its memory exceeded %s", searchTimeout))
+	defer cancel()
 	results := make([][]image.Patch, len(processes)*len(finders))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentFinders)

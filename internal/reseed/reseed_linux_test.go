@@ -31,7 +31,7 @@ type app struct {
 }
 
 const unsafeJavaGenerators = "Math.random StrictMath.random ThreadLocalRandom newThread SplittableRandom RandomGenerator shuffle " +
-	"DRBG SHA1PRNG newDRBG newSHA1PRNG"
+	"UUID DRBG SHA1PRNG newDRBG newSHA1PRNG"
 
 var apps = []app{
 	{"go", "go", "./server", "thread"},
@@ -85,7 +85,8 @@ func prepareApp(t testing.TB, app app) driver.BuildSpec {
 	} else if runtime := os.Getenv(runtimeVariable); runtime != "" {
 		runCommand("cp", "-a", runtime, filepath.Join(directory, "runtime"))
 	}
-	return driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(app.command), Environment: []string{"PATH=/app/runtime/bin:/usr/bin"}}
+	environment := []string{"PATH=/app/runtime/bin:/usr/bin", "JAVA_TOOL_OPTIONS=--add-opens=java.base/sun.security.provider=ALL-UNNAMED"}
+	return driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(app.command), Environment: environment}
 }
 
 func buildSnapshot(t testing.TB, d *process.Driver, spec driver.BuildSpec) driver.RestoreSpec {

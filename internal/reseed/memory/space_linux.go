@@ -75,8 +75,8 @@ func (s *Space) Close() ([]image.Patch, error) {
 }
 
 func (s *Space) hasFailed() bool {
-	if s.err == nil {
-		s.err = s.ctx.Err()
+	if s.err == nil && s.ctx.Err() != nil {
+		s.err = context.Cause(s.ctx)
 	}
 	return s.err != nil
 }

@@ -2,7 +2,6 @@ package nodejs
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"cirrus.example/cirrus/internal/reseed/memory"
@@ -24,14 +23,8 @@ var caches = []cache{
 	{marker: "uuidNotBuffered", position: "uuidBatch", exhaustedPosition: 0, isBuiltIn: true},                        // crypto.randomUUID
 	{marker: "asyncCacheFillInProgress", position: "randomCacheOffset", exhaustedPosition: 6 << 10, isBuiltIn: true}, // crypto.randomInt
 	{marker: "rnds8Pool", position: "poolPtr", exhaustedPosition: 256},                                               // the uuid package
-	{marker: "POOL_SIZE_MULTIPLIER", position: "poolOffset", exhaustedPosition: 1 << 29},                             // the nanoid package
-}
-
-// variable is the position variable of a cache in the scope of its module.
-type variable struct {
-	cache        *cache
-	indexFromEnd uint64 // 1 for the last slot of a context
-	scopeSize    uint64 // the number of variables in the scope
+	{marker: "POOL_SIZE_MULTIPLIER", position: "poolOffset", exhaustedPosition: 1 << 29},                             // the nanoid package, up to version 5
+	{marker: "poolNext", position: "poolOffset", exhaustedPosition: 1 << 29},                                         // nanoid 6
 }
 
 // patchCaches empties each cache. It follows pointers backwards: from the marker's
@@ -39,21 +32,14 @@ type variable struct {
 // values of that scope.
 func (h heap) patchCaches() error {
 	cacheByMarker := h.findMarkers()
-	variablesByScope := map[uint64][]variable{}
-	var scopes []uint64
-	for slot := range h.FindPointers(slices.Collect(maps.Keys(cacheByMarker))) {
-		if scope, position, found := h.findPositionVariable(slot, cacheByMarker[h.ReadWord(slot)]); found {
-			scopes = memory.AppendResult(h.Space, scopes, scope)
-			variablesByScope[scope] = append(variablesByScope[scope], position)
-		}
-	}
+	variablesByScope := h.findScopes(cacheByMarker)
 	isPatched := map[*cache]bool{}
-	for slot := range h.FindPointers(scopes) {
+	for _, slot := range findSlots(h, variablesByScope) {
 		// A context has its ScopeInfo, its parent, an optional extension, and then the variables.
 		context := slot - headerSize + pointerTag
 		slotCount := h.readLength(context)
 		for _, position := range variablesByScope[h.ReadWord(slot)] {
-			address := slot + (slotCount-position.indexFromEnd)*memory.WordSize
+			address := slot + (slotCount-position.scopeSize+position.index)*memory.WordSize
 			if (slotCount == position.scopeSize+2 || slotCount == position.scopeSize+3) && h.isObject(context) && isInteger(h.ReadWord(address)) {
 				h.PatchInteger(address, memory.WordSize, encodeInteger(position.cache.exhaustedPosition))
 				isPatched[position.cache] = true
@@ -90,27 +76,4 @@ func (h heap) findMarkers() map[uint64]*cache {
 
 func (h heap) isString(object uint64, text string) bool {
 	return h.isObject(object) && h.readLength(object) == uint64(len(text)) && string(h.ReadBytes(getContentAddress(object), len(text))) == text
-}
-
-// findPositionVariable treats markerSlot as one of the names in a ScopeInfo, which
-// has a map, a few integers, the name of each variable, and then more integers.
-func (h heap) findPositionVariable(markerSlot uint64, cache *cache) (scope uint64, position variable, found bool) {
-	const maxNamesSize, maxHeaderSize = 75 * memory.WordSize, 8 * memory.WordSize
-	start, end := markerSlot, markerSlot
-	for markerSlot-start < maxNamesSize && h.isObject(h.ReadWord(start-memory.WordSize)) {
-		start -= memory.WordSize
-	}
-	for end-markerSlot < maxNamesSize && h.isObject(h.ReadWord(end)) {
-		end += memory.WordSize
-	}
-	header := start - memory.WordSize
-	for start-header < maxHeaderSize && !h.isObject(h.ReadWord(header)) {
-		header -= memory.WordSize
-	}
-	for slot := start; slot < end; slot += memory.WordSize {
-		if h.isString(h.ReadWord(slot), cache.position) {
-			return header + pointerTag, variable{cache, (end - slot) / memory.WordSize, (end - start) / memory.WordSize}, true
-		}
-	}
-	return 0, variable{}, false
 }

@@ -47,6 +47,8 @@ func (h heap) isNode() bool {
 
 func encodeInteger(value uint64) uint64 { return value << 32 }
 
+func decodeInteger(word uint64) uint64 { return word >> 32 }
+
 func isInteger(word uint64) bool { return uint32(word) == 0 }
 
 // encodeString returns the length and characters that end a one-byte string object.
@@ -67,7 +69,7 @@ func (h heap) isObject(word uint64) bool {
 
 // readLength returns the length of an array, a context or a string.
 func (h heap) readLength(object uint64) uint64 {
-	return h.ReadWord(object-pointerTag+memory.WordSize) >> 32
+	return decodeInteger(h.ReadWord(object - pointerTag + memory.WordSize))
 }
 
 // getContentAddress returns the address that follows the header of object.

@@ -24,6 +24,18 @@ public class Server {
         return numbers;
     }
 
+    /** Leaves bytes in NativePRNG's buffer, with the timestamp of a host whose clock is ahead. */
+    static void postdateNativeBuffer() throws Exception {
+        var instance = Class.forName("sun.security.provider.NativePRNG").getDeclaredField("INSTANCE");
+        var buffered = instance.getType().getDeclaredField("buffered");
+        var lastRead = instance.getType().getDeclaredField("lastRead");
+        List.of(instance, buffered, lastRead).forEach(field -> field.setAccessible(true));
+        while (buffered.getInt(instance.get(null)) < 16) {
+            UUID.randomUUID();
+        }
+        lastRead.setLong(instance.get(null), System.currentTimeMillis() + TimeUnit.HOURS.toMillis(1));
+    }
+
     public static void main(String[] arguments) throws Exception {
         var generators = new LinkedHashMap<String, Callable<Object>>();
         generators.put("Math.random", Math::random);
@@ -53,6 +65,7 @@ public class Server {
         executor.submit(formatValues).get();
         System.gc();
         executor.submit(formatValues).get();
+        postdateNativeBuffer();
 
         var server = HttpServer.create(new InetSocketAddress(Integer.parseInt(System.getenv("PORT"))), 0);
         server.createContext("/", exchange -> {

@@ -1,0 +1,28 @@
+"""Serves pages of a catalog that it computes once, during boot."""
+
+import gc
+import hashlib
+import uuid
+
+from fastapi import FastAPI, HTTPException
+
+PAGE_SIZE = 1000
+PAGE_COUNT = 100
+
+app = FastAPI()
+boot_id = uuid.uuid4()
+digests = [hashlib.sha256(b"%d" % index).hexdigest() for index in range(PAGE_SIZE * PAGE_COUNT)]
+print(f"booted {boot_id}")
+
+
+@app.get("/items")
+def list_items(page: int = 0) -> dict[str, object]:
+    if not 0 <= page < PAGE_COUNT:
+        raise HTTPException(404)
+    indexes = range(page * PAGE_SIZE, (page + 1) * PAGE_SIZE)
+    return {
+        "boot_id": boot_id,
+        "request_id": uuid.uuid4(),
+        "gc_count": sum(generation["collections"] for generation in gc.get_stats()),
+        "items": [{"id": index, "digest": digests[index]} for index in indexes],
+    }

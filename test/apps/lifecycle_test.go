@@ -1,0 +1,98 @@
+//go:build linux
+
+package apps
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/test/harness"
+)
+
+// report is a response of testdata/lifecycle.
+type report struct {
+	BootID     string `json:"boot_id"`
+	Requests   []string
+	TickCount  int   `json:"tick_count"`
+	WallTimeNS int64 `json:"wall_time_ns"`
+	Random     float64
+}
+
+// fetchReport also requires that the app's wall clock is right.
+func fetchReport(t *testing.T, cluster *harness.Cluster) (result report) {
+	start := time.Now()
+	body := cluster.Get(t, service, "/report").Body
+	require.NoError(t, json.Unmarshal([]byte(body), &result), body)
+	require.WithinRange(t, time.Unix(0, result.WallTimeNS), start, time.Now())
+	return result
+}
+
+func deployLifecycleApp(t *testing.T, cluster *harness.Cluster) {
+	cluster.RunCommand(t, "deploy", service, "testdata/lifecycle", "--idle-timeout=10ms")
+}
+
+func TestReadinessWarmupHookAndGraceHappenInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, smallestCluster)
+	deployLifecycleApp(t, cluster)
+	for range 2 {
+		require.Equal(t, []string{
+			"GET /ready", "GET /ready", "GET /ready", // the first two get 503
+			"GET /warmup", "GET /warmup", "GET /warmup",
+			"POST /restored", "GET /report",
+		}, fetchReport(t, cluster).Requests)
+		waitForLogEntries(t, cluster, "handled SIGTERM")
+		cluster.WaitUntilAsleep(t, service) // the app does not exit by itself
+	}
+}
+
+// The wall clock cannot be moved for one process, so only the hosts' monotonic
+// clocks, which timers use, advance by a day.
+func TestRestoreADayLaterFiresNoBacklogOfTimers(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("a time namespace for the cluster needs root")
+	}
+	t.Parallel()
+	const tickInterval = 10 * time.Millisecond
+	cluster := harness.StartCluster(t, smallestCluster)
+	deployStart := time.Now()
+	deployLifecycleApp(t, cluster)
+	deployDuration := time.Since(deployStart)
+	first := fetchReport(t, cluster)
+	cluster.Stop(syscall.SIGTERM)
+
+	runtime.LockOSThread() // never unlocked, so the thread ends with the test
+	require.NoError(t, unix.Unshare(unix.CLONE_NEWTIME))
+	require.NoError(t, os.WriteFile(fmt.Sprintf("/proc/%d/timens_offsets", unix.Gettid()), []byte("monotonic 86400 0\nboottime 86400 0\n"), 0))
+	cluster.Start()
+
+	wakeStart := time.Now()
+	second := fetchReport(t, cluster)
+	require.LessOrEqual(t, second.TickCount, int((deployDuration+time.Since(wakeStart))/tickInterval))
+	require.NotEqual(t, first.Random, second.Random)
+	require.Equal(t, first.BootID, second.BootID)
+}
+
+func TestIdentifierPackagesRepeatNoValue(t *testing.T) {
+	t.Parallel()
+	const restoreCount, packageCount = 3, 5
+	cluster := harness.StartCluster(t, smallestCluster)
+	cluster.Deploy(t, service, buildApp(t, "test/apps/testdata/identifiers", installCommand), []string{"--idle-timeout=10ms"}, []string{"npm", "start"})
+	isSeen := map[string]bool{}
+	for range restoreCount {
+		for identifier := range strings.FieldsSeq(cluster.Get(t, service, "/").Body) {
+			isSeen[identifier] = true
+		}
+		cluster.WaitUntilAsleep(t, service)
+	}
+	require.Len(t, isSeen, restoreCount*packageCount)
+}

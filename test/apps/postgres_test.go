@@ -1,0 +1,70 @@
+//go:build linux
+
+package apps
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness"
+)
+
+func TestPoolOpenedDuringBootReconnects(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.IsChild(t) {
+		buildApp(t, "examples/postgres", installCommand) // fills npm's cache for the private network
+	}
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	sandboxtest.AddRemoteMachine(t, func() { startPostgres(t) })
+	cluster := harness.StartCluster(t, smallestCluster)
+	cluster.RunCommand(t, "deploy", service, buildApp(t, "examples/postgres", installCommand+" --offline"),
+		"--idle-timeout=10ms", "--secret=DATABASE_URL=postgres://app@"+sandboxtest.RemoteAddress+"/postgres")
+
+	earlierBackends := waitForLogEntries(t, cluster, "booted")[0].GetText()
+	for range 10 {
+		response := cluster.Get(t, service, "/")
+		require.Equal(t, http.StatusOK, response.Status, "%s", cluster.ReadAppLog(t, service))
+		require.Equal(t, "true", response.Header.Get("Cirrus-Wake"))
+		require.NotContains(t, earlierBackends, response.Body)
+		earlierBackends += response.Body
+		cluster.WaitUntilAsleep(t, service)
+	}
+	waitForLogEntries(t, cluster, "discarded a connection: read ECONNRESET")
+}
+
+// startPostgres runs a server in the network namespace of the calling thread.
+func startPostgres(t *testing.T) {
+	binDirectories, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
+	require.NotEmpty(t, binDirectories, "PostgreSQL is not installed; run scripts/setup-test-dependencies")
+	directory := t.TempDir()
+	newCommand := func(name string, arguments ...string) *exec.Cmd {
+		command := exec.Command(filepath.Join(binDirectories[0], name), arguments...)
+		// PostgreSQL refuses to run as root, so it gets user ID 1 in a user namespace.
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
+		sandboxtest.AddUserNamespace(command.SysProcAttr)
+		command.SysProcAttr.UidMappings[0].ContainerID = 1
+		return command
+	}
+	_, err := harness.CaptureOutput(newCommand("initdb", "--no-sync", "--no-locale", "--username=app", directory))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "pg_hba.conf"), []byte("host all all samenet trust\n"), 0o600))
+
+	server := newCommand("postgres", "-D", directory, "-h", sandboxtest.RemoteAddress, "-k", "", "-F")
+	require.NoError(t, server.Start())
+	t.Cleanup(func() {
+		require.NoError(t, server.Process.Signal(syscall.SIGINT))
+		require.NoError(t, server.Wait())
+	})
+	harness.WaitUntil(t, "PostgreSQL accepts connections", func() bool {
+		return newCommand("pg_isready", "--host", sandboxtest.RemoteAddress).Run() == nil
+	})
+}
