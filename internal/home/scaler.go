@@ -148,7 +148,7 @@ func (s *service) computeNeededHosts() int {
 	}
 	rateLoad := s.ledger.scaler.requestRate / float64(escrow.config.RequestRatePerHost)
 	instanceLoad := float64(s.sumDemand()) / float64(concurrency*escrow.config.InstancesPerHost)
-	neededCount := max(int(math.Ceil(max(rateLoad, instanceLoad))), s.ledger.scaler.shedder.computeNeededHosts(s.ledger.scaler.requestRate))
+	neededCount := max(int(math.Ceil(max(rateLoad, instanceLoad))), s.ledger.scaler.shedder.computeNeededHosts())
 	neededCount = min(neededCount, escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
 	if neededCount <= 1 {
 		return 0

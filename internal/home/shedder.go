@@ -31,6 +31,8 @@ type loadState struct {
 type shedder struct {
 	stepStartedAt time.Duration
 	requestCount  int
+	// latestRate covers a whole step. The scaler's faster estimate dips in each stall of an overloaded machine.
+	latestRate float64
 	// busySteps counts, by host name, the consecutive steps in which the host was busy with this service heavy.
 	busySteps map[string]int
 	// hostCount is the size that was last chosen, at the total rate requestRate.
@@ -39,11 +41,11 @@ type shedder struct {
 }
 
 // computeNeededHosts shrinks only with the traffic. Probing for a smaller size would overload a host each time.
-func (s *shedder) computeNeededHosts(requestRate float64) int {
+func (s *shedder) computeNeededHosts() int {
 	if s.hostCount == 0 {
 		return 0
 	}
-	return int(math.Ceil(float64(s.hostCount) * min(1, requestRate/s.requestRate)))
+	return int(math.Ceil(float64(s.hostCount) * min(1, s.latestRate/s.requestRate)))
 }
 
 // findLoad returns nil if name is no longer a host of the shard.
@@ -70,7 +72,7 @@ func (s *service) runShedder(requestCount int, now time.Duration) {
 	}
 	rate := float64(shedder.requestCount) / (now - shedder.stepStartedAt).Seconds()
 	previousSteps := shedder.busySteps
-	shedder.stepStartedAt, shedder.requestCount, shedder.busySteps = now, 0, nil
+	shedder.stepStartedAt, shedder.requestCount, shedder.latestRate, shedder.busySteps = now, 0, rate, nil
 
 	names := scaler.spread
 	if len(names) == 0 {

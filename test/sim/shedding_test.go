@@ -68,6 +68,16 @@ func TestHeavyServiceLeavesMachineThatStaysBusy(t *testing.T) {
 	require.LessOrEqual(t, s.statistics[RestoreCount], int64(5))
 }
 
+func TestStallsOfBusyHomeDoNotDelayShedding(t *testing.T) {
+	s := startSheddingScript(t)
+	s.home.core.SetLoad(gate.LoadBusy, s.home.readClock())
+	for range 12 {
+		s.runOpenLoop(160, 100*time.Microsecond, 2*time.Millisecond)
+		s.runFor(400 * time.Millisecond)
+	}
+	require.Greater(t, len(countByHost(s.requests)), 1)
+}
+
 func TestBusyClusterDoesNotChurn(t *testing.T) {
 	for rate, maxRestoreCount := range map[int]int64{20: 1, 300: 2 * 300 / 50} {
 		s := startSheddingScript(t)

@@ -192,6 +192,23 @@ func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
 		counts[client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance")]++
 	}
 	require.Equal(t, map[string]int{"host-0": 10, "host-2": 10}, counts)
+
+	// A holder that has stopped answering gives up its turns.
+	waiters := f.hosts[2].queueService("app")
+	for stalledCount := 0; stalledCount < 2; {
+		acquireCount := f.hosts[0].acquireCount.Load()
+		sent := f.sendRaw(getRequest)
+		require.Eventually(t, func() bool {
+			return len(waiters) > stalledCount || f.hosts[0].acquireCount.Load() > acquireCount
+		}, waitTimeout, time.Millisecond)
+		if len(waiters) == stalledCount {
+			sent.readResponse()
+		}
+		stalledCount = len(waiters)
+	}
+	for range 20 {
+		require.Equal(t, "host-0", client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance"))
+	}
 }
 
 func TestConnectionStaysOnItsRevisionAndThenCloses(t *testing.T) {
