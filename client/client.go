@@ -84,6 +84,7 @@ func (c *Client) Close() { c.transport.base.CloseIdleConnections() }
 func (c *Client) Retry(ctx context.Context, call func() error) error {
 	var deadline time.Time
 	for {
+		usedIndex := c.transport.currentIndex.Load()
 		err := call()
 		if !isTransient(err) || ctx.Err() != nil || !c.transport.hasConnected.Load() {
 			return err
@@ -93,7 +94,7 @@ func (c *Client) Retry(ctx context.Context, call func() error) error {
 		} else if time.Now().After(deadline) {
 			return err
 		}
-		c.transport.currentIndex.Add(1)
+		c.transport.currentIndex.CompareAndSwap(usedIndex, usedIndex+1) // Concurrent failures advance it once.
 		select {
 		case <-time.After(retryInterval):
 		case <-ctx.Done():
@@ -135,7 +136,7 @@ func (t *failoverTransport) Do(request *http.Request) (*http.Response, error) {
 		attempt := request.Clone(request.Context())
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host, attempt.Body = t.endpoints[index].Scheme, t.endpoints[index].Host, "", body
 		attempt.Header.Set("Authorization", t.authorization)
-		response, err := t.base.RoundTrip(attempt)
+		response, err := t.sendWithWatchdog(attempt)
 		if networkError, ok := errors.AsType[*net.OpError](err); !ok || networkError.Op != "dial" {
 			t.hasConnected.Store(true)
 			t.currentIndex.CompareAndSwap(uint32(firstIndex), uint32(index))
