@@ -73,7 +73,11 @@ func dialApp(pool *idlePool) (*appConn, error) {
 	}
 	connection.conn.DeferErrorUntilRead()
 	pool.worker.dialCount.Add(1)
-	if endpoint.openCount.Add(1) > max(endpoint.provenCapacity.Load(), 1) {
+	switch capacity := endpoint.provenCapacity.Load(); {
+	case endpoint.openCount.Add(1) <= max(capacity, 1):
+	case capacity > 1: // an app that is not single-threaded is more likely just slow
+		loop.StartTimer(&connection.shedTimer, maxShedInterval, connection)
+	default:
 		loop.StartTimer(&connection.shedTimer, minShedInterval, connection)
 	}
 	return connection, nil

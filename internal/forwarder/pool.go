@@ -33,11 +33,16 @@ func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 func (p *idlePool) takeConnection() (*appConn, error) {
 	if count := len(p.connections); count > 0 {
 		newest, now := p.connections[count-1], p.worker.loop.Now()
-		p.removeAt(count - 1)
+		p.endpoint.reuse.recordSurvival(now - p.connections[0].idleSince)
 		if !newest.conn.HasPendingInput() && p.endpoint.reuse.allowReuse(now-newest.idleSince, now) {
+			p.removeAt(count - 1)
 			return newest, nil
 		}
-		newest.close()
+		// The oldest connection stays even if it is unusable, because its age widens the reuse window.
+		if count > 1 {
+			p.removeAt(count - 1)
+			newest.close()
+		}
 	}
 	return dialApp(p)
 }

@@ -30,15 +30,19 @@ type closeObservation struct{ idleTime, expiry time.Duration }
 
 // allowReuse judges a connection that is still open after idleTime, and learns from it.
 func (p *reusePolicy) allowReuse(idleTime, now time.Duration) bool {
-	survival := time.Duration(p.longestSurvival.Load())
-	if idleTime > survival {
-		p.longestSurvival.Store(int64(idleTime))
-	}
-	window := max(initialReuseWindow, survival/2)
+	p.recordSurvival(idleTime)
+	window := max(initialReuseWindow, time.Duration(p.longestSurvival.Load())/2)
 	if observed := p.earliestClose.Load(); observed != nil && now < observed.expiry {
 		window = min(window, observed.idleTime/3)
 	}
 	return idleTime < window
+}
+
+// recordSurvival notes that a connection is still open after idleTime.
+func (p *reusePolicy) recordSurvival(idleTime time.Duration) {
+	if int64(idleTime) > p.longestSurvival.Load() {
+		p.longestSurvival.Store(int64(idleTime))
+	}
 }
 
 // recordClose notes that the app closed a connection after idleTime.

@@ -10,17 +10,25 @@ import (
 // a group, the active ones. Utilization alone cannot say when more are needed: a
 // loop with small batches is always nearly busy. See journal/034-loop-packing.md.
 const (
-	balanceInterval = 25 * time.Millisecond
+	// BalanceInterval is the period over which load is measured.
+	BalanceInterval = 25 * time.Millisecond
 
 	// The active set grows after growIntervalCount intervals above both limits.
-	growUtilization   = 0.9
-	growIterationTime = 120 * time.Microsecond
+	growUtilization   = 0.8
+	growIterationTime = 80 * time.Microsecond
 	growIntervalCount = 2
 
 	// It shrinks after shrinkDelay below either limit.
 	shrinkUtilization   = 0.4
-	shrinkIterationTime = 50 * time.Microsecond
+	shrinkIterationTime = 40 * time.Microsecond
 	shrinkDelay         = 250 * time.Millisecond
+
+	// Each loop feeds one loop of a peer, which may have more work per request.
+	// The peers' utilization also grows the set, and above this limit keeps its size.
+	holdPeerUtilization = 0.55
+	peerReportLifetime  = 3 * BalanceInterval
+	// imbalanceFactor is how far above its group's mean a loop must be for spreading to help.
+	imbalanceFactor = 1.5
 
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
 	connectionsPerLoop = 5000
@@ -28,15 +36,19 @@ const (
 
 // loopLoad is written by its loop and read by the balancer.
 type loopLoad struct {
-	busyTime        atomic.Int64
-	iterationCount  atomic.Int64
-	connectionCount atomic.Int64
+	busyTime          atomic.Int64
+	iterationCount    atomic.Int64
+	connectionCount   atomic.Int64
+	peerPercent       atomic.Int64
+	peerReportTime    atomic.Int64
+	imbalancedPercent atomic.Int64 // written by the balancer
 }
 
 // loadSample is the load of all loops in one interval.
 type loadSample struct {
 	interval, busyTime              time.Duration
 	iterationCount, connectionCount int
+	peerPercentSum                  int
 }
 
 // balancer computes the number of active loops.
@@ -48,13 +60,14 @@ type balancer struct {
 func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 	utilization := float64(sample.busyTime) / float64(sample.interval) / float64(activeCount)
 	iterationTime := sample.busyTime / time.Duration(max(sample.iterationCount, 1))
+	peerUtilization := float64(sample.peerPercentSum) / 100 / float64(activeCount)
 	switch {
-	case utilization > growUtilization && iterationTime > growIterationTime:
+	case utilization > growUtilization && iterationTime > growIterationTime, peerUtilization > growUtilization:
 		b.underloadedTime = 0
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
 		}
-	case utilization < shrinkUtilization || iterationTime < shrinkIterationTime:
+	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization:
 		b.overloadedCount = 0
 		b.underloadedTime += sample.interval
 		activeCount -= int(b.underloadedTime / shrinkDelay)
@@ -73,17 +86,40 @@ func (l *Loop) recordIteration() {
 	l.load.iterationCount.Add(1)
 	startTime := g.intervalStartTime.Load()
 	sample := loadSample{interval: endTime - time.Duration(startTime)}
-	if sample.interval < balanceInterval || !g.intervalStartTime.CompareAndSwap(startTime, int64(endTime)) {
+	if sample.interval < BalanceInterval || !g.intervalStartTime.CompareAndSwap(startTime, int64(endTime)) {
 		return
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	for _, loop := range g.loops {
-		sample.busyTime += time.Duration(loop.load.busyTime.Swap(0))
+		sample.busyTime += time.Duration(loop.load.busyTime.Load())
+	}
+	for _, loop := range g.loops {
+		busyTime := loop.load.busyTime.Swap(0)
+		if float64(busyTime)*float64(len(g.loops)) < imbalanceFactor*float64(sample.busyTime) {
+			busyTime = 0
+		}
+		loop.load.imbalancedPercent.Store(min(100*busyTime/int64(sample.interval), 100))
+		if endTime-time.Duration(loop.load.peerReportTime.Load()) < peerReportLifetime {
+			sample.peerPercentSum += int(loop.load.peerPercent.Load())
+		}
 		sample.iterationCount += int(loop.load.iterationCount.Swap(0))
 		sample.connectionCount += int(loop.load.connectionCount.Load())
 	}
 	g.activeCount.Store(int32(min(g.balancer.computeActiveCount(l.CountActiveLoops(), sample), len(g.loops))))
+}
+
+// GetImbalancedUtilization returns the loop's recent utilization in percent, or
+// zero if the group's other loops are about as busy.
+func (l *Loop) GetImbalancedUtilization() int { return int(l.load.imbalancedPercent.Load()) }
+
+// ReportPeerUtilization takes GetImbalancedUtilization of a loop that l sends
+// work to. A report lasts briefly, so repeat it every BalanceInterval.
+func (l *Loop) ReportPeerUtilization(percent int) {
+	if int64(percent) >= l.load.peerPercent.Load() || l.now-time.Duration(l.load.peerReportTime.Load()) >= BalanceInterval {
+		l.load.peerPercent.Store(int64(percent))
+		l.load.peerReportTime.Store(int64(l.now))
+	}
 }
 
 // CountActiveLoops returns how many loops of l's group take new work. It is safe for concurrent use.

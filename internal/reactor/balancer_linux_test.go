@@ -14,19 +14,22 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 		utilization     float64
 		iterationTime   time.Duration
 		connectionCount int
+		peerPercent     int
 		expected        int
 	}{
-		"saturated":                 {0.99, time.Millisecond, 0, 32},
-		"busy with small batches":   {0.99, 20 * time.Microsecond, 0, 1},
-		"efficient with spare time": {0.7, 200 * time.Microsecond, 0, 4},
-		"rare long iterations":      {0.1, time.Millisecond, 0, 1},
-		"many quiet streams":        {0.01, 20 * time.Microsecond, 2 * connectionsPerLoop, 3},
+		"saturated":                 {0.99, time.Millisecond, 0, 0, 32},
+		"busy with small batches":   {0.99, 20 * time.Microsecond, 0, 0, 1},
+		"efficient with spare time": {0.7, 200 * time.Microsecond, 0, 0, 4},
+		"rare long iterations":      {0.1, time.Millisecond, 0, 0, 1},
+		"many quiet streams":        {0.01, 20 * time.Microsecond, 2 * connectionsPerLoop, 0, 3},
+		"saturated peer":            {0.1, 20 * time.Microsecond, 0, 95, 32},
+		"busy peer":                 {0.1, 20 * time.Microsecond, 0, 70, 4},
 	} {
 		var b balancer
 		activeCount := 4
 		for range 100 {
-			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(balanceInterval))
-			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{balanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount}))
+			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(BalanceInterval))
+			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, test.peerPercent * activeCount}))
 		}
 		require.Equal(t, test.expected, activeCount, name)
 	}

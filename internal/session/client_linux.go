@@ -126,6 +126,10 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 		c.handler.OnDrain()
 		return true
 	}
+	if received.kind == frameLoad && len(received.payload) == 1 {
+		c.loop.ReportPeerUtilization(int(received.payload[0]))
+		return true
+	}
 	if target == nil {
 		return true
 	}

@@ -32,6 +32,7 @@ const (
 	frameEnd
 	frameReset
 	frameWindow
+	frameLoad
 )
 
 // ErrProtocol is wrapped by the error of a session whose peer sent an invalid frame.

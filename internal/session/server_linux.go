@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"time"
 
 	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/reactor"
@@ -20,7 +21,8 @@ type ServerHandler interface {
 // Server is a host's end of a session.
 type Server struct {
 	link
-	handler ServerHandler
+	handler            ServerHandler
+	nextLoadReportTime time.Duration
 
 	// Decoding reuses these, so that a frame allocates nothing.
 	acquire Acquire
@@ -77,7 +79,14 @@ func (s *Server) handleFrame(received frame, target *stream) (ok bool) {
 	return true
 }
 
-func (s *Server) handleInput() {}
+// handleInput tells a router that sends work to a busy loop to spread it over more sessions.
+func (s *Server) handleInput() {
+	const minReportedPercent = 40
+	if percent := s.loop.GetImbalancedUtilization(); percent >= minReportedPercent && s.loop.Now() >= s.nextLoadReportTime {
+		s.nextLoadReportTime = s.loop.Now() + reactor.BalanceInterval
+		s.writeFrame(frameLoad, 0, append(s.scratch, byte(percent)), nil)
+	}
+}
 
 func (s *Server) handleClose(err error, streams map[uint32]*stream) {
 	for _, open := range streams {
