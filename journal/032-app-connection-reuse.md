@@ -28,3 +28,10 @@ at doubling intervals. `TestIdleConnectionDoesNotBlockASingleThreadedApp` covers
 
 A connection is never reused after a `HEAD` request or after surplus bytes, because a body that an app
 wrongly sends would become the next client's response.
+
+## Reuse exposed a 40 ms stall
+
+Trying that Python server on a real cluster, 200 requests took 8.8 s. The guess was the shedding delay.
+The cause was Nagle's algorithm: the app writes head and body separately, and on a reused connection
+our kernel delays the acknowledgement of the head. One `TCP_QUICKACK` after a read that leaves the
+response unfinished brought the same run to 0.25 s. A response that arrives whole pays nothing.
