@@ -29,6 +29,10 @@ One finding was a flaw in the check. Seed 173,544 refused a request after healin
 a 5 s restore back-off. The wait for an idle cluster had only required that no timer *fired* for 1.5 s. It
 now also requires that none is *pending*, which is what it claimed to check.
 
+Another was a flaw in a model. In seed 1,017,938 a router that had never registered forwarded a request, so
+the count for a fenced host omitted it. The real router loads no table before its first registration, and
+the model now does the same. The run shows that this rule is needed for the cap.
+
 The seeds are those of the commits at the time.
 
 ## Sensitivity

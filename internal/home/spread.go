@@ -39,7 +39,7 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 		isMachineTaken[machine] = true
 	}
 	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
-	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
+	s.assignSpread(names[:min(len(names), scaler.hostCount)])
 }
 
 // fillSpreads gives a newly collected holder to the spreads that lack hosts.
@@ -54,7 +54,7 @@ func (s *shard) fillSpreads(now time.Duration) {
 // assignSpread divides the spare slots among the selected hosts, and announces
 // those that are warm. A host that must first download the snapshot would
 // otherwise collect waiting requests until they filled the cap.
-func (s *service) assignSpread(selected []string, now time.Duration) {
+func (s *service) assignSpread(selected []string) {
 	scaler := s.ledger.scaler
 	scaler.selected = selected
 	for _, account := range s.ledger.accounts {

@@ -18,6 +18,8 @@ type member struct {
 	// view is the newest store state that the feed has delivered.
 	view             *storeState
 	feedStalledUntil time.Duration
+	// mustRegisterFirst delays the feed of a router without a saved table, as in router.followTable.
+	mustRegisterFirst bool
 	// controllerIndex advances after each renewal without a reply.
 	controllerIndex int
 	isAnswered      bool
@@ -89,6 +91,9 @@ func (m *member) renewLease() {
 }
 
 func (m *member) receiveFeed(view *storeState) {
+	if m.mustRegisterFirst && m.lease.Status().Incarnation == 0 {
+		return
+	}
 	if previous := m.view; view.revision > previous.revision && m.cluster.now >= m.feedStalledUntil {
 		m.view = view
 		m.handleView(previous)

@@ -72,7 +72,7 @@ func (c *cluster) findRouter(address string) *router {
 
 func (r *router) start() {
 	r.startMembership(membership.RoleRouter)
-	if r.savedView != nil {
+	if r.mustRegisterFirst = r.savedView == nil; !r.mustRegisterFirst {
 		r.view = r.savedView
 	}
 	r.witness = membership.NewWitness(r.cluster.timing, r.processID, r.readTime())
