@@ -1,13 +1,16 @@
 package fault
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/test/fault/testbed"
+	"cirrus.example/cirrus/test/harness"
 )
 
 func TestAllControllersDown(t *testing.T) {
@@ -31,24 +34,38 @@ func TestAllControllersDown(t *testing.T) {
 	t.Logf("figure: the restarted router served after %s", time.Unix(0, served[0].FirstByteTime).Sub(restart.End))
 }
 
-// Each controller fails in turn, so the leader is among them.
+// The two remaining witnesses must keep the two remaining hosts alive.
+func TestRouterAndHostFailWhileControllersAreDown(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, testbed.Options{})
+	outage := cluster.PowerOff(append([]*testbed.Machine{cluster.Routers[0], cluster.FindHome("busy-0")}, cluster.Controllers...)...)
+	time.Sleep(survivalPeriod)
+	repairFaults(cluster, outage)
+	records := cluster.RequirePromises()
+	// A client of the silent router notices its failure only at a later retransmission.
+	requireLiveStreams(t, selectRecords(records, func(r *history.Record) bool { return r.Router != cluster.Routers[0].Address }), outage)
+	requireRepeatedWakes(t, selectPeriod(records, outage.End.Add(-loadPeriod), outage.End))
+}
+
+// Each controller fails in turn, so the leader and the client's controller are among them.
 func TestOneControllerFails(t *testing.T) {
 	t.Parallel()
-	for name, inject := range map[string]injector{"pause": (*testbed.Cluster).Pause, "isolate": (*testbed.Cluster).Isolate} {
+	for name, inject := range map[string]injector{"pause": (*testbed.Cluster).Pause, "power-off": (*testbed.Cluster).PowerOff, "isolate": (*testbed.Cluster).Isolate} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, testbed.Options{})
 			for _, controller := range cluster.Controllers {
 				fault := inject(cluster, controller)
-				time.Sleep(selectSize(fencingPeriod, survivalPeriod))
+				ctx, cancel := context.WithTimeout(t.Context(), harness.WaitTimeout)
+				_, err := cluster.API.DeployDirectory(ctx, harness.BuildTestApp(t), &cirrusv1.DeployRequest{Service: "unloaded", Command: []string{"./testapp"}}, nil)
+				cancel()
+				require.NoError(t, err)
+				t.Logf("figure: a deploy took %s", time.Since(fault.Start))
+				time.Sleep(time.Until(fault.Start.Add(selectSize(fencingPeriod, survivalPeriod))))
 				fault.Repair()
 				cluster.WaitForRecovery()
 			}
-			var maxDuration time.Duration
-			for _, deploy := range selectRecords(cluster.RequirePromises(), isAcknowledgedDeploy) {
-				maxDuration = max(maxDuration, time.Duration(deploy.EndTime-deploy.StartTime))
-			}
-			t.Logf("figure: the slowest deploy took %s", maxDuration)
+			cluster.RequirePromises()
 		})
 	}
 }

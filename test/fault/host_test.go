@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/test/fault/observe"
@@ -109,32 +110,63 @@ func TestHostReachesOnlyRouters(t *testing.T) {
 	t.Logf("figure: %d requests above the cap refused; %d deploys acknowledged, the first after %s", len(excess), len(deploys), time.Unix(0, deploys[0].EndTime).Sub(partition.Start))
 }
 
-// A stream holds the only slot when its host fails. The app goes on running it
-// while the host is paused, so an early release of the slot would overlap with it.
 func TestCapOneAcrossRolloutsAndFailover(t *testing.T) {
 	t.Parallel()
 	for name, inject := range map[string]injector{"pause": (*testbed.Cluster).Pause, "drop-output": dropOutput} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			group := newGroup("exclusive", 1, "1", "1s")
-			cluster := startCluster(t, testbed.Options{RouterCount: 6, Workload: loadWorkload(t, group)})
-			home := cluster.FindHome("exclusive-0")
-			stopStream := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 1, 50))
-			waitForLeaseCount(t, cluster, "exclusive-0", 1)
-			requests := newPoissonTraffic(workload.KindRequest, group.Name, 50)
-			requests.AppDelayMillis = workload.Distribution{Median: 20, Sigma: 1, Max: 500}
-			stopTraffic := cluster.StartTraffic(cluster.Routers, requests, newPoissonTraffic(workload.KindDeploy, group.Name, 0.5))
-			time.Sleep(fencingPeriod) // so that the routers can report what they have open
-
-			fault := inject(cluster, home)
-			waitForNodeState(t, cluster, home, "dead")
-			time.Sleep(loadPeriod)
-			repairFaults(cluster, fault)
-			stopStream()
-			records := stopTraffic()
+			cluster := startCluster(t, newCapOneOptions(t))
+			records, fault := failHomeOfCapOne(t, cluster, inject, "dead")
 			cluster.RequirePromises()
 			require.NotEmpty(t, selectRecords(records, isAcknowledgedDeploy))
 			requireFailover(t, "exclusive-0", selectPeriod(records, fault.Start, fault.End), fault.Start)
 		})
 	}
+}
+
+func newCapOneGroup() workload.Group { return newGroup("exclusive", 1, "1", "1s") }
+
+func newCapOneOptions(t *testing.T) testbed.Options {
+	return testbed.Options{RouterCount: 6, Workload: loadWorkload(t, newCapOneGroup())}
+}
+
+// failHomeOfCapOne fails a host on which a stream holds the only slot. The app goes
+// on running the stream while the host is paused, so an early release would overlap with it.
+func failHomeOfCapOne(t *testing.T, cluster *testbed.Cluster, inject injector, finalState string) ([]*history.Record, *testbed.Fault) {
+	group, home := newCapOneGroup(), cluster.FindHome("exclusive-0")
+	stopStream := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 1, 50))
+	waitForLeaseCount(t, cluster, "exclusive-0", 1)
+	requests := newPoissonTraffic(workload.KindRequest, group.Name, 50)
+	requests.AppDelayMillis = workload.Distribution{Median: 20, Sigma: 1, Max: 500}
+	stopTraffic := cluster.StartTraffic(cluster.Routers, requests, newPoissonTraffic(workload.KindDeploy, group.Name, 0.5))
+	time.Sleep(fencingPeriod) // so that the routers can report what they have open
+
+	fault := inject(cluster, home)
+	waitForNodeState(t, cluster, home, finalState)
+	time.Sleep(loadPeriod)
+	repairFaults(cluster, fault)
+	stopStream()
+	return stopTraffic(), fault
+}
+
+// Homes and replicas move, but nothing fails, so the checker accepts no error and no refusal below a cap.
+func TestHostsDrainInTurn(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: loadSpreadWorkload(t)})
+	harness.WaitUntil(t, "spread-0 runs on more hosts than its replicas", func() bool {
+		status, _ := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "spread-0"})
+		return slices.ContainsFunc(status.GetInstances(), func(instance *cirrusv1.Instance) bool {
+			return !slices.Contains(status.GetReplicas(), instance.GetHost())
+		})
+	})
+	for range selectSize(1, 5) {
+		for _, host := range cluster.Hosts {
+			for _, cancels := range []bool{false, true} {
+				_, err := cluster.API.DrainNode(t.Context(), &cirrusv1.DrainNodeRequest{Name: host.Name, Cancel: cancels})
+				require.NoError(t, err)
+				time.Sleep(loadPeriod)
+			}
+		}
+	}
+	cluster.RequirePromises()
 }

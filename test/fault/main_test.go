@@ -50,6 +50,18 @@ func newGroup(name string, count int, maxConcurrency, idleTimeout string) worklo
 	return workload.Group{Name: name, Count: count, Images: count, Settings: map[string]string{"max-concurrency": maxConcurrency, "idle-timeout": idleTimeout}}
 }
 
+// loadSpreadWorkload adds a saturated service with enough instances to need hosts beyond its replicas.
+func loadSpreadWorkload(t *testing.T) *workload.Workload {
+	group := newGroup("spread", 1, "64", "1s")
+	group.Settings["instance-concurrency"] = "1"
+	streams := newPoissonTraffic(workload.KindEvents, group.Name, 25)
+	streams.MessageCount = workload.Distribution{Median: 10, Sigma: 1, Max: 200}
+	streams.MessageIntervalMillis = workload.Distribution{Median: 200, Max: 200}
+	description := loadWorkload(t, group)
+	description.Traffic = append(description.Traffic, streams, newPoissonTraffic(workload.KindDeploy, group.Name, 0.05))
+	return description
+}
+
 // newHeldStreams returns event streams that outlast any test.
 func newHeldStreams(group workload.Group, streamsPerService int, intervalMillis float64) workload.Traffic {
 	traffic := testbed.NewBurst("held-"+group.Name, workload.KindEvents, group, streamsPerService)

@@ -28,6 +28,7 @@ type defect struct {
 
 // buildWithDefects compiles cirrus from an overlay, so the checkout stays unchanged.
 func buildWithDefects(t *testing.T, defects []defect) string {
+	testbed.SkipUnlessIsolated(t)
 	directory, replacements := t.TempDir(), map[string]string{}
 	for _, defect := range defects {
 		pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(defect.signature) + `.*\{$`)
@@ -66,7 +67,6 @@ func killBusiestHome(_ *testing.T, cluster *testbed.Cluster) {
 
 func TestCheckerCatchesDefect(t *testing.T) {
 	t.Parallel()
-	testbed.SkipUnlessIsolated(t)
 	for name, mutation := range map[string]struct {
 		defects      []defect
 		runScenario  func(*testing.T, *testbed.Cluster)
@@ -108,4 +108,14 @@ func TestCheckerCatchesDefect(t *testing.T) {
 			require.Contains(t, cluster.Finish().ViolationCounts, mutation.expectedRule)
 		})
 	}
+}
+
+// The routers report no request on a fenced host, so its slot is released while the app still uses it.
+func TestCheckerCatchesOverAdmissionInFailover(t *testing.T) {
+	t.Parallel()
+	options := newCapOneOptions(t)
+	options.Executable = buildWithDefects(t, []defect{{"internal/router/dispatch", "func (g *Group) CountRequests(", "return nil, nil"}})
+	cluster := startCluster(t, options)
+	failHomeOfCapOne(t, cluster, (*testbed.Cluster).Pause, "fenced")
+	require.Contains(t, cluster.Finish().ViolationCounts, promise.OverAdmission)
 }

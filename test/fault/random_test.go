@@ -11,28 +11,39 @@ import (
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 
-const maxConcurrentFaults = 3
+const (
+	maxConcurrentFaults = 3
+	crashLoopLength     = 12
+)
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of the random fault schedules")
-	seedCount = flag.Uint64("seeds", 3, "number of random fault schedules")
+	seedCount = flag.Uint64("seeds", 2, "number of random fault schedules")
 )
 
-// A seed repeats the faults and the load, but not the timing of the processes.
 func TestRandomFaults(t *testing.T) {
+	runRandomSchedules(t, selectSize(4, 15), (*randomSchedule).runRound)
+}
+
+func TestRandomCrashesDuringRecovery(t *testing.T) {
+	runRandomSchedules(t, selectSize(1, 4), (*randomSchedule).runCrashLoop)
+}
+
+// A seed repeats the faults and the load, but not the timing of the processes.
+func runRandomSchedules(t *testing.T, roundCount int, runRound func(*randomSchedule)) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			description := loadWorkload(t)
+			description := loadSpreadWorkload(t)
 			description.Seed = seed
 			schedule := &randomSchedule{
-				cluster:      startCluster(t, testbed.Options{HostCount: 4, Workload: description, LosesUnsyncedWrites: true}),
+				cluster:      startCluster(t, testbed.Options{HostCount: 5, Workload: description, LosesUnsyncedWrites: true}),
 				random:       rand.New(rand.NewPCG(seed, 0)),
 				hasSavedDisk: map[*testbed.Machine]bool{},
 			}
-			for range selectSize(4, 15) {
-				schedule.runRound()
+			for range roundCount {
+				runRound(schedule)
 			}
 			schedule.cluster.RequirePromises()
 		})
@@ -81,6 +92,21 @@ func (s *randomSchedule) runRound() {
 	}
 	s.cluster.WaitForRecovery()
 	s.sleepUpTo(loadPeriod)
+}
+
+// runCrashLoop crashes machines again before they have recovered, while a controller with an empty disk tries to rejoin.
+func (s *randomSchedule) runCrashLoop() {
+	controller := shuffleCopy(s.random, s.cluster.Controllers)[0]
+	crash := s.cluster.Kill(controller)
+	controller.EraseDisk()
+	crash.Repair()
+	for range crashLoopLength {
+		s.sleepUpTo(2 * time.Second)
+		inject := []injector{(*testbed.Cluster).Kill, (*testbed.Cluster).PowerOff}[s.random.IntN(2)]
+		inject(s.cluster, shuffleCopy(s.random, s.cluster.Machines)[s.random.IntN(len(s.cluster.Machines)):]...).Repair()
+	}
+	s.cluster.WaitForRecovery()
+	time.Sleep(fencingPeriod)
 }
 
 func (s *randomSchedule) killAndChangeDisk(cluster *testbed.Cluster, machines ...*testbed.Machine) *testbed.Fault {

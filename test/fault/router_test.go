@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/test/fault/testbed"
 	"cirrus.example/cirrus/test/harness"
@@ -56,6 +57,22 @@ func TestRouterWithDelayedUpdates(t *testing.T) {
 	require.NotEmpty(t, selectRecords(records, func(r *history.Record) bool {
 		return r.Router == cluster.Routers[0].Address && slices.ContainsFunc(deploys, func(deploy *history.Record) bool { return deploy.AppVersion == r.AppVersion })
 	}), "the router reached no revision that was deployed during the delay")
+}
+
+// Every host that the router knows for busy-0 hands the service over to others.
+func TestRouterMissesTheMoveOfAllReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, testbed.Options{HostCount: 6})
+	status, err := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "busy-0"})
+	require.NoError(t, err)
+	delay := cluster.Partition(cluster.Routers[:1], cluster.Controllers)
+	for _, replica := range status.GetReplicas() {
+		_, err := cluster.API.DrainNode(t.Context(), &cirrusv1.DrainNodeRequest{Name: replica})
+		require.NoError(t, err)
+	}
+	time.Sleep(selectSize(20*time.Second, 3*time.Minute))
+	repairFaults(cluster, delay)
+	requireLiveStreams(t, cluster.RequirePromises(), delay)
 }
 
 func measureHosts(t *testing.T, cluster *testbed.Cluster) (descriptorCount, residentMegabytes int) {

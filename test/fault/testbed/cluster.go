@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,8 +59,9 @@ type Cluster struct {
 	stopLoad      func() []*history.Record
 	records       []*history.Record
 	// The End of a repaired fault is written by a goroutine of recoveries.
-	faults     []*promise.Fault
-	recoveries sync.WaitGroup
+	faults         []*promise.Fault
+	recoveries     sync.WaitGroup
+	lastRepairTime atomic.Pointer[time.Time]
 }
 
 // Start runs a cluster, deploys the workload's services and starts its traffic, which lasts until Finish.

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -13,7 +14,10 @@ import (
 	"cirrus.example/cirrus/internal/dev"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/fault/promise"
+	"cirrus.example/cirrus/test/harness"
 )
+
+const readinessAttemptTimeout = 3 * time.Second
 
 // Fault is a fault that has been injected.
 type Fault struct {
@@ -74,14 +78,29 @@ func (f *Fault) Repair() {
 	for _, machine := range f.machines {
 		nodes = append(nodes, machine.Node)
 	}
+	f.cluster.lastRepairTime.Store(new(time.Now()))
 	f.cluster.recoveries.Go(func() {
-		if err := dev.WaitUntilReady(t.Context(), nodes); err != nil && t.Context().Err() == nil {
-			t.Error(err)
-		}
+		f.cluster.waitUntilReady(nodes)
 		for _, entry := range f.entries {
 			entry.End = time.Now()
 		}
 	})
+}
+
+// waitUntilReady uses short attempts, because a later fault can leave one on a dead connection.
+func (c *Cluster) waitUntilReady(nodes []clusterfile.Node) {
+	for {
+		ctx, cancel := context.WithTimeout(c.t.Context(), readinessAttemptTimeout)
+		err := dev.WaitUntilReady(ctx, nodes)
+		cancel()
+		if err == nil || c.t.Context().Err() != nil {
+			return
+		}
+		if time.Since(*c.lastRepairTime.Load()) > harness.WaitTimeout {
+			c.t.Error(err)
+			return
+		}
+	}
 }
 
 // WaitForRecovery returns when the machines of all repaired faults are ready.
