@@ -32,10 +32,13 @@ func patchGo(space *memory.Space) error {
 	for address := range space.FindWords(hasIndexAndLength) {
 		state := address - chachaIndexOffset
 		counter := space.ReadInteger(state+chachaCounterOffset, 4)
-		if counter%4 != 0 || counter > 16 || !hasRandomSeed(space, state) {
+		if counter%4 != 0 || counter > 16 {
 			continue
 		}
 		isConsistent := isBufferFromSeed(space, state, counter)
+		if !isConsistent && !hasOnlyRandomWords(space, state) {
+			continue
+		}
 		if offset, found := findOffsetInThread(space, state); found {
 			candidates = memory.AppendResult(space, candidates, threadState{state, offset})
 			isStateOffset[offset] = isStateOffset[offset] || isConsistent
@@ -52,13 +55,14 @@ func patchGo(space *memory.Space) error {
 	return nil
 }
 
-// hasRandomSeed rejects pointers and small integers, whose top 16 bits are zero.
-func hasRandomSeed(space *memory.Space, state uint64) bool {
-	var bits uint64
-	for offset := uint64(chachaSeedOffset); offset < chachaIndexOffset; offset += memory.WordSize {
-		bits |= space.ReadWord(state + offset)
+// hasOnlyRandomWords rejects a state that contains a pointer or a small integer, whose top 16 bits are zero.
+func hasOnlyRandomWords(space *memory.Space, state uint64) bool {
+	for offset := uint64(0); offset < chachaIndexOffset; offset += memory.WordSize {
+		if space.ReadWord(state+offset)>>48 == 0 {
+			return false
+		}
 	}
-	return bits>>48 != 0
+	return true
 }
 
 func isBufferFromSeed(space *memory.Space, state, counter uint64) bool {
@@ -67,7 +71,12 @@ func isBufferFromSeed(space *memory.Space, state, counter uint64) bool {
 	for range counter * wordsPerBlock {
 		generator.Uint64()
 	}
-	return generator.Uint64() == space.ReadWord(state)
+	for offset := uint64(0); offset < chachaSeedOffset; offset += memory.WordSize {
+		if generator.Uint64() != space.ReadWord(state+offset) {
+			return false
+		}
+	}
+	return true
 }
 
 // findOffsetInThread returns the offset of state in the runtime.m that contains

@@ -1,5 +1,5 @@
 // Package hotspot finds the state of the JDK's random number generators in the heap
-// of a HotSpot JVM, version 17 or later.
+// of a HotSpot JVM, version 11 or later.
 package hotspot
 
 import (
@@ -35,9 +35,9 @@ func PatchGenerators(space *memory.Space) error {
 	h.patchDRBGs()
 	switch {
 	case m.missingMember != "":
-		return fmt.Errorf("this JVM does not describe %s; use HotSpot 17 to 25", m.missingMember)
+		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", m.missingMember)
 	case threadCount == 0:
-		return errors.New("no thread was found in the heap of the JVM; use HotSpot 17 to 25")
+		return errors.New("no thread was found in the heap of the JVM; use HotSpot 11 to 25")
 	}
 	return nil
 }

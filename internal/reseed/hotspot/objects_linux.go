@@ -61,7 +61,7 @@ func (h *heap) indexClasses() {
 
 func (m *machine) readEncoding(typeName, member string) encoding {
 	locatePart := func(part string) uint64 {
-		return m.getMember(typeName+"::"+part, typeName+"::"+member+"."+part)
+		return m.getMember(typeName+"::"+part, typeName+"::"+member+"."+part, "Universe::"+member+"."+part)
 	}
 	return encoding{size: 4, base: m.ReadWord(locatePart("_base")), shift: m.ReadInteger(locatePart("_shift"), 4)}
 }
@@ -139,6 +139,13 @@ func (h *heap) findInstances(classNames ...string) iter.Seq[uint64] {
 
 // listThreads returns the java.lang.Thread of each platform thread.
 func (h *heap) listThreads() (objects []uint64) {
+	if h.hasMember("Threads::_thread_list") { // Java 11 has a linked list, and no handles
+		for thread := h.readMember(0, "Threads::_thread_list"); thread != 0 && len(objects) < maxTableLength; {
+			objects = append(objects, h.readMember(thread, "JavaThread::_threadObj"))
+			thread = h.readMember(thread, "JavaThread::_next")
+		}
+		return objects
+	}
 	list := h.readMember(0, "ThreadsSMRSupport::_java_thread_list")
 	for index := range min(h.ReadInteger(list+h.getMember("ThreadsList::_length"), 4), maxTableLength) {
 		thread := h.ReadWord(h.readMember(list, "ThreadsList::_threads") + index*memory.WordSize)

@@ -57,10 +57,17 @@ func (h heap) patchIsolateGenerators() {
 			candidates = memory.AppendResult(h.Space, candidates, address)
 		}
 	}
-	for _, address := range candidates {
+	// In an Isolate, the pointer precedes that of the fuzzer's generator, which is null.
+	isReferenced := map[uint64]bool{}
+	for slot := range h.FindPointers(candidates) {
+		if h.ReadWord(slot+memory.WordSize) == 0 {
+			isReferenced[h.ReadWord(slot)] = true
+		}
+	}
+	for address := range isReferenced {
 		first := mixMurmur(h.ReadWord(address))
 		second, current := mixMurmur(^first), h.ReadWord(address+memory.WordSize)
-		for range min(maxStepCount, maxTotalStepCount/len(candidates)) {
+		for range min(maxStepCount, maxTotalStepCount/len(isReferenced)) {
 			if first == current {
 				h.RandomizeBytes(address+memory.WordSize, xorshiftStateSize)
 				break
