@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"cirrus.example/cirrus/internal/reseed/memory"
+	"cirrus.example/cirrus/internal/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/snapshot/procfs"
 )
 
@@ -25,8 +26,15 @@ func PatchGenerators(space *memory.Space) error {
 	}
 	m := newMachine(space, space.Areas[index].Start)
 	flags := m.readFlags()
-	if flags["UseZGC"] {
-		return errors.New("-XX:+UseZGC is not supported; use another garbage collector")
+	// Objects must not be moving. These collectors move them while the app runs.
+	for _, collector := range []string{"UseZGC", "UseShenandoahGC"} {
+		if flags[collector] {
+			return fmt.Errorf("-XX:+%s is not supported; use the G1, parallel or serial collector", collector)
+		}
+	}
+	activityOffset := m.getMember("CollectedHeap::_is_stw_gc_active", "CollectedHeap::_is_gc_active")
+	if m.ReadInteger(m.readMember(0, "Universe::_collectedHeap")+activityOffset, 1) == 1 {
+		return &checkpoint.TransientError{Cause: errors.New("the JVM does not stop collecting garbage")}
 	}
 	h := newHeap(m, flags)
 	h.patchSeeds()

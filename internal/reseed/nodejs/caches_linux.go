@@ -48,7 +48,7 @@ func (h heap) patchCaches() error {
 	}
 	for _, cache := range cacheByMarker {
 		if cache.isBuiltIn && !isPatched[cache] {
-			return fmt.Errorf("this version of Node is not supported: variable %s of its crypto module was not found", cache.position)
+			return fmt.Errorf("variable %s of node:crypto was not found", cache.position)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package nodejs
 
 import (
+	"errors"
 	"math/bits"
 
 	"cirrus.example/cirrus/internal/reseed/memory"
@@ -8,10 +9,11 @@ import (
 
 const xorshiftStateSize = 16
 
-// patchMathRandom reseeds Math.random in each native context, and returns their
-// count. A context has three consecutive slots: the number of unused values in its
+// patchMathRandom reseeds Math.random in each native context.
+// A context has three consecutive slots: the number of unused values in its
 // cache, a byte array with the generator's state, and the cache of 64 doubles.
-func (h heap) patchMathRandom() (contextCount int) {
+func (h heap) patchMathRandom() error {
+	contextCount := 0
 	const cacheLength, minSlotCount, maxSlotCount = 64, 200, 500
 	isSlotCount := func(word uint64) bool {
 		return isInteger(word) && word >= encodeInteger(minSlotCount) && word <= encodeInteger(maxSlotCount)
@@ -25,6 +27,9 @@ func (h heap) patchMathRandom() (contextCount int) {
 			slot := getContentAddress(context) + index*memory.WordSize
 			count, state, cache := h.ReadWord(slot), h.ReadWord(slot+memory.WordSize), h.ReadWord(slot+2*memory.WordSize)
 			if isInteger(count) && count <= encodeInteger(cacheLength) && h.readLength(state) == xorshiftStateSize && h.readLength(cache) == cacheLength {
+				if !h.isObject(state) {
+					return errors.New("the state of Math.random has moved")
+				}
 				h.PatchInteger(slot, memory.WordSize, encodeInteger(0))
 				h.RandomizeBytes(getContentAddress(state), xorshiftStateSize)
 				contextCount++
@@ -32,7 +37,10 @@ func (h heap) patchMathRandom() (contextCount int) {
 			}
 		}
 	}
-	return contextCount
+	if contextCount == 0 {
+		return errors.New("the state of Math.random was not found")
+	}
+	return nil
 }
 
 // isNativeContext reports whether object has a map of its own, which points back to it.

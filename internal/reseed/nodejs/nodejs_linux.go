@@ -7,10 +7,12 @@
 package nodejs
 
 import (
+	"cmp"
 	"encoding/binary"
-	"errors"
+	"fmt"
 
 	"cirrus.example/cirrus/internal/reseed/memory"
+	"cirrus.example/cirrus/internal/snapshot/checkpoint"
 )
 
 const (
@@ -31,11 +33,12 @@ func PatchGenerators(space *memory.Space) error {
 	if !h.isNode() {
 		return nil
 	}
-	if h.patchMathRandom() == 0 {
-		return errors.New("the heap layout of this version of Node is not supported")
+	if err := cmp.Or(h.patchMathRandom(), h.patchCaches()); err != nil {
+		// An object also cannot be found while the garbage collector moves it.
+		return &checkpoint.TransientError{Cause: fmt.Errorf("%w; use Node 18 to 26", err)}
 	}
 	h.patchIsolateGenerators()
-	return h.patchCaches()
+	return nil
 }
 
 func (h heap) isNode() bool {

@@ -112,7 +112,7 @@ func Save(ctx context.Context, options Options) error {
 	}
 	defer s.releaseResources()
 	for _, step := range []func() error{
-		s.openSandbox, s.stopTree, s.runCallbacks, s.saveScratchDirectories,
+		s.openSandbox, s.stopAndRunCallbacks, s.saveScratchDirectories,
 		s.saveDescriptors, s.saveProcesses, s.finishImage,
 	} {
 		if err := step(); ctx.Err() != nil {

@@ -77,5 +77,10 @@ public class Server {
             }
         });
         server.start();
+        // With this argument the JVM is compacting its heap at most moments.
+        while (List.of(arguments).contains("collect")) {
+            System.gc();
+            Thread.sleep(5);
+        }
     }
 }
