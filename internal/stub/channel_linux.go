@@ -58,6 +58,14 @@ func NewChannel() (channel *Channel, child *os.File, err error) {
 // Close closes the channel. A stub that is waiting for a command exits.
 func (c *Channel) Close() error { return c.file.Close() }
 
+// CloseRead decides the race between a timeout and a reply, and may be called
+// concurrently with Wait. Either the reply is already queued and Wait returns it,
+// or Wait returns ErrClosed and the program exits when it executes Reply.
+func (c *Channel) CloseRead() (err error) {
+	controlErr := c.socket.Control(func(socket uintptr) { err = unix.Shutdown(int(socket), unix.SHUT_RD) })
+	return errors.Join(controlErr, err)
+}
+
 // Run executes program, which it does not modify, with copies of descriptors as
 // Received(0), Received(1) and so on. It returns the descriptors that the
 // program passed to Return. A failed instruction yields a *StepError.

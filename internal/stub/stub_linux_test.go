@@ -94,6 +94,25 @@ func TestRunHonorsCancellation(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
+func TestProgramPassesReplyOnlyIfWaitSeesIt(t *testing.T) {
+	for index := range 100 {
+		channel, command := startStub(t)
+		program := NewProgram()
+		program.Reply()
+		program.Call("exit", unix.SYS_EXIT_GROUP, 0)
+		if index == 0 {
+			require.NoError(t, channel.CloseRead())
+		}
+		require.NoError(t, channel.Start(program))
+		go func() { _ = channel.CloseRead() }()
+		_, err := channel.Wait(t.Context())
+		require.Equal(t, err == nil, command.Wait() == nil, "Wait returned %v", err)
+		if index == 0 {
+			require.ErrorIs(t, err, ErrClosed)
+		}
+	}
+}
+
 func TestReapUntilPropagatesTheExitStatus(t *testing.T) {
 	for script, expected := range map[string]int{
 		"exit 7":                          7,
