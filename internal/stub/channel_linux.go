@@ -124,7 +124,11 @@ func (c *Channel) Wait(ctx context.Context) (descriptors []int, err error) {
 	defer stop()
 	c.output = nil
 	for replied := false; !replied && err == nil; {
-		replied, err = c.receiveMessage(&descriptors)
+		if replied, err = c.receiveMessage(&descriptors); errors.Is(err, ErrClosed) {
+			// The kernel checks the queue before the shutdown flag, so a message
+			// may have arrived between the two.
+			replied, err = c.receiveMessage(&descriptors)
+		}
 	}
 	if err == nil {
 		return descriptors, nil
