@@ -78,6 +78,10 @@ type Instance interface {
 	// and the app has read no byte from any connection.
 	Restored() <-chan struct{}
 
+	// AbortRestore fails the restore unless the app already runs, in which case
+	// it has no effect, even if Restored is not closed yet. It does not block.
+	AbortRestore()
+
 	// Exited is closed when every process of the instance has ended.
 	Exited() <-chan struct{}
 

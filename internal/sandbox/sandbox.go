@@ -140,12 +140,18 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 }
 
 // WaitRestored returns when the app runs, or with the step of the restore that failed.
-// After an error, no code of the app has run: at timeout it kills the sandbox
-// and keeps reading, because a success reply may already be on its way.
+// After an error, no code of the app has run. It calls AbortRestore at timeout.
 func (s *Sandbox) WaitRestored(timeout time.Duration) error {
-	defer time.AfterFunc(timeout, func() { s.SendSignal(unix.SIGKILL) }).Stop()
+	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
 	return s.target.Wait(context.Background())
+}
+
+// AbortRestore fails a restore that has not yet succeeded. Unlike a kill, it
+// cannot hit an app that is already serving: a success reply that was written
+// stays readable, and a later one fails before the app is released.
+func (s *Sandbox) AbortRestore() {
+	_ = s.channel.CloseRead() // fails only after WaitRestored has returned
 }
 
 // Output returns the read end of the app's stdout and stderr. Release closes it.

@@ -92,6 +92,9 @@ func (i *instance) Connect() (int, error) {
 // Restored implements driver.Instance.
 func (i *instance) Restored() <-chan struct{} { return i.restored }
 
+// AbortRestore implements driver.Instance.
+func (i *instance) AbortRestore() { i.sandbox.AbortRestore() }
+
 // Exited implements driver.Instance.
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 

@@ -34,6 +34,22 @@ func TestRestoreResumesWithoutBooting(t *testing.T) {
 	require.ErrorIs(t, err, driver.ErrInstanceExited)
 }
 
+func TestAbortedRestoreServesOrRunsNothing(t *testing.T) {
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{})
+	for index := range 60 {
+		restored := restoreSnapshot(t, d, spec)
+		time.AfterFunc(time.Duration(index)*100*time.Microsecond, restored.AbortRestore)
+		if _, err := fetchBody(restored, "/hook", ""); err != nil {
+			require.ErrorIs(t, waitForExit(t, restored), driver.ErrRestoreFailed)
+			continue
+		}
+		restored.AbortRestore()
+		require.Equal(t, "1", callApp(t, restored, "/hook-count", ""))
+		restored.Stop(0)
+	}
+}
+
 func TestStopKillsAfterGracePeriod(t *testing.T) {
 	d := startDriver(t, Config{})
 	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Environment: []string{"IGNORE_SIGTERM=1"}}))
