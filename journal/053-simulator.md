@@ -22,6 +22,7 @@ it has been shown to catch bugs.
 | --- | --- | --- |
 | A delayed first registration of an exited process took the name from its running successor, which kept admitting | Seed 152; 66 of the first 40,000 schedules. Membership's own random test found it at the same time | Two-step registration (journal 061) |
 | A holder that had been removed, and whose feed was stalled, answered 404 for a service deployed later | Seed 111,647; 1 of 150,000 | Only the home reports that something does not exist. A home cannot be removed before it steps down or loses its lease |
+| A heartbeat that had waited in a paused controller was taken as proof that a paused host had closed the sessions of a restarted router, which freed a slot still in use | Seed 1,106,898, **after** a million clean schedules | The shortcut is removed: an arrival time says nothing about the send time. A restarted router now reports after 46 s, not 11 s. A nonce echoed by the host would win that back, at the cost of a protocol field |
 | A request aborted just after its host was paused vanished from the router's count while the app still ran it | Writing the router's model and comparing it with the real one | The router counts a reset request until the host confirms the reset |
 | Requests that waited for a new holder's download filled the cap | A real run, then a script | Journal 052 |
 

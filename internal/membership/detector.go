@@ -59,9 +59,7 @@ type trackedNode struct {
 	Record
 	// observedAt is when the Detector first saw this revision of the record.
 	observedAt time.Time
-	// heardAt is the time of the last heartbeat of the process in Record, or zero.
-	heardAt time.Time
-	// silentSince is heardAt, or a later time before which heartbeats may have been missed.
+	// silentSince is the time of the last heartbeat, or a later time before which heartbeats may have been missed.
 	silentSince    time.Time
 	witnessVersion int64
 	// witnessHeardAt is the latest time at which a witness may have answered the
@@ -87,7 +85,7 @@ func (d *Detector) ObserveNode(record Record, now time.Time) {
 		node = d.trackNode(record)
 	}
 	if node.ProcessID != record.ProcessID {
-		node.heardAt, node.witnessVersion = time.Time{}, 0
+		node.witnessVersion = 0
 	}
 	if node.State != record.State || node.Incarnation != record.Incarnation {
 		node.silentSince = now
@@ -131,7 +129,6 @@ func (d *Detector) ObserveWitnesses(record WitnessRecord) {
 func (d *Detector) ObserveHeartbeat(heartbeat Heartbeat, heardAt time.Time) {
 	// A process that waits for the name must not keep its predecessor Active.
 	if node := d.nodesByName[heartbeat.Name]; node != nil && node.ProcessID == heartbeat.ProcessID {
-		node.heardAt = maxTime(node.heardAt, heardAt)
 		node.silentSince = maxTime(node.silentSince, heardAt)
 		node.witnessVersion = max(node.witnessVersion, heartbeat.WitnessVersion)
 	}

@@ -105,7 +105,7 @@ func (d *Detector) ApplyInspection(inspection Inspection, reply InspectReply, no
 		}
 		evidence.withheld[router] = evidence.withheld[router].merge(computeInterval(report.WithheldFor))
 		evidence.silent[router] = evidence.silent[router].merge(computeInterval(report.SilentFor))
-		if query.CountRequests && d.isReportComplete(host, router.Name, reply, now) {
+		if query.CountRequests && d.isReportComplete(router.Name, reply) {
 			evidence.openRequests[router.Name] = report.OpenRequests
 		}
 	}
@@ -139,8 +139,9 @@ func (d *Detector) hasCommonInterval(host *trackedNode, intervals map[Endpoint]i
 }
 
 // isReportComplete reports whether no request of an earlier process of the
-// router can still be open on host, so that reply covers them all.
-func (d *Detector) isReportComplete(host *trackedNode, routerName string, reply InspectReply, now time.Time) bool {
+// router can still be open on any host, so that reply covers them all. A host's
+// heartbeat cannot shorten the wait: it may have been delayed since before the restart.
+func (d *Detector) isReportComplete(routerName string, reply InspectReply) bool {
 	router := d.nodesByName[routerName]
 	if router == nil || router.PredecessorMayRun {
 		return false
@@ -148,8 +149,7 @@ func (d *Detector) isReportComplete(host *trackedNode, routerName string, reply 
 	if !router.Restarted && router.ProcessID == reply.ProcessID {
 		return true
 	}
-	routerStart := now.Add(-subtractDrift(reply.Uptime))
-	return host.heardAt.Sub(routerStart) >= addDrift(d.timing.SessionTimeout) || reply.Uptime >= d.timing.lostRequestLifetime()
+	return reply.Uptime >= d.timing.lostRequestLifetime()
 }
 
 // sumOpenRequests returns the bound on the open requests of a Fenced host that

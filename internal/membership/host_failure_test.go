@@ -87,8 +87,8 @@ func TestLostRequestStaysChargedUntilTheHostIsDead(t *testing.T) {
 	c.waitForState(host, Dead, 35*time.Second)
 }
 
-func TestRestartedRouterReportsOnlyIfTheHostOutlivedItsOldSessions(t *testing.T) {
-	for uptime, expected := range map[time.Duration]bool{time.Second: false, 20 * time.Second: true} {
+func TestRestartedRouterReportsOnlyAfterItsOldRequestsHaveEnded(t *testing.T) {
+	for uptime, expected := range map[time.Duration]bool{time.Second: false, 20 * time.Second: false, 45 * time.Second: true} {
 		c := newTestCluster(t, 1, 3, 3)
 		host := c.hosts[0]
 		host.requests = []*testRequest{{router: c.routers[0]}}

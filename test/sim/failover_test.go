@@ -152,3 +152,15 @@ func TestStaleRouterAndStaleHostServeCurrentRevision(t *testing.T) {
 	s.deployAndWait(newSettings(8))
 	require.EqualValues(t, 2, s.sendRequest().revision)
 }
+
+func TestDelayedHeartbeatDoesNotFreeRequestsOfRestartedRouter(t *testing.T) {
+	s := startScript(t, newSettings(1))
+	require.Len(t, s.openStreams(1), 1)
+	heartbeat := s.home.lease.BuildRenewRequest().BuildHeartbeat()
+	s.home.pausedUntil = s.now + 50*time.Second
+	s.routers[0].crash()
+	s.routers[0].start()
+	s.runFor(20 * time.Second)
+	s.controllers[0].detector.ObserveHeartbeat(heartbeat, s.controllers[0].readTime())
+	require.Greater(t, s.measureOutage(), 5*time.Second, "the app has the request until the survival timer kills it")
+}
