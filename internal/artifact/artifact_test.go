@@ -104,7 +104,8 @@ func TestDirectoryAndTarRoundTrip(t *testing.T) {
 	require.Equal(t, source.Digest, digest)
 	for _, store := range []*memoryStore{uploaded, imported} {
 		output := filepath.Join(t.TempDir(), "app")
-		require.NoError(t, Extract(t.Context(), store.fetchBlob, digest, output))
+		_, err := Extract(t.Context(), store.fetchBlob, digest, output, "")
+		require.NoError(t, err)
 		require.Equal(t, expected, describeTree(t, output))
 	}
 }
@@ -185,9 +186,17 @@ func BenchmarkTwentyThousandFiles(b *testing.B) {
 		}
 		b.ReportMetric(float64(len(source.Manifest.Blobs)), "blobs")
 	})
-	b.Run("extract", func(b *testing.B) {
-		for b.Loop() {
-			require.NoError(b, Extract(b.Context(), store.fetchBlob, source.Digest, b.TempDir()))
-		}
-	})
+	extractSource := func(b *testing.B, baseDirectory string) string {
+		output := b.TempDir()
+		_, err := Extract(b.Context(), store.fetchBlob, source.Digest, output, baseDirectory)
+		require.NoError(b, err)
+		return output
+	}
+	for name, baseDirectory := range map[string]string{"extract": "", "link": extractSource(b, "")} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				extractSource(b, baseDirectory)
+			}
+		})
+	}
 }

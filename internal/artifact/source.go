@@ -2,11 +2,14 @@ package artifact
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -18,6 +21,7 @@ const (
 	// minimumFileWeight bounds the expected number of files in a blob, so that
 	// extraction of many tiny files is still parallel.
 	minimumFileWeight = 4 << 10
+	readBufferSize    = 64 << 10
 )
 
 // ExcludeFunc reports whether to omit an entry, given its relative slash-separated path.
@@ -43,9 +47,8 @@ func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, 
 	}
 	manifest := &Manifest{Version: manifestVersion, Entries: entries, Blobs: planBlobs(entries)}
 	source := &Source{Manifest: manifest, directory: directory, segments: manifest.listSegments()}
-	err = forEachIndex(ctx, len(manifest.Blobs), func(_ context.Context, index int) error {
-		content, err := source.readBlob(index)
-		manifest.Blobs[index].Digest = ComputeDigest(content)
+	err = forEachIndex(ctx, len(manifest.Blobs), func(_ context.Context, index int) (err error) {
+		manifest.Blobs[index].Digest, err = hashSegments(directory, source.segments[index])
 		return err
 	})
 	if err == nil {
@@ -142,29 +145,53 @@ func hasBoundaryAfter(entry Entry) bool {
 }
 
 func (s *Source) readBlob(index int) ([]byte, error) {
-	content := make([]byte, s.Manifest.Blobs[index].Size)
-	remaining := content
-	for _, part := range s.segments[index] {
-		file, err := os.Open(filepath.Join(s.directory, filepath.FromSlash(part.entry.Path)))
+	content := make([]byte, 0, s.Manifest.Blobs[index].Size)
+	err := readSegments(s.directory, s.segments[index], func(data []byte) { content = append(content, data...) })
+	return content, err
+}
+
+// hashSegments is ComputeDigest for a blob whose files are in directory.
+func hashSegments(directory string, parts []segment) (string, error) {
+	hash := sha256.New()
+	err := readSegments(directory, parts, func(data []byte) { hash.Write(data) })
+	return hex.EncodeToString(hash.Sum(nil)), err
+}
+
+func readSegments(directory string, parts []segment, consume func(data []byte)) error {
+	buffer := make([]byte, readBufferSize)
+	for _, part := range parts {
+		file, err := os.Open(filepath.Join(directory, filepath.FromSlash(part.entry.Path)))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		_, err = file.ReadAt(remaining[:part.length], part.offset)
+		for offset := int64(0); offset < part.length && err == nil; offset += readBufferSize {
+			data := buffer[:min(readBufferSize, part.length-offset)]
+			_, err = file.ReadAt(data, part.offset+offset)
+			consume(data)
+		}
 		file.Close()
 		if err != nil {
-			return nil, fmt.Errorf("read %s, which had %d bytes when it was listed: %w", part.entry.Path, part.entry.Size, err)
+			return fmt.Errorf("read %s, which had %d bytes when it was listed: %w", part.entry.Path, part.entry.Size, err)
 		}
-		remaining = remaining[part.length:]
 	}
-	return content, nil
+	return nil
 }
 
 // forEachIndex calls visit for 0 to count-1 with bounded parallelism, and stops at the first error.
 func forEachIndex(ctx context.Context, count int, visit func(ctx context.Context, index int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(parallelism)
-	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return visit(groupContext, index) })
+	var startedCount atomic.Int64
+	for range min(count, parallelism) {
+		group.Go(func() (err error) {
+			for err == nil && groupContext.Err() == nil {
+				index := int(startedCount.Add(1)) - 1
+				if index >= count {
+					break
+				}
+				err = visit(groupContext, index)
+			}
+			return err
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -173,7 +173,7 @@ func (c *Client) GetDataKey(ctx context.Context) (*seal.Key, error) {
 }
 
 // FetchArtifact downloads an artifact into directory; see artifact.Extract.
-func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory string) error {
+func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory, baseDirectory string) (writtenPaths []string, err error) {
 	fetchBlob := func(ctx context.Context, blobDigest string) (content []byte, err error) {
 		err = c.callWithTimeout(ctx, blobTimeout, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
 			response, err := controller.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: project, Digest: blobDigest}))
@@ -184,7 +184,7 @@ func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory s
 		})
 		return content, err
 	}
-	return artifact.Extract(ctx, fetchBlob, digest, directory)
+	return artifact.Extract(ctx, fetchBlob, digest, directory, baseDirectory)
 }
 
 // RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.

@@ -155,7 +155,8 @@ func (c *testCluster) getService(service string) *cirrusv1.GetServiceResponse {
 // fetchApp downloads the service's artifact as a host does, and returns the content of its file.
 func (c *testCluster) fetchApp(service string) string {
 	directory := c.t.TempDir()
-	require.NoError(c.t, c.hosts[0].Client.FetchArtifact(c.t.Context(), "default", c.getService(service).Revision.ArtifactDigest, directory))
+	_, err := c.hosts[0].Client.FetchArtifact(c.t.Context(), "default", c.getService(service).Revision.ArtifactDigest, directory, "")
+	require.NoError(c.t, err)
 	content, err := os.ReadFile(filepath.Join(directory, "app"))
 	require.NoError(c.t, err)
 	return string(content)

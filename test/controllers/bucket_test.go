@@ -91,7 +91,8 @@ func TestBucketStoresAndCollectsArtifacts(t *testing.T) {
 	source, err := artifact.Scan(t.Context(), directory, nil)
 	require.NoError(t, err)
 	output := t.TempDir()
-	require.NoError(t, host.Client.FetchArtifact(t.Context(), "default", source.Digest, output))
+	_, err = host.Client.FetchArtifact(t.Context(), "default", source.Digest, output, "")
+	require.NoError(t, err)
 	require.Equal(t, "kept", readFile(t, filepath.Join(output, "app")))
 	require.Len(t, readFile(t, filepath.Join(output, "library")), len(library))
 }

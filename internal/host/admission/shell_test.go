@@ -36,7 +36,9 @@ var testOwner = &forwarder.Owner{SessionID: 1, Router: session.Hello{Name: "rout
 
 type fakeControllers struct{}
 
-func (fakeControllers) FetchArtifact(context.Context, string, string, string) error { return nil }
+func (fakeControllers) FetchArtifact(context.Context, string, string, string, string) ([]string, error) {
+	return nil, nil
+}
 
 func (fakeControllers) GetBootSpec(context.Context, string, uint64) (*hostv1.BootSpec, error) {
 	return &hostv1.BootSpec{}, nil

@@ -76,6 +76,19 @@ func (h Handle) Touch() error {
 	return os.Chtimes(h.Path, time.Time{}, time.Now())
 }
 
+// Find returns the directory of key if it exists. It waits for no fill.
+func (c *Cache) Find(key string) (_ Handle, isFound bool) {
+	handle, err := c.newHandle(key)
+	if err != nil {
+		return Handle{}, false
+	}
+	if _, err := os.Stat(handle.Path); err != nil {
+		handle.Release()
+		return Handle{}, false
+	}
+	return handle, true
+}
+
 // GetOrFill returns the directory of key. If it is missing, fill writes and
 // fsyncs its contents in an empty directory. Concurrent callers share one fill
 // and its error. The end of ctx ends only this caller's wait.

@@ -1,16 +1,17 @@
 package provision
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/dircache"
 	"cirrus.example/cirrus/internal/naming"
 )
@@ -33,30 +34,44 @@ func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dir
 	return p.config.Artifacts.GetOrFill(ctx, formatArtifactKey(request.ServiceKey, request.ArtifactDigest), func(directory string) error {
 		defer p.mayHaveGarbage.Store(true)
 		project, _ := naming.SplitKey(request.ServiceKey)
-		err := p.config.Controllers.FetchArtifact(p.ctx, project, request.ArtifactDigest, directory)
+		base, hasBase := p.findBaseArtifact(request.ServiceKey)
+		if hasBase {
+			defer base.Release()
+		}
+		writtenPaths, err := p.config.Controllers.FetchArtifact(p.ctx, project, request.ArtifactDigest, directory, base.Path)
 		if err == nil {
-			err = syncTree(directory)
+			err = syncTree(directory, writtenPaths)
 		}
 		return p.explainDiskFull(err)
 	})
 }
 
-// syncTree makes a tree durable. Without it, a power loss could leave an
-// artifact that has its final name and truncated files.
-func syncTree(directory string) error {
-	var paths []string
-	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type() != fs.ModeSymlink {
-			paths = append(paths, path)
-		}
-		if len(paths) > maxFsyncFileCount {
-			return fs.SkipAll
-		}
-		return err
-	})
+// PrefetchArtifact stores the artifact of a deploy whose snapshot another host is building.
+func (p *Provisioner) PrefetchArtifact(ctx context.Context, serviceKey, digest string) error {
+	artifact, err := p.acquireArtifact(ctx, Request{ServiceKey: serviceKey, ArtifactDigest: digest})
 	if err != nil {
 		return err
 	}
+	defer artifact.Release()
+	return artifact.Touch() // No record refers to it until the deploy commits.
+}
+
+// findBaseArtifact returns the newest artifact of the service that is on this host.
+func (p *Provisioner) findBaseArtifact(serviceKey string) (base dircache.Handle, isFound bool) {
+	revisions, _ := p.config.Catalog.FindService(serviceKey)
+	revisions = slices.SortedFunc(slices.Values(revisions), func(a, b catalog.Revision) int { return cmp.Compare(b.Number, a.Number) })
+	for _, revision := range revisions {
+		if base, isFound = p.config.Artifacts.Find(formatArtifactKey(serviceKey, revision.Settings.Value().ArtifactDigest)); isFound {
+			break
+		}
+	}
+	return base, isFound
+}
+
+// syncTree makes a tree durable. Without it, a power loss could leave an
+// artifact that has its final name and truncated files. paths omits the hard
+// links, whose content became durable with the base artifact.
+func syncTree(directory string, paths []string) error {
 	if len(paths) > maxFsyncFileCount {
 		return syncPath(directory, unix.Syncfs)
 	}

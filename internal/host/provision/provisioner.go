@@ -36,7 +36,7 @@ const minBuildSlotCount = 8
 
 // Controllers is the part of clusterclient.Client that provisioning uses.
 type Controllers interface {
-	FetchArtifact(ctx context.Context, project, digest, directory string) error
+	FetchArtifact(ctx context.Context, project, digest, directory, baseDirectory string) (writtenPaths []string, err error)
 	GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*hostv1.BootSpec, error)
 }
 

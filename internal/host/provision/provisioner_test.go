@@ -41,6 +41,7 @@ type testCluster struct {
 	dataKey            *seal.Key
 	nodes              map[string]*clusterv1.NodeRecord
 	areControllersDown atomic.Bool
+	baseDirectories    sync.Map // by artifact key
 }
 
 func newTestCluster(t *testing.T) *testCluster {
@@ -56,8 +57,9 @@ func (c *testCluster) checkAvailable() error {
 	return nil
 }
 
-func (c *testCluster) FetchArtifact(_ context.Context, _, _, directory string) error {
-	return errors.Join(c.checkAvailable(), os.WriteFile(filepath.Join(directory, "app"), nil, 0o644))
+func (c *testCluster) FetchArtifact(_ context.Context, project, digest, directory, baseDirectory string) ([]string, error) {
+	c.baseDirectories.Store(project+"."+digest, baseDirectory)
+	return []string{filepath.Join(directory, "app")}, errors.Join(c.checkAvailable(), os.WriteFile(filepath.Join(directory, "app"), nil, 0o644))
 }
 
 func (c *testCluster) GetBootSpec(context.Context, string, uint64) (*hostv1.BootSpec, error) {
@@ -100,6 +102,17 @@ func acquireAndRelease(t *testing.T, p *Provisioner) Files {
 		files.Release()
 	}
 	return files
+}
+
+func TestBaseOfAnArtifactIsAnEarlierOneOfTheSameService(t *testing.T) {
+	cluster := newTestCluster(t)
+	provisioner := cluster.addHost("a", &fakedriver.Driver{})
+	previous := acquireAndRelease(t, provisioner).Artifact.Path
+	for serviceKey, expected := range map[string]string{"web": previous, "web.other": ""} {
+		require.NoError(t, provisioner.PrefetchArtifact(t.Context(), serviceKey, "a8"))
+		baseDirectory, _ := cluster.baseDirectories.Load(formatArtifactKey(serviceKey, "a8"))
+		require.Equal(t, expected, baseDirectory)
+	}
 }
 
 func TestConcurrentRequestsShareOneBuild(t *testing.T) {
