@@ -39,6 +39,10 @@ func (s *controlService) ReplicateSnapshot(ctx context.Context, request *connect
 	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), provision.OmitAppOutput(err)
 }
 
+func (s *controlService) PrefetchArtifact(ctx context.Context, request *connect.Request[hostv1.PrefetchArtifactRequest]) (*connect.Response[hostv1.PrefetchArtifactResponse], error) {
+	return connect.NewResponse(&hostv1.PrefetchArtifactResponse{}), s.provisioner.PrefetchArtifact(ctx, request.Msg.ServiceKey, request.Msg.ArtifactDigest)
+}
+
 type snapshotRequest interface {
 	GetServiceKey() string
 	GetRevision() uint64

@@ -516,6 +516,94 @@ func (*ReplicateSnapshotResponse) Descriptor() ([]byte, []int) {
 	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
+type PrefetchArtifactRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey     string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	ArtifactDigest string                 `protobuf:"bytes,2,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PrefetchArtifactRequest) Reset() {
+	*x = PrefetchArtifactRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefetchArtifactRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefetchArtifactRequest) ProtoMessage() {}
+
+func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefetchArtifactRequest.ProtoReflect.Descriptor instead.
+func (*PrefetchArtifactRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PrefetchArtifactRequest) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *PrefetchArtifactRequest) GetArtifactDigest() string {
+	if x != nil {
+		return x.ArtifactDigest
+	}
+	return ""
+}
+
+type PrefetchArtifactResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrefetchArtifactResponse) Reset() {
+	*x = PrefetchArtifactResponse{}
+	mi := &file_host_v1_host_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrefetchArtifactResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrefetchArtifactResponse) ProtoMessage() {}
+
+func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrefetchArtifactResponse.ProtoReflect.Descriptor instead.
+func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+}
+
 type ApplyRecordRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A serialized cirrus.cluster.v1.ServiceRecord, which may be a tombstone.
@@ -526,7 +614,7 @@ type ApplyRecordRequest struct {
 
 func (x *ApplyRecordRequest) Reset() {
 	*x = ApplyRecordRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +626,7 @@ func (x *ApplyRecordRequest) String() string {
 func (*ApplyRecordRequest) ProtoMessage() {}
 
 func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +639,7 @@ func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecordRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ApplyRecordRequest) GetRecord() []byte {
@@ -569,7 +657,7 @@ type ApplyRecordResponse struct {
 
 func (x *ApplyRecordResponse) Reset() {
 	*x = ApplyRecordResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +669,7 @@ func (x *ApplyRecordResponse) String() string {
 func (*ApplyRecordResponse) ProtoMessage() {}
 
 func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +682,7 @@ func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordResponse.ProtoReflect.Descriptor instead.
 func (*ApplyRecordResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 type ListLeasesRequest struct {
@@ -608,7 +696,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +708,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +721,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListLeasesRequest) GetServiceKey() string {
@@ -660,7 +748,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +760,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +773,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -718,7 +806,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +818,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +831,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -798,7 +886,7 @@ type ListInstancesRequest struct {
 
 func (x *ListInstancesRequest) Reset() {
 	*x = ListInstancesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +898,7 @@ func (x *ListInstancesRequest) String() string {
 func (*ListInstancesRequest) ProtoMessage() {}
 
 func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +911,7 @@ func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesRequest.ProtoReflect.Descriptor instead.
 func (*ListInstancesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListInstancesRequest) GetServiceKeys() []string {
@@ -842,7 +930,7 @@ type ListInstancesResponse struct {
 
 func (x *ListInstancesResponse) Reset() {
 	*x = ListInstancesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +942,7 @@ func (x *ListInstancesResponse) String() string {
 func (*ListInstancesResponse) ProtoMessage() {}
 
 func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +955,7 @@ func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesResponse.ProtoReflect.Descriptor instead.
 func (*ListInstancesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListInstancesResponse) GetInstances() []*Instance {
@@ -892,7 +980,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +992,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1005,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Instance) GetId() string {
@@ -977,7 +1065,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1077,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1090,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1044,7 +1132,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1144,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1157,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1100,7 +1188,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1200,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1213,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1166,7 +1254,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1266,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1279,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeliverRequest) GetBatch() []byte {
@@ -1209,7 +1297,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1309,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1322,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 type FetchSnapshotRequest struct {
@@ -1247,7 +1335,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1347,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1360,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1298,7 +1386,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1398,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1411,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1382,7 +1470,12 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x04spec\x18\x03 \x01(\v2\x18.cirrus.host.v1.BootSpecR\x04spec\x12.\n" +
 	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\x1b\n" +
-	"\x19ReplicateSnapshotResponse\",\n" +
+	"\x19ReplicateSnapshotResponse\"c\n" +
+	"\x17PrefetchArtifactRequest\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\tR\n" +
+	"serviceKey\x12'\n" +
+	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\"\x1a\n" +
+	"\x18PrefetchArtifactResponse\",\n" +
 	"\x12ApplyRecordRequest\x12\x16\n" +
 	"\x06record\x18\x01 \x01(\fR\x06record\"\x15\n" +
 	"\x13ApplyRecordResponse\"J\n" +
@@ -1439,10 +1532,11 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\"+\n" +
 	"\x15FetchSnapshotResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x04\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\x98\x05\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
-	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12V\n" +
+	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12e\n" +
+	"\x10PrefetchArtifact\x12'.cirrus.host.v1.PrefetchArtifactRequest\x1a(.cirrus.host.v1.PrefetchArtifactResponse\x12V\n" +
 	"\vApplyRecord\x12\".cirrus.host.v1.ApplyRecordRequest\x1a#.cirrus.host.v1.ApplyRecordResponse\x12S\n" +
 	"\n" +
 	"ListLeases\x12!.cirrus.host.v1.ListLeasesRequest\x1a\".cirrus.host.v1.ListLeasesResponse\x12\\\n" +
@@ -1464,7 +1558,7 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*Peer)(nil),                      // 1: cirrus.host.v1.Peer
@@ -1473,61 +1567,65 @@ var file_host_v1_host_proto_goTypes = []any{
 	(*BuildFailure)(nil),              // 4: cirrus.host.v1.BuildFailure
 	(*ReplicateSnapshotRequest)(nil),  // 5: cirrus.host.v1.ReplicateSnapshotRequest
 	(*ReplicateSnapshotResponse)(nil), // 6: cirrus.host.v1.ReplicateSnapshotResponse
-	(*ApplyRecordRequest)(nil),        // 7: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),       // 8: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),         // 9: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 10: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                     // 11: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),      // 12: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),     // 13: cirrus.host.v1.ListInstancesResponse
-	(*Instance)(nil),                  // 14: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 15: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 16: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 17: cirrus.host.v1.LogEntry
-	(*DeliverRequest)(nil),            // 18: cirrus.host.v1.DeliverRequest
-	(*DeliverResponse)(nil),           // 19: cirrus.host.v1.DeliverResponse
-	(*FetchSnapshotRequest)(nil),      // 20: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 21: cirrus.host.v1.FetchSnapshotResponse
-	nil,                               // 22: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 23: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 24: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 25: google.protobuf.Timestamp
+	(*PrefetchArtifactRequest)(nil),   // 7: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),  // 8: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),        // 9: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),       // 10: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),         // 11: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 12: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                     // 13: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),      // 14: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),     // 15: cirrus.host.v1.ListInstancesResponse
+	(*Instance)(nil),                  // 16: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 17: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 18: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 19: cirrus.host.v1.LogEntry
+	(*DeliverRequest)(nil),            // 20: cirrus.host.v1.DeliverRequest
+	(*DeliverResponse)(nil),           // 21: cirrus.host.v1.DeliverResponse
+	(*FetchSnapshotRequest)(nil),      // 22: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 23: cirrus.host.v1.FetchSnapshotResponse
+	nil,                               // 24: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 25: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 27: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	22, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	23, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	24, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	24, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	25, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	26, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
 	0,  // 3: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	1,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	4,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	0,  // 6: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	1,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	11, // 8: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	25, // 9: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	25, // 10: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	14, // 11: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	25, // 12: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	25, // 13: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	17, // 14: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	25, // 15: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	13, // 8: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	27, // 9: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	27, // 10: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	16, // 11: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	27, // 12: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	27, // 13: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	19, // 14: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	27, // 15: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
 	2,  // 16: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
 	5,  // 17: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	7,  // 18: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	9,  // 19: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	12, // 20: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	15, // 21: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	18, // 22: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
-	20, // 23: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	3,  // 24: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	6,  // 25: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	8,  // 26: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	10, // 27: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	13, // 28: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	16, // 29: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	19, // 30: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
-	21, // 31: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
+	7,  // 18: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	9,  // 19: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	11, // 20: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	14, // 21: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	17, // 22: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	20, // 23: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
+	22, // 24: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	3,  // 25: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	6,  // 26: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	8,  // 27: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	10, // 28: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	12, // 29: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	15, // 30: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	18, // 31: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	21, // 32: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
+	23, // 33: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	25, // [25:34] is the sub-list for method output_type
+	16, // [16:25] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1544,7 +1642,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -37,6 +37,9 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 		ctx, cancel := context.WithTimeout(ctx, boot.BootTimeout.AsDuration()+transferTimeout)
 		defer cancel()
 		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}
+		if d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == "" {
+			d.startArtifactPrefetch(ctx, &hostv1.PrefetchArtifactRequest{ServiceKey: a.record.Key, ArtifactDigest: boot.ArtifactDigest})
+		}
 		for startTime := time.Now(); ; {
 			builder, err := d.buildOnAnyReplica(ctx, request)
 			if err == nil {
@@ -48,6 +51,20 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 			}
 		}
 	})
+}
+
+// startArtifactPrefetch lets the other replicas download while the first one builds.
+// replicateSnapshot joins those downloads, or repeats one that failed.
+func (d *Deployer) startArtifactPrefetch(ctx context.Context, request *hostv1.PrefetchArtifactRequest) {
+	replicas := d.listActiveReplicas(request.ServiceKey)
+	for _, replica := range replicas[min(1, len(replicas)):] {
+		go func() {
+			_ = d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) error {
+				_, err := client.PrefetchArtifact(ctx, connect.NewRequest(request))
+				return err
+			})
+		}()
+	}
 }
 
 // listActiveReplicas puts the home first.

@@ -42,6 +42,9 @@ const (
 	// HostServiceReplicateSnapshotProcedure is the fully-qualified name of the HostService's
 	// ReplicateSnapshot RPC.
 	HostServiceReplicateSnapshotProcedure = "/cirrus.host.v1.HostService/ReplicateSnapshot"
+	// HostServicePrefetchArtifactProcedure is the fully-qualified name of the HostService's
+	// PrefetchArtifact RPC.
+	HostServicePrefetchArtifactProcedure = "/cirrus.host.v1.HostService/PrefetchArtifact"
 	// HostServiceApplyRecordProcedure is the fully-qualified name of the HostService's ApplyRecord RPC.
 	HostServiceApplyRecordProcedure = "/cirrus.host.v1.HostService/ApplyRecord"
 	// HostServiceListLeasesProcedure is the fully-qualified name of the HostService's ListLeases RPC.
@@ -68,6 +71,8 @@ type HostServiceClient interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
+	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
+	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// ApplyRecord returns once this host admits no request under a generation of
 	// the service that is older than the given record's.
 	ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error)
@@ -101,6 +106,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("ReplicateSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		prefetchArtifact: connect.NewClient[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse](
+			httpClient,
+			baseURL+HostServicePrefetchArtifactProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("PrefetchArtifact")),
+			connect.WithClientOptions(opts...),
+		),
 		applyRecord: connect.NewClient[v1.ApplyRecordRequest, v1.ApplyRecordResponse](
 			httpClient,
 			baseURL+HostServiceApplyRecordProcedure,
@@ -132,6 +143,7 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type hostServiceClient struct {
 	buildSnapshot     *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
 	replicateSnapshot *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
+	prefetchArtifact  *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
 	applyRecord       *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
 	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listInstances     *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
@@ -146,6 +158,11 @@ func (c *hostServiceClient) BuildSnapshot(ctx context.Context, req *connect.Requ
 // ReplicateSnapshot calls cirrus.host.v1.HostService.ReplicateSnapshot.
 func (c *hostServiceClient) ReplicateSnapshot(ctx context.Context, req *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error) {
 	return c.replicateSnapshot.CallUnary(ctx, req)
+}
+
+// PrefetchArtifact calls cirrus.host.v1.HostService.PrefetchArtifact.
+func (c *hostServiceClient) PrefetchArtifact(ctx context.Context, req *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error) {
+	return c.prefetchArtifact.CallUnary(ctx, req)
 }
 
 // ApplyRecord calls cirrus.host.v1.HostService.ApplyRecord.
@@ -178,6 +195,8 @@ type HostServiceHandler interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
+	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
+	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// ApplyRecord returns once this host admits no request under a generation of
 	// the service that is older than the given record's.
 	ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error)
@@ -205,6 +224,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceReplicateSnapshotProcedure,
 		svc.ReplicateSnapshot,
 		connect.WithSchema(hostServiceMethods.ByName("ReplicateSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServicePrefetchArtifactHandler := connect.NewUnaryHandler(
+		HostServicePrefetchArtifactProcedure,
+		svc.PrefetchArtifact,
+		connect.WithSchema(hostServiceMethods.ByName("PrefetchArtifact")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServiceApplyRecordHandler := connect.NewUnaryHandler(
@@ -237,6 +262,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceBuildSnapshotHandler.ServeHTTP(w, r)
 		case HostServiceReplicateSnapshotProcedure:
 			hostServiceReplicateSnapshotHandler.ServeHTTP(w, r)
+		case HostServicePrefetchArtifactProcedure:
+			hostServicePrefetchArtifactHandler.ServeHTTP(w, r)
 		case HostServiceApplyRecordProcedure:
 			hostServiceApplyRecordHandler.ServeHTTP(w, r)
 		case HostServiceListLeasesProcedure:
@@ -260,6 +287,10 @@ func (UnimplementedHostServiceHandler) BuildSnapshot(context.Context, *connect.R
 
 func (UnimplementedHostServiceHandler) ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ReplicateSnapshot is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.PrefetchArtifact is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error) {
