@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// The first failed restore is retried at once. Later ones back off exponentially.
+	// The first failed restore is retried at once. Later ones back off exponentially,
+	// and for at least as long as they took.
 	minimumBackoff = 100 * time.Millisecond
 	maximumBackoff = 5 * time.Second
 	// failureRetention is how long after its back-off a pool remembers failures.
@@ -57,6 +58,9 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 	if code == failure.None {
 		g.setInstanceState(instance, Ready)
 		instance.readyAt, instance.lastUsedAt = now, now
+		if instance.isSlow {
+			pool.failureCount = 0 // Its waiters may be gone, so that no request will verify it.
+		}
 		if pool.waiters.length == 0 {
 			pool.service.Observer.NoteUsage()
 		}
@@ -81,7 +85,7 @@ func (i *instance) recordRestoreFailure(now time.Duration) {
 	pool := i.pool
 	pool.retryAt, pool.retryCode = now, failure.RestoreFailed
 	if pool.failureCount > 0 {
-		pool.retryAt += min(minimumBackoff<<min(pool.failureCount-1, 16), maximumBackoff)
+		pool.retryAt += min(max(minimumBackoff<<min(pool.failureCount-1, 16), now-i.startedAt), maximumBackoff)
 	}
 	pool.failureCount++
 }
@@ -137,6 +141,12 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 		return
 	}
 	counts := pool.countInstances()
+	if pool.failureCount > 1 && counts.ready == 0 && counts.slow > 0 {
+		// This restore probably hangs like the last ones. It continues, but nothing waits for it.
+		pool.isWarmingUp = false
+		g.rejectAll(&pool.waiters, failure.RestoreFailed, now)
+		return
+	}
 	code := g.checkRestoreAllowed(pool, now)
 	if code == failure.None {
 		if !pool.isQueued && pool.needsRestore(counts) {

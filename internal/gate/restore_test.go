@@ -70,6 +70,28 @@ func TestHungRestoresTimeOutWithoutBlockingOtherServices(t *testing.T) {
 	f.requireDormant()
 }
 
+func TestRepeatedlyHungRestoresBackOff(t *testing.T) {
+	f := newFixture(t, 100, 100)
+	f.queueRequests(1)
+	f.advanceClock(f.config.SlowRestoreTimeout + f.config.RestoreTimeout + maximumBackoff - 1)
+	f.requireRejections(1, failure.WakeTimeout)
+	f.output.Restores = nil
+	require.Equal(t, failure.RestoreFailed, f.acquireOne().Code)
+
+	f.advanceClock(1)
+	f.queueRequests(1)
+	f.advanceClock(f.config.SlowRestoreTimeout)
+	f.requireRejections(1, failure.RestoreFailed)
+	require.Equal(t, failure.RestoreFailed, f.acquireOne().Code)
+	require.Equal(t, 1, f.finishRestores(failure.None))
+
+	// The slow restore has succeeded, so the next one has the whole wake timeout.
+	f.advanceClock(idleTimeout)
+	f.queueRequests(1)
+	f.advanceClock(f.config.WakeTimeout - 1)
+	require.Empty(t, f.takeDecisions())
+}
+
 func TestServicesTakeTurnsAtTheRestoreLimit(t *testing.T) {
 	f := newFixture(t, 100, 1)
 	f.config.MaxParallelRestores = 1
