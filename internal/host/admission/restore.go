@@ -69,8 +69,12 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 	defer s.overlapSlots.Release(1)
 	s.markLeasable(i)
 	leaseTime := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, s.config.Core.Gate.SlowRestoreTimeout)
-	defer cancel()
+	// After a pause of this process the app may be serving although Restored is not
+	// closed yet, so only the driver can decide whether the timeout ends the instance.
+	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, func() {
+		i.files.Snapshot.HasLastRestoreFailed.Store(true) // This must precede the retry.
+		i.process.AbortRestore()
+	}).Stop()
 	err := waitUntilRestored(ctx, i.process)
 	i.endpoint.ExtendWake(time.Since(leaseTime))
 	return err

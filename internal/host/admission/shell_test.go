@@ -233,6 +233,28 @@ func TestHungOverlappedRestoreIsKilledAndNotOverlappedAgain(t *testing.T) {
 	waitUntilEmpty(t, shell)
 }
 
+func TestTimeoutOfAnOverlappedRestoreDoesNotKillARunningApp(t *testing.T) {
+	instances := make(chan *fakedriver.Instance, 1)
+	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {
+		instance.IsReportDelayed = true
+		instances <- instance
+		return nil
+	}})
+	shell.config.Core.Gate.SlowRestoreTimeout = 10 * time.Millisecond
+	deployService(shell, "web", time.Hour)
+	lease, first := acquireLease(shell, "web")
+	defer lease.Release(forwarder.OutcomeCompleted)
+	instance := <-instances
+	select {
+	case <-instance.Restored():
+	case <-instance.Exited():
+		t.Fatal("the instance was killed while it served a request")
+	}
+	lease, second := acquireLease(shell, "web")
+	defer lease.Release(forwarder.OutcomeCompleted)
+	require.Same(t, first.Endpoint, second.Endpoint)
+}
+
 func TestCrashedInstanceIsReplaced(t *testing.T) {
 	instances := make(chan *fakedriver.Instance, 2)
 	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {

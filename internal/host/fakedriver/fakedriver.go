@@ -90,7 +90,7 @@ func (d *Driver) Restore(ctx context.Context, _ driver.RestoreSpec) (driver.Inst
 		}
 	}
 	d.InstanceCount.Add(1)
-	if !instance.IsHung {
+	if !instance.IsHung && !instance.IsReportDelayed {
 		close(instance.restored)
 	}
 	return instance, nil
@@ -100,7 +100,9 @@ func (d *Driver) Restore(ctx context.Context, _ driver.RestoreSpec) (driver.Inst
 type Instance struct {
 	driver.Instance
 	// IsHung, if BeforeRestore sets it, keeps the restore from completing.
-	IsHung           bool
+	IsHung bool
+	// IsReportDelayed keeps a completed restore from closing Restored until AbortRestore is called.
+	IsReportDelayed  bool
 	driver           *Driver
 	restored, exited chan struct{}
 	exitOnce         sync.Once
@@ -109,6 +111,15 @@ type Instance struct {
 
 // Restored implements driver.Instance.
 func (i *Instance) Restored() <-chan struct{} { return i.restored }
+
+// AbortRestore implements driver.Instance.
+func (i *Instance) AbortRestore() {
+	if i.IsHung {
+		i.Exit(driver.ErrRestoreFailed)
+	} else if i.IsReportDelayed {
+		close(i.restored)
+	}
+}
 
 // Exited implements driver.Instance.
 func (i *Instance) Exited() <-chan struct{} { return i.exited }
