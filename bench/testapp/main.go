@@ -3,19 +3,22 @@
 // Environment: PORT; VERSION, reported by /info and the App-Version header;
 // HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
 // "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
-// EVENT_SOCKET (see event_socket.go).
+// EVENT_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go).
 // It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1 and h2c.
 package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"log"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -25,6 +28,10 @@ type app struct {
 	logsRequests bool
 	heap         []byte
 	heapChecksum uint32
+
+	listener      net.Listener
+	dropsRequests atomic.Bool
+	confirmations chan struct{}
 
 	mutex           sync.Mutex
 	requestCount    int
@@ -36,10 +43,11 @@ func main() {
 	heapMegabytes, _ := strconv.Atoi(os.Getenv("HEAP_MB"))
 	keepAliveTimeout, _ := time.ParseDuration(os.Getenv("KEEP_ALIVE_TIMEOUT"))
 	a := &app{
-		bootID:       rand.Text(),
-		version:      os.Getenv("VERSION"),
-		logsRequests: os.Getenv("LOG_REQUESTS") == "1",
-		heap:         make([]byte, heapMegabytes<<20),
+		bootID:        rand.Text(),
+		version:       os.Getenv("VERSION"),
+		logsRequests:  os.Getenv("LOG_REQUESTS") == "1",
+		heap:          make([]byte, heapMegabytes<<20),
+		confirmations: make(chan struct{}),
 	}
 	rand.Read(a.heap)
 	a.heapChecksum = crc32.ChecksumIEEE(a.heap)
@@ -48,11 +56,18 @@ func main() {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
-	server := &http.Server{Addr: ":" + os.Getenv("PORT"), Handler: a.countRequests(a.buildRoutes()), Protocols: protocols, IdleTimeout: keepAliveTimeout}
+	server := &http.Server{Handler: a.countRequests(a.buildRoutes()), Protocols: protocols, IdleTimeout: keepAliveTimeout}
 	if eventSocketPath != "" {
 		server.ConnContext = storeConnection
 	}
-	log.Fatal(server.ListenAndServe())
+	var err error
+	if a.listener, err = net.Listen("tcp", ":"+os.Getenv("PORT")); err == nil {
+		err = server.Serve(a.listener)
+	}
+	if errors.Is(err, net.ErrClosed) {
+		time.Sleep(time.Hour) // serveBreak leaves a running process without a listener.
+	}
+	log.Fatal(err)
 }
 
 func (a *app) countRequests(next http.Handler) http.Handler {
@@ -72,6 +87,9 @@ func (a *app) countRequests(next http.Handler) http.Handler {
 			a.activeCount--
 			a.mutex.Unlock()
 		}()
+		if a.dropsRequests.Load() {
+			panic(http.ErrAbortHandler)
+		}
 		w.Header().Set("App-Version", a.version)
 		w.Header().Set("App-Active-Count", strconv.Itoa(activeCount))
 		next.ServeHTTP(w, r)

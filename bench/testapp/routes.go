@@ -25,6 +25,10 @@ func (a *app) buildRoutes() http.Handler {
 	mux.HandleFunc("/websocket", serveWebSocket)
 	mux.HandleFunc("/drop", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	mux.HandleFunc("/crash", serveCrash)
+	mux.HandleFunc("/after-restore", serveAfterRestore)
+	mux.HandleFunc("/break", a.serveBreak)
+	mux.HandleFunc("/confirmed-events", a.serveConfirmedEvents)
+	mux.HandleFunc("/confirm", a.serveConfirmation)
 	return mux
 }
 

@@ -25,6 +25,7 @@ func TestBurstToDormantServiceIsBounded(t *testing.T) {
 		maxInstanceCount    = maxConcurrency/instanceConcurrency + 1
 	)
 	cluster := harness.StartCluster(t, harness.Options{})
+	cluster.CheckLeaksAtEnd(t)
 	cluster.DeployTestApp(t, "burst", "--idle-timeout", "10m", "--env", "LOG_REQUESTS=1",
 		"--max-concurrency", fmt.Sprint(maxConcurrency), "--instance-concurrency", fmt.Sprint(instanceConcurrency))
 	cluster.WaitUntilAsleep(t, "burst")

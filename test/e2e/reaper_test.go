@@ -28,6 +28,7 @@ func TestRequestsAroundTheIdleDeadlineEachSucceedOnce(t *testing.T) {
 		stepsPerWake = 9
 	)
 	cluster := harness.StartCluster(t, harness.Options{})
+	cluster.CheckLeaksAtEnd(t)
 	routers := cluster.ListNodes(pki.RoleRouter)
 	requestIDs := make([]string, requestsPerService)
 	for index := range requestIDs {
