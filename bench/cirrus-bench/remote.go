@@ -102,13 +102,9 @@ func newReportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "report HISTORY...", Short: "Merge histories and print their latencies", Args: cobra.MinimumNArgs(1)}
 	plotPath := command.Flags().String("plot", "", "SVG file for a latency plot")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
-		var records []*history.Record
-		for _, path := range paths {
-			part, err := history.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			records = append(records, part...)
+		records, err := history.ReadFiles(paths)
+		if err != nil {
+			return err
 		}
 		summary := report.Summarize(records)
 		summary.Print(os.Stdout)

@@ -8,9 +8,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/bench/workload"
 )
@@ -99,6 +102,21 @@ func WriteFile(path string, records []*Record) error {
 		err = encoder.Encode(records[index])
 	}
 	return errors.Join(err, compressor.Close(), file.Close())
+}
+
+// ReadFiles reads the files in parallel and concatenates their records.
+func ReadFiles(paths []string) ([]*Record, error) {
+	parts := make([][]*Record, len(paths))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for index, path := range paths {
+		readers.Go(func() (err error) {
+			parts[index], err = ReadFile(path)
+			return err
+		})
+	}
+	err := readers.Wait()
+	return slices.Concat(parts...), err
 }
 
 // ReadFile is the inverse of WriteFile.

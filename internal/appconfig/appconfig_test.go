@@ -16,6 +16,7 @@ command = ["node", "server.js"]
 idle_timeout = "5s"
 max_concurrency = 20
 memory = "1GiB"
+cpu = 0.5
 warmup = ["/", "/render 5"]
 
 [env]
@@ -42,6 +43,7 @@ func TestFileSetsTheRequest(t *testing.T) {
 		require.Equal(t, 5*time.Second, settings.GetIdleTimeout().AsDuration())
 		require.EqualValues(t, 20, settings.GetMaxConcurrency())
 		require.EqualValues(t, 1<<30, settings.GetMemoryBytes())
+		require.EqualValues(t, 500, settings.GetCpuMillicores())
 		require.Nil(t, settings.InstanceConcurrency, "an absent key must keep the previous revision's value")
 		warmup := settings.GetWarmup().GetRequests()[1]
 		require.Equal(t, []any{"/render", int32(5)}, []any{warmup.GetPath(), warmup.GetCount()})

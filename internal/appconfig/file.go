@@ -106,6 +106,9 @@ func (f *File) applyKey(key string, value any) (err error) {
 			validKeys = append(validKeys, option.getKey())
 			continue
 		}
+		if number, isFloat := value.(float64); isFloat {
+			value = strconv.FormatFloat(number, 'f', -1, 64)
+		}
 		if _, err := formatScalar(value); err != nil && !option.IsRepeatable {
 			return err
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/dustin/go-humanize"
@@ -36,12 +37,13 @@ func formatProjects(projects ...*cirrusv1.Project) []row {
 	formatCount := func(limit int32) string {
 		return formatLimit(int64(limit), func(count uint64) string { return strconv.FormatUint(count, 10) })
 	}
-	rows := []row{{"NAME", "SERVICES", "MAX SERVICES", "STORAGE", "MAX STORAGE", "MAX CONCURRENCY", "MAX MEMORY", "MAX DOMAINS"}}
+	rows := []row{{"NAME", "SERVICES", "MAX SERVICES", "STORAGE", "MAX STORAGE", "MAX CONCURRENCY", "MAX MEMORY", "MAX CPU", "MAX DOMAINS"}}
 	for _, project := range projects {
 		quota := project.GetQuota()
 		rows = append(rows, row{project.GetName(), project.GetServiceCount(), formatCount(quota.GetMaxServices()),
 			humanize.IBytes(uint64(project.GetStorageBytes())), formatLimit(quota.GetMaxStorageBytes(), humanize.IBytes),
-			formatCount(quota.GetMaxConcurrency()), formatLimit(quota.GetMaxMemoryBytes(), humanize.IBytes), formatCount(quota.GetMaxDomains())})
+			formatCount(quota.GetMaxConcurrency()), formatLimit(quota.GetMaxMemoryBytes(), humanize.IBytes),
+			formatLimit(int64(quota.GetMaxCpuMillicores()), func(millicores uint64) string { return fmt.Sprint(float64(millicores) / 1000) }), formatCount(quota.GetMaxDomains())})
 	}
 	return rows
 }
@@ -61,6 +63,7 @@ func newProjectGroupCommand() *cobra.Command {
 	flags.Func("max-domains", "largest `count` of custom domains", func(text string) error { return appconfig.ParseCount(text, &quota.MaxDomains) })
 	flags.Func("max-concurrency", "largest `count` that a service's --max-concurrency may be", func(text string) error { return appconfig.ParseCount(text, &quota.MaxConcurrency) })
 	flags.Func("max-memory", "largest `size` that a service's --memory may be", func(text string) error { return appconfig.ParseSize(text, &quota.MaxMemoryBytes) })
+	flags.Func("max-cpu", "largest number of `cores` that a service's --cpu may be", func(text string) error { return appconfig.ParseCores(text, &quota.MaxCpuMillicores) })
 	flags.Func("max-storage", "largest total `size` of uploaded files", func(text string) error { return appconfig.ParseSize(text, &quota.MaxStorageBytes) })
 	remove := newAPICommand("delete PROJECT", "Delete a project that has no services, and revoke its tokens", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
 		result, err := call.DeleteProject(ctx, &cirrusv1.DeleteProjectRequest{Name: call.arguments[0]})
