@@ -33,6 +33,9 @@ const (
 	blobTimeout = 20 * time.Second
 )
 
+// MaxHolderChanges bounds an UpdateHoldersRequest, which becomes one store transaction.
+const MaxHolderChanges = 256
+
 var errNoControllers = errors.New("--controllers lists no address")
 
 // Client calls one controller until it fails, then the next. It is safe for concurrent use.
@@ -151,11 +154,10 @@ func Invoke[Request, Response any](
 	return response.Msg, nil
 }
 
-// UpdateHolders returns the store revision that a new holder must load. The error
-// has connect.CodeFailedPrecondition if a condition in request does not hold.
-func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHoldersRequest) (int64, error) {
-	response, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.UpdateHolders, request)
-	return response.GetStoreRevision(), err
+// UpdateHolders returns nil if at least one change was stored. The feed shows which.
+func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHoldersRequest) error {
+	_, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.UpdateHolders, request)
+	return err
 }
 
 // GetBootSpec returns what a host needs to rebuild the snapshot of a revision.

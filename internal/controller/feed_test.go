@@ -38,13 +38,14 @@ func TestHolderReceivesShardUntilItIsRemoved(t *testing.T) {
 		harness.WaitUntil(t, "the home changes the holders", func() bool {
 			return slices.ContainsFunc(c.hosts, func(host *controllertest.Host) bool {
 				shard := host.Follower.GetShard(index)
-				request := &clusterv1.UpdateHoldersRequest{Shard: index, ExpectedStoreRevision: shard.GetStoreRevision(), Incarnation: host.Follower.GetNode(host.Config.Name).GetIncarnation()}
-				request.Add, request.Remove = add, remove
-				revision, err := host.Client.UpdateHolders(t.Context(), request)
+				change := &clusterv1.HolderChange{Shard: index, ExpectedStoreRevision: shard.GetStoreRevision(), Incarnation: host.Follower.GetNode(host.Config.Name).GetIncarnation()}
+				change.Add, change.Remove = add, remove
+				request := &clusterv1.UpdateHoldersRequest{Changes: []*clusterv1.HolderChange{change}}
+				err := host.Client.UpdateHolders(t.Context(), request)
 				if err == nil {
 					require.Equal(t, shard.Home, host.Config.Name)
-					requireError(t, getError(host.Client.UpdateHolders(t.Context(), request)), connect.CodeFailedPrecondition, "is not the home")
-					require.NoError(t, holder.Follower.WaitForRevision(t.Context(), revision))
+					requireError(t, host.Client.UpdateHolders(t.Context(), request), connect.CodeFailedPrecondition, "is not the home")
+					require.NoError(t, holder.Follower.Sync(t.Context()))
 				}
 				return err == nil
 			})

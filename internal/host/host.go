@@ -97,6 +97,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 	if err != nil {
 		return err
 	}
+	holders := &holderUpdater{send: h.controllers.UpdateHolders}
 	h.shell, err = admission.New(admission.Config{
 		Core:          hostcore.NewDefaultConfig(h.config.Name),
 		Driver:        h.driver,
@@ -106,7 +107,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		Usage:         h.usage,
 		ReadClock:     readClock,
 		SendMessage:   network.Send,
-		UpdateHolders: func(update home.HolderUpdate) { go h.updateHolders(ctx, update) },
+		UpdateHolders: func(update home.HolderUpdate) { holders.enqueue(ctx, update) },
 		FreeMemory:    h.snapshots.ShrinkDecrypted,
 		Metrics:       h.metrics,
 	})

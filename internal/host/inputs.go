@@ -1,13 +1,9 @@
 package host
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
-	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/home"
 	"cirrus.example/cirrus/internal/hostcore"
 	"cirrus.example/cirrus/internal/membership/agent"
@@ -39,18 +35,4 @@ func (h *host) receiveMessages(sender string, messages []home.Message) {
 			core.Receive(sender, message, now)
 		}
 	})
-}
-
-// updateHolders makes one attempt. The core sees the result in the feed, and repeats the update if there is none.
-func (h *host) updateHolders(ctx context.Context, update home.HolderUpdate) {
-	_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.UpdateHolders, &clusterv1.UpdateHoldersRequest{
-		Shard:                 update.Shard,
-		ExpectedStoreRevision: update.ShardVersion,
-		Incarnation:           update.Incarnation,
-		Add:                   update.Add,
-		Remove:                update.Remove,
-	})
-	if err != nil {
-		slog.Debug("cannot update the holders of a shard", "shard", update.Shard, "error", err)
-	}
 }

@@ -81,6 +81,7 @@ func NewRPCClient(identity *pki.Identity, role pki.Role, name string) *http.Clie
 		TLSClientConfig:     identity.ClientTLS(role, name),
 		TLSHandshakeTimeout: 2 * connectTimeout,
 		IdleConnTimeout:     idleClientTimeout,
+		MaxConnsPerHost:     1, // Otherwise each call that waits for the first handshake starts another.
 		DisableCompression:  true,
 		Protocols:           protocols,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},

@@ -8,6 +8,9 @@ import "slices"
 // ReplicaCount is the number of replicas of a shard, if there are enough hosts.
 const ReplicaCount = 3
 
+// MaxBalanceMoves bounds the shards that one plan changes for balance. Repairs have no bound.
+const MaxBalanceMoves = 256
+
 // Condition is how usable a host is. Lower values are better.
 type Condition uint8
 
@@ -64,9 +67,11 @@ func Plan(hosts []Host, shards []Shard) []Shard {
 		p.repairShard(&p.shards[index])
 	}
 	// Balancing follows all repairs, so that it compares the final loads.
-	for index := range p.shards {
+	for index, moveCount := 0, 0; index < len(p.shards) && moveCount < MaxBalanceMoves; index++ {
 		if shard := &p.shards[index]; !shard.isChanged && shard.isSettled() {
-			p.balanceShard(shard)
+			if p.balanceShard(shard); shard.isChanged {
+				moveCount++
+			}
 		}
 	}
 	var changed []Shard

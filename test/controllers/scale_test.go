@@ -80,8 +80,10 @@ func BenchmarkControlPlane(b *testing.B) {
 func (r *scaleRun) releaseHolders(host *controllertest.Host, shard *clusterv1.ShardRecord) {
 	if shard.Home == host.Config.Name && len(shard.Holders) > 0 {
 		incarnation := host.Follower.GetNode(shard.Home).GetIncarnation()
-		request := &clusterv1.UpdateHoldersRequest{Shard: shard.Index, ExpectedStoreRevision: shard.StoreRevision, Incarnation: incarnation, Remove: shard.Holders}
-		go func() { _, _ = host.Client.UpdateHolders(r.Context(), request) }()
+		change := &clusterv1.HolderChange{Shard: shard.Index, ExpectedStoreRevision: shard.StoreRevision, Incarnation: incarnation, Remove: shard.Holders}
+		go func() {
+			_ = host.Client.UpdateHolders(r.Context(), &clusterv1.UpdateHoldersRequest{Changes: []*clusterv1.HolderChange{change}})
+		}()
 	}
 }
 

@@ -351,14 +351,11 @@ func (x *RenewCertificateResponse) GetCertificatePem() []byte {
 }
 
 type UpdateHoldersRequest struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	ExpectedStoreRevision int64                  `protobuf:"varint,2,opt,name=expected_store_revision,json=expectedStoreRevision,proto3" json:"expected_store_revision,omitempty"`
-	Add                   []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
-	Remove                []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
-	Incarnation           int64                  `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most one for each shard. A change whose conditions do not hold is skipped.
+	Changes       []*HolderChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateHoldersRequest) Reset() {
@@ -391,35 +388,83 @@ func (*UpdateHoldersRequest) Descriptor() ([]byte, []int) {
 	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *UpdateHoldersRequest) GetShard() uint32 {
+func (x *UpdateHoldersRequest) GetChanges() []*HolderChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type HolderChange struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Shard                 uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	ExpectedStoreRevision int64                  `protobuf:"varint,2,opt,name=expected_store_revision,json=expectedStoreRevision,proto3" json:"expected_store_revision,omitempty"`
+	Add                   []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
+	Remove                []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
+	Incarnation           int64                  `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *HolderChange) Reset() {
+	*x = HolderChange{}
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HolderChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HolderChange) ProtoMessage() {}
+
+func (x *HolderChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
+func (*HolderChange) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HolderChange) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *UpdateHoldersRequest) GetExpectedStoreRevision() int64 {
+func (x *HolderChange) GetExpectedStoreRevision() int64 {
 	if x != nil {
 		return x.ExpectedStoreRevision
 	}
 	return 0
 }
 
-func (x *UpdateHoldersRequest) GetAdd() []string {
+func (x *HolderChange) GetAdd() []string {
 	if x != nil {
 		return x.Add
 	}
 	return nil
 }
 
-func (x *UpdateHoldersRequest) GetRemove() []string {
+func (x *HolderChange) GetRemove() []string {
 	if x != nil {
 		return x.Remove
 	}
 	return nil
 }
 
-func (x *UpdateHoldersRequest) GetIncarnation() int64 {
+func (x *HolderChange) GetIncarnation() int64 {
 	if x != nil {
 		return x.Incarnation
 	}
@@ -427,16 +472,14 @@ func (x *UpdateHoldersRequest) GetIncarnation() int64 {
 }
 
 type UpdateHoldersResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The revision that a new holder must load before it uses a grant.
-	StoreRevision int64 `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateHoldersResponse) Reset() {
 	*x = UpdateHoldersResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +491,7 @@ func (x *UpdateHoldersResponse) String() string {
 func (*UpdateHoldersResponse) ProtoMessage() {}
 
 func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,14 +504,7 @@ func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *UpdateHoldersResponse) GetStoreRevision() int64 {
-	if x != nil {
-		return x.StoreRevision
-	}
-	return 0
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type GetBootSpecRequest struct {
@@ -481,7 +517,7 @@ type GetBootSpecRequest struct {
 
 func (x *GetBootSpecRequest) Reset() {
 	*x = GetBootSpecRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +529,7 @@ func (x *GetBootSpecRequest) String() string {
 func (*GetBootSpecRequest) ProtoMessage() {}
 
 func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +542,7 @@ func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBootSpecRequest.ProtoReflect.Descriptor instead.
 func (*GetBootSpecRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBootSpecRequest) GetServiceKey() string {
@@ -531,7 +567,7 @@ type GetDataKeyRequest struct {
 
 func (x *GetDataKeyRequest) Reset() {
 	*x = GetDataKeyRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +579,7 @@ func (x *GetDataKeyRequest) String() string {
 func (*GetDataKeyRequest) ProtoMessage() {}
 
 func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +592,7 @@ func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetDataKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type GetDataKeyResponse struct {
@@ -568,7 +604,7 @@ type GetDataKeyResponse struct {
 
 func (x *GetDataKeyResponse) Reset() {
 	*x = GetDataKeyResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +616,7 @@ func (x *GetDataKeyResponse) String() string {
 func (*GetDataKeyResponse) ProtoMessage() {}
 
 func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +629,7 @@ func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetDataKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetDataKeyResponse) GetMaterial() []byte {
@@ -613,7 +649,7 @@ type GetBlobRequest struct {
 
 func (x *GetBlobRequest) Reset() {
 	*x = GetBlobRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +661,7 @@ func (x *GetBlobRequest) String() string {
 func (*GetBlobRequest) ProtoMessage() {}
 
 func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +674,7 @@ func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBlobRequest) GetProject() string {
@@ -665,7 +701,7 @@ type GetBlobResponse struct {
 
 func (x *GetBlobResponse) Reset() {
 	*x = GetBlobResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +713,7 @@ func (x *GetBlobResponse) String() string {
 func (*GetBlobResponse) ProtoMessage() {}
 
 func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +726,7 @@ func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBlobResponse) GetData() []byte {
@@ -716,7 +752,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +764,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +777,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportUsageRequest) GetReporterId() string {
@@ -779,7 +815,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +827,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +840,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ServiceUsage) GetServiceKey() string {
@@ -852,7 +888,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +900,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +913,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WakeSample) GetTimeUnixMillis() int64 {
@@ -902,7 +938,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +950,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +963,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 type GetAcmeValueRequest struct {
@@ -939,7 +975,7 @@ type GetAcmeValueRequest struct {
 
 func (x *GetAcmeValueRequest) Reset() {
 	*x = GetAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +987,7 @@ func (x *GetAcmeValueRequest) String() string {
 func (*GetAcmeValueRequest) ProtoMessage() {}
 
 func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1000,7 @@ func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*GetAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetAcmeValueRequest) GetKey() string {
@@ -984,7 +1020,7 @@ type AcmeValue struct {
 
 func (x *AcmeValue) Reset() {
 	*x = AcmeValue{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1032,7 @@ func (x *AcmeValue) String() string {
 func (*AcmeValue) ProtoMessage() {}
 
 func (x *AcmeValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1045,7 @@ func (x *AcmeValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeValue.ProtoReflect.Descriptor instead.
 func (*AcmeValue) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AcmeValue) GetValue() []byte {
@@ -1036,7 +1072,7 @@ type PutAcmeValueRequest struct {
 
 func (x *PutAcmeValueRequest) Reset() {
 	*x = PutAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1084,7 @@ func (x *PutAcmeValueRequest) String() string {
 func (*PutAcmeValueRequest) ProtoMessage() {}
 
 func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1097,7 @@ func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutAcmeValueRequest) GetKey() string {
@@ -1086,7 +1122,7 @@ type PutAcmeValueResponse struct {
 
 func (x *PutAcmeValueResponse) Reset() {
 	*x = PutAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1134,7 @@ func (x *PutAcmeValueResponse) String() string {
 func (*PutAcmeValueResponse) ProtoMessage() {}
 
 func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1147,7 @@ func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 type DeleteAcmeValueRequest struct {
@@ -1124,7 +1160,7 @@ type DeleteAcmeValueRequest struct {
 
 func (x *DeleteAcmeValueRequest) Reset() {
 	*x = DeleteAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1172,7 @@ func (x *DeleteAcmeValueRequest) String() string {
 func (*DeleteAcmeValueRequest) ProtoMessage() {}
 
 func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1185,7 @@ func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeleteAcmeValueRequest) GetKey() string {
@@ -1167,7 +1203,7 @@ type DeleteAcmeValueResponse struct {
 
 func (x *DeleteAcmeValueResponse) Reset() {
 	*x = DeleteAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1215,7 @@ func (x *DeleteAcmeValueResponse) String() string {
 func (*DeleteAcmeValueResponse) ProtoMessage() {}
 
 func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1228,7 @@ func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 type ListAcmeKeysRequest struct {
@@ -1204,7 +1240,7 @@ type ListAcmeKeysRequest struct {
 
 func (x *ListAcmeKeysRequest) Reset() {
 	*x = ListAcmeKeysRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1252,7 @@ func (x *ListAcmeKeysRequest) String() string {
 func (*ListAcmeKeysRequest) ProtoMessage() {}
 
 func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1265,7 @@ func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListAcmeKeysRequest) GetPrefix() string {
@@ -1249,7 +1285,7 @@ type ListAcmeKeysResponse struct {
 
 func (x *ListAcmeKeysResponse) Reset() {
 	*x = ListAcmeKeysResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1297,7 @@ func (x *ListAcmeKeysResponse) String() string {
 func (*ListAcmeKeysResponse) ProtoMessage() {}
 
 func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1310,7 @@ func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAcmeKeysResponse) GetKeys() []string {
@@ -1296,7 +1332,7 @@ type SetAcmeLockRequest struct {
 
 func (x *SetAcmeLockRequest) Reset() {
 	*x = SetAcmeLockRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1344,7 @@ func (x *SetAcmeLockRequest) String() string {
 func (*SetAcmeLockRequest) ProtoMessage() {}
 
 func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1357,7 @@ func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockRequest.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetAcmeLockRequest) GetName() string {
@@ -1355,7 +1391,7 @@ type SetAcmeLockResponse struct {
 
 func (x *SetAcmeLockResponse) Reset() {
 	*x = SetAcmeLockResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1403,7 @@ func (x *SetAcmeLockResponse) String() string {
 func (*SetAcmeLockResponse) ProtoMessage() {}
 
 func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1416,7 @@ func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockResponse.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAcmeLockResponse) GetSucceeded() bool {
@@ -1417,15 +1453,16 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\"C\n" +
 	"\x18RenewCertificateResponse\x12'\n" +
-	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\"\xb0\x01\n" +
-	"\x14UpdateHoldersRequest\x12\x14\n" +
+	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\"Q\n" +
+	"\x14UpdateHoldersRequest\x129\n" +
+	"\achanges\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.HolderChangeR\achanges\"\xa8\x01\n" +
+	"\fHolderChange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
 	"\x17expected_store_revision\x18\x02 \x01(\x03R\x15expectedStoreRevision\x12\x10\n" +
 	"\x03add\x18\x03 \x03(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x04 \x03(\tR\x06remove\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\">\n" +
-	"\x15UpdateHoldersResponse\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"Q\n" +
+	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\"\x17\n" +
+	"\x15UpdateHoldersResponse\"Q\n" +
 	"\x12GetBootSpecRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12\x1a\n" +
@@ -1506,7 +1543,7 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*WatchFeedRequest)(nil),         // 0: cirrus.cluster.v1.WatchFeedRequest
 	(*FeedUpdate)(nil),               // 1: cirrus.cluster.v1.FeedUpdate
@@ -1515,72 +1552,74 @@ var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*RenewCertificateRequest)(nil),  // 4: cirrus.cluster.v1.RenewCertificateRequest
 	(*RenewCertificateResponse)(nil), // 5: cirrus.cluster.v1.RenewCertificateResponse
 	(*UpdateHoldersRequest)(nil),     // 6: cirrus.cluster.v1.UpdateHoldersRequest
-	(*UpdateHoldersResponse)(nil),    // 7: cirrus.cluster.v1.UpdateHoldersResponse
-	(*GetBootSpecRequest)(nil),       // 8: cirrus.cluster.v1.GetBootSpecRequest
-	(*GetDataKeyRequest)(nil),        // 9: cirrus.cluster.v1.GetDataKeyRequest
-	(*GetDataKeyResponse)(nil),       // 10: cirrus.cluster.v1.GetDataKeyResponse
-	(*GetBlobRequest)(nil),           // 11: cirrus.cluster.v1.GetBlobRequest
-	(*GetBlobResponse)(nil),          // 12: cirrus.cluster.v1.GetBlobResponse
-	(*ReportUsageRequest)(nil),       // 13: cirrus.cluster.v1.ReportUsageRequest
-	(*ServiceUsage)(nil),             // 14: cirrus.cluster.v1.ServiceUsage
-	(*WakeSample)(nil),               // 15: cirrus.cluster.v1.WakeSample
-	(*ReportUsageResponse)(nil),      // 16: cirrus.cluster.v1.ReportUsageResponse
-	(*GetAcmeValueRequest)(nil),      // 17: cirrus.cluster.v1.GetAcmeValueRequest
-	(*AcmeValue)(nil),                // 18: cirrus.cluster.v1.AcmeValue
-	(*PutAcmeValueRequest)(nil),      // 19: cirrus.cluster.v1.PutAcmeValueRequest
-	(*PutAcmeValueResponse)(nil),     // 20: cirrus.cluster.v1.PutAcmeValueResponse
-	(*DeleteAcmeValueRequest)(nil),   // 21: cirrus.cluster.v1.DeleteAcmeValueRequest
-	(*DeleteAcmeValueResponse)(nil),  // 22: cirrus.cluster.v1.DeleteAcmeValueResponse
-	(*ListAcmeKeysRequest)(nil),      // 23: cirrus.cluster.v1.ListAcmeKeysRequest
-	(*ListAcmeKeysResponse)(nil),     // 24: cirrus.cluster.v1.ListAcmeKeysResponse
-	(*SetAcmeLockRequest)(nil),       // 25: cirrus.cluster.v1.SetAcmeLockRequest
-	(*SetAcmeLockResponse)(nil),      // 26: cirrus.cluster.v1.SetAcmeLockResponse
-	(*ClusterRecord)(nil),            // 27: cirrus.cluster.v1.ClusterRecord
-	(*NodeRecord)(nil),               // 28: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),              // 29: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),            // 30: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),             // 31: cirrus.cluster.v1.DomainRecord
-	(*v1.BootSpec)(nil),              // 32: cirrus.host.v1.BootSpec
+	(*HolderChange)(nil),             // 7: cirrus.cluster.v1.HolderChange
+	(*UpdateHoldersResponse)(nil),    // 8: cirrus.cluster.v1.UpdateHoldersResponse
+	(*GetBootSpecRequest)(nil),       // 9: cirrus.cluster.v1.GetBootSpecRequest
+	(*GetDataKeyRequest)(nil),        // 10: cirrus.cluster.v1.GetDataKeyRequest
+	(*GetDataKeyResponse)(nil),       // 11: cirrus.cluster.v1.GetDataKeyResponse
+	(*GetBlobRequest)(nil),           // 12: cirrus.cluster.v1.GetBlobRequest
+	(*GetBlobResponse)(nil),          // 13: cirrus.cluster.v1.GetBlobResponse
+	(*ReportUsageRequest)(nil),       // 14: cirrus.cluster.v1.ReportUsageRequest
+	(*ServiceUsage)(nil),             // 15: cirrus.cluster.v1.ServiceUsage
+	(*WakeSample)(nil),               // 16: cirrus.cluster.v1.WakeSample
+	(*ReportUsageResponse)(nil),      // 17: cirrus.cluster.v1.ReportUsageResponse
+	(*GetAcmeValueRequest)(nil),      // 18: cirrus.cluster.v1.GetAcmeValueRequest
+	(*AcmeValue)(nil),                // 19: cirrus.cluster.v1.AcmeValue
+	(*PutAcmeValueRequest)(nil),      // 20: cirrus.cluster.v1.PutAcmeValueRequest
+	(*PutAcmeValueResponse)(nil),     // 21: cirrus.cluster.v1.PutAcmeValueResponse
+	(*DeleteAcmeValueRequest)(nil),   // 22: cirrus.cluster.v1.DeleteAcmeValueRequest
+	(*DeleteAcmeValueResponse)(nil),  // 23: cirrus.cluster.v1.DeleteAcmeValueResponse
+	(*ListAcmeKeysRequest)(nil),      // 24: cirrus.cluster.v1.ListAcmeKeysRequest
+	(*ListAcmeKeysResponse)(nil),     // 25: cirrus.cluster.v1.ListAcmeKeysResponse
+	(*SetAcmeLockRequest)(nil),       // 26: cirrus.cluster.v1.SetAcmeLockRequest
+	(*SetAcmeLockResponse)(nil),      // 27: cirrus.cluster.v1.SetAcmeLockResponse
+	(*ClusterRecord)(nil),            // 28: cirrus.cluster.v1.ClusterRecord
+	(*NodeRecord)(nil),               // 29: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),              // 30: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),            // 31: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),             // 32: cirrus.cluster.v1.DomainRecord
+	(*v1.BootSpec)(nil),              // 33: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	27, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	28, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	29, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	30, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	31, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
-	14, // 5: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	15, // 6: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 7: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	2,  // 8: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	4,  // 9: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	6,  // 10: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	8,  // 11: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	9,  // 12: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	11, // 13: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	13, // 14: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	17, // 15: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	19, // 16: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	21, // 17: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	23, // 18: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	25, // 19: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 20: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	3,  // 21: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	5,  // 22: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	7,  // 23: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	32, // 24: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	10, // 25: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	12, // 26: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	16, // 27: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	18, // 28: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	20, // 29: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	22, // 30: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	24, // 31: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	26, // 32: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	20, // [20:33] is the sub-list for method output_type
-	7,  // [7:20] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	28, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	29, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	30, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	31, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	32, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	7,  // 5: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
+	15, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	16, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 8: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	2,  // 9: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	4,  // 10: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	6,  // 11: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	9,  // 12: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	10, // 13: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	12, // 14: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	14, // 15: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	18, // 16: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	20, // 17: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	22, // 18: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	24, // 19: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	26, // 20: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 21: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	3,  // 22: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	5,  // 23: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	8,  // 24: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	33, // 25: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	11, // 26: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	13, // 27: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	17, // 28: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	19, // 29: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	21, // 30: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	23, // 31: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	25, // 32: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	27, // 33: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	21, // [21:34] is the sub-list for method output_type
+	8,  // [8:21] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }
@@ -1596,7 +1635,7 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

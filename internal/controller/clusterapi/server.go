@@ -90,29 +90,42 @@ func (s *Server) RenewCertificate(ctx context.Context, request *connect.Request[
 
 // UpdateHolders changes the holders of a shard on behalf of its home.
 func (s *Server) UpdateHolders(ctx context.Context, message *connect.Request[clusterv1.UpdateHoldersRequest]) (*connect.Response[clusterv1.UpdateHoldersResponse], error) {
-	request, caller, key := message.Msg, node.GetCaller(ctx).Name, store.FormatShardKey(message.Msg.Shard)
-	// The caller's feed may come from a controller whose mirror is ahead of this one.
-	if err := s.Store.WaitForRevision(ctx, max(request.ExpectedStoreRevision, request.Incarnation)); err != nil {
-		return nil, err
-	}
-	revision, err := s.Store.Update(ctx, func(txn *store.Transaction) error {
-		shard, home := proto.CloneOf(s.Store.Shards.Get(key)), s.Store.Nodes.Get(caller)
-		if shard.GetHome() != caller || shard.StoreRevision != request.ExpectedStoreRevision || home.GetIncarnation() != request.Incarnation {
-			return rpcerror.NewFailedPrecondition("host %q in incarnation %d is not the home of shard %d at store revision %d",
-				caller, request.Incarnation, request.Shard, request.ExpectedStoreRevision)
+	caller := node.GetCaller(ctx).Name
+	for _, change := range message.Msg.Changes {
+		// The caller's feed may come from a controller whose mirror is ahead of this one.
+		if err := s.Store.WaitForRevision(ctx, max(change.ExpectedStoreRevision, change.Incarnation)); err != nil {
+			return nil, err
 		}
-		shard.Holders = slices.DeleteFunc(shard.Holders, func(host string) bool { return slices.Contains(request.Remove, host) })
-		for _, host := range request.Add {
-			if !slices.Contains(store.ListShardHosts(shard), host) {
-				shard.Holders = append(shard.Holders, host)
+	}
+	_, err := s.Store.Update(ctx, func(txn *store.Transaction) error {
+		home, hasChange := s.Store.Nodes.Get(caller), false
+		s.Store.Nodes.Expect(txn, caller, home.GetStoreRevision())
+		for _, change := range message.Msg.Changes {
+			key := store.FormatShardKey(change.Shard)
+			shard := s.Store.Shards.Get(key)
+			if shard.GetHome() == caller && shard.StoreRevision == change.ExpectedStoreRevision && home.GetIncarnation() == change.Incarnation {
+				hasChange = true
+				s.Store.Shards.Expect(txn, key, shard.StoreRevision)
+				s.Store.Shards.Put(txn, key, applyHolderChange(shard, change))
 			}
 		}
-		s.Store.Nodes.Expect(txn, caller, home.GetStoreRevision())
-		s.Store.Shards.Expect(txn, key, shard.StoreRevision)
-		s.Store.Shards.Put(txn, key, shard)
+		if !hasChange {
+			return rpcerror.NewFailedPrecondition("host %q is not the home of any of %d shards at their expected store revisions", caller, len(message.Msg.Changes))
+		}
 		return nil
 	})
-	return connect.NewResponse(&clusterv1.UpdateHoldersResponse{StoreRevision: revision}), err
+	return connect.NewResponse(&clusterv1.UpdateHoldersResponse{}), err
+}
+
+func applyHolderChange(shard *clusterv1.ShardRecord, change *clusterv1.HolderChange) *clusterv1.ShardRecord {
+	shard = proto.CloneOf(shard)
+	shard.Holders = slices.DeleteFunc(shard.Holders, func(host string) bool { return slices.Contains(change.Remove, host) })
+	for _, host := range change.Add {
+		if !slices.Contains(store.ListShardHosts(shard), host) {
+			shard.Holders = append(shard.Holders, host)
+		}
+	}
+	return shard
 }
 
 // GetBootSpec returns the spec of a retained revision.

@@ -15,10 +15,13 @@ import (
 
 const (
 	// The first placement and all balancing wait until no new host has registered
-	// for growthQuietPeriod, but at most maxGrowthDelay. Otherwise each shard of
-	// a starting cluster would move many times.
-	growthQuietPeriod = 250 * time.Millisecond
-	maxGrowthDelay    = 10 * time.Second
+	// for a quiet period, but at most maxQuietPeriods of them. Otherwise each shard of
+	// a starting cluster would move many times. The period grows with that cost.
+	minQuietPeriod      = 250 * time.Millisecond
+	quietPeriodPerShard = 250 * time.Microsecond
+	maxQuietPeriods     = 40
+	// balanceMoveInterval paces balancing. A move costs four store writes, and every router receives each.
+	balanceMoveInterval = 2 * time.Millisecond
 	// minPlanInterval combines changes that arrive together into one plan.
 	minPlanInterval      = 10 * time.Millisecond
 	shardsPerTransaction = 512
@@ -33,6 +36,8 @@ type placementLoop struct {
 	nodeRevisions map[string]int64
 	// growthStart and growthEnd delimit the current or last wait for new hosts.
 	growthStart, growthEnd time.Time
+	// nextBalanceTime is when the moves of the last plan have been paced out.
+	nextBalanceTime time.Time
 }
 
 func (s *Service) observePlacementInputs() {
@@ -68,8 +73,10 @@ func (l *placementLoop) run(ctx context.Context) {
 		// Planning takes at most a third of one core.
 		waitForTimeout(ctx, max(minPlanInterval, 2*planDuration))
 		timeout := l.config.Timing.RenewInterval
-		if start.Before(l.growthEnd) {
-			timeout = time.Until(l.growthEnd)
+		for _, end := range []time.Time{l.growthEnd, l.nextBalanceTime} {
+			if start.Before(end) {
+				timeout = min(timeout, time.Until(end))
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -87,7 +94,7 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	}
 	start := time.Now()
 	hosts := l.listHosts(start)
-	if start.Before(l.growthEnd) {
+	if start.Before(l.growthEnd) || start.Before(l.nextBalanceTime) {
 		if l.store.Shards.Get(store.FormatShardKey(0)) == nil {
 			return time.Since(start), nil
 		}
@@ -113,6 +120,9 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	}
 	changes := placement.Plan(hosts, shards)
 	planDuration = time.Since(start)
+	if len(changes) >= placement.MaxBalanceMoves && !start.Before(l.nextBalanceTime) {
+		l.nextBalanceTime = start.Add(placement.MaxBalanceMoves * balanceMoveInterval)
+	}
 	for batch := range slices.Chunk(changes, shardsPerTransaction) {
 		if err := l.writeShards(ctx, batch, records); err != nil {
 			return planDuration, err
@@ -142,11 +152,12 @@ func (l *placementLoop) listHosts(now time.Time) []placement.Host {
 }
 
 func (l *placementLoop) extendGrowth(now time.Time) {
-	if now.Sub(l.growthEnd) > growthQuietPeriod {
+	quietPeriod := max(minQuietPeriod, quietPeriodPerShard*time.Duration(l.store.Cluster.Get(store.SingletonKey).GetShardCount()))
+	if now.Sub(l.growthEnd) > quietPeriod {
 		l.growthStart = now
 	}
-	if now.Sub(l.growthStart) < maxGrowthDelay {
-		l.growthEnd = now.Add(growthQuietPeriod)
+	if now.Sub(l.growthStart) < maxQuietPeriods*quietPeriod {
+		l.growthEnd = now.Add(quietPeriod)
 	}
 }
 

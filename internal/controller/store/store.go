@@ -16,6 +16,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
@@ -53,10 +54,11 @@ type Store struct {
 	AcmeValues   *DiskTable[*controllerv1.AcmeRecord]
 	AcmeLocks    *DiskTable[*controllerv1.LockRecord]
 
-	client     *clientv3.Client
-	isLeader   func() bool
-	mirrored   map[string]mirroredTable
-	stopMirror func()
+	client      *clientv3.Client
+	commitSlots *semaphore.Weighted
+	isLeader    func() bool
+	mirrored    map[string]mirroredTable
+	stopMirror  func()
 
 	// applyMutex is held while a batch of changes is applied and its observers run.
 	applyMutex sync.Mutex
@@ -70,7 +72,7 @@ type Store struct {
 
 // Open loads the mirror and keeps it current until Close is called.
 func Open(ctx context.Context, client *clientv3.Client, isLeader func() bool) (*Store, error) {
-	s := &Store{client: client, isLeader: isLeader, mirrored: map[string]mirroredTable{}, advanced: make(chan struct{})}
+	s := &Store{commitSlots: semaphore.NewWeighted(maxConcurrentCommits), client: client, isLeader: isLeader, mirrored: map[string]mirroredTable{}, advanced: make(chan struct{})}
 	s.defineTables()
 	if err := s.loadMirror(ctx); err != nil {
 		return nil, fmt.Errorf("load the store: %w", err)

@@ -12,7 +12,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-const maxConflictDelay = 100 * time.Millisecond
+const (
+	maxConflictDelay = 100 * time.Millisecond
+	// maxConcurrentCommits keeps a backlog out of the Raft log, where a write
+	// is replicated and applied even after its caller has given up.
+	maxConcurrentCommits = 256
+)
 
 var (
 	// ErrConflict means that a condition did not hold and nothing was written.
@@ -44,7 +49,11 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if err := t.store.commitSlots.Acquire(ctx, 1); err != nil {
+		return 0, convertError(err)
+	}
 	response, err := t.store.client.Txn(ctx).If(t.conditions...).Then(t.writes...).Commit()
+	t.store.commitSlots.Release(1)
 	if err != nil {
 		return 0, convertError(err)
 	}

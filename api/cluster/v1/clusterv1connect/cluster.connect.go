@@ -86,8 +86,8 @@ type ClusterServiceClient interface {
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
 	// Signs a new key for the caller's role and name.
 	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
-	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
-	// and the caller, in the given incarnation, is its home.
+	// Hosts only. A change applies if the shard record is unchanged and the caller, in
+	// the given incarnation, is its home. Fails with failed_precondition if none applies.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error)
@@ -291,8 +291,8 @@ type ClusterServiceHandler interface {
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
 	// Signs a new key for the caller's role and name.
 	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
-	// Hosts only. Fails with failed_precondition unless the shard record is unchanged
-	// and the caller, in the given incarnation, is its home.
+	// Hosts only. A change applies if the shard record is unchanged and the caller, in
+	// the given incarnation, is its home. Fails with failed_precondition if none applies.
 	UpdateHolders(context.Context, *connect.Request[v1.UpdateHoldersRequest]) (*connect.Response[v1.UpdateHoldersResponse], error)
 	// Hosts only.
 	GetBootSpec(context.Context, *connect.Request[v1.GetBootSpecRequest]) (*connect.Response[v11.BootSpec], error)
