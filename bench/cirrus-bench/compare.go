@@ -71,7 +71,8 @@ func (c *comparison) measureTarget(ctx context.Context, name string, round int) 
 	defer system.Stop()
 	generator := &load.Generator{Workload: c.workload, Routers: system.Routers, Domain: target.Domain}
 	if system.API != nil {
-		if generator.Deployer, err = deployWorkload(ctx, system.API, c.workload, filepath.Dir(c.getTestApp())); err != nil {
+		generator.Deployer = &load.Deployer{API: system.API}
+		if err := deployWorkload(ctx, generator.Deployer, c.workload, filepath.Dir(c.getTestApp())); err != nil {
 			return err
 		}
 	}

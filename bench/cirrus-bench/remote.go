@@ -13,12 +13,12 @@ import (
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/report"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/login"
 )
 
 func newDeployCommand() *cobra.Command {
-	return &cobra.Command{
+	deployer := &load.Deployer{}
+	command := &cobra.Command{
 		Use:   "deploy WORKLOAD APP_DIR",
 		Short: "Deploy a workload's services to the configured cluster; APP_DIR contains ./testapp",
 		Args:  cobra.ExactArgs(2),
@@ -27,32 +27,41 @@ func newDeployCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			api, err := login.Connect()
-			if err != nil {
+			if deployer.API, err = login.Connect(); err != nil {
 				return err
 			}
-			_, err = deployWorkload(command.Context(), api, description, arguments[1])
-			return err
+			return deployWorkload(command.Context(), deployer, description, arguments[1])
 		},
+	}
+	addPartFlags(command, &deployer.PartIndex, &deployer.PartCount)
+	return command
+}
+
+func addPartFlags(command *cobra.Command, partIndex, partCount *int) {
+	command.Flags().IntVar(partIndex, "part", 0, "index of this process, from 0")
+	command.Flags().IntVar(partCount, "parts", 1, "number of processes that share the workload")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *partIndex < 0 || *partIndex >= *partCount {
+			return fmt.Errorf("--part %d must be at least 0 and below --parts %d", *partIndex, *partCount)
+		}
+		return nil
 	}
 }
 
-func deployWorkload(ctx context.Context, api *client.Client, description *workload.Workload, appDirectory string) (*load.Deployer, error) {
+func deployWorkload(ctx context.Context, deployer *load.Deployer, description *workload.Workload, appDirectory string) (err error) {
 	start := time.Now()
-	digest, err := api.UploadDirectory(ctx, "", appDirectory, nil)
-	if err != nil {
-		return nil, err
+	if deployer.ArtifactDigest, err = deployer.API.UploadDirectory(ctx, "", appDirectory, nil); err != nil {
+		return err
 	}
-	deployer := &load.Deployer{API: api, ArtifactDigest: digest}
 	if err := deployer.DeployAll(ctx, description.Groups); err != nil {
-		return nil, err
+		return err
 	}
 	serviceCount, imageCount := 0, 0
 	for _, group := range description.Groups {
 		serviceCount, imageCount = serviceCount+group.Count, imageCount+group.Images
 	}
-	fmt.Printf("deployed %d services over %d images in %.1f s\n", serviceCount, imageCount, time.Since(start).Seconds())
-	return deployer, nil
+	fmt.Printf("deployed %d services over %d images in %.1f s\n", serviceCount/max(1, deployer.PartCount), imageCount, time.Since(start).Seconds())
+	return nil
 }
 
 func newLoadCommand() *cobra.Command {
@@ -61,15 +70,11 @@ func newLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&generator.Routers, "routers", []string{"127.0.0.1:8080"}, "plain-HTTP addresses of the routers")
 	flags.StringVar(&generator.Domain, "domain", "localhost", "the cluster's domain")
-	flags.IntVar(&generator.PartIndex, "part", 0, "index of this generator, from 0")
-	flags.IntVar(&generator.PartCount, "parts", 1, "number of generators that share the workload")
+	addPartFlags(command, &generator.PartIndex, &generator.PartCount)
 	startSeconds := flags.Int64("start-at", 0, "Unix time at which the schedule starts; give every generator the same (default: now)")
 	historyPath := flags.String("history", "", "file for the record of each operation")
 	skipsDeploys := flags.Bool("skip-deploys", false, "omit the workload's deploys, which need API access")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if generator.PartIndex < 0 || generator.PartIndex >= generator.PartCount {
-			return fmt.Errorf("--part %d must be at least 0 and below --parts %d", generator.PartIndex, generator.PartCount)
-		}
 		if len(generator.Routers) == 0 {
 			return errors.New("--routers is empty")
 		}

@@ -54,7 +54,8 @@ func newSoakCommand() *cobra.Command {
 }
 
 func (s *soak) run(ctx context.Context) error {
-	deployer, err := deployWorkload(ctx, s.cluster.API, s.workload, filepath.Dir(s.getTestApp()))
+	deployer := &load.Deployer{API: s.cluster.API}
+	err := deployWorkload(ctx, deployer, s.workload, filepath.Dir(s.getTestApp()))
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -25,16 +26,21 @@ type Deployer struct {
 	// ArtifactDigest names an uploaded directory that contains ./testapp. If it
 	// is empty, DeployVersion keeps the artifact that the service has.
 	ArtifactDigest string
+	// DeployAll deploys slice PartIndex of PartCount of each group. Zero means one part.
+	PartIndex, PartCount int
 }
 
 // DeployAll deploys every service of groups. Services with the same VERSION
 // variable and heap size have the same image.
 func (d *Deployer) DeployAll(ctx context.Context, groups []workload.Group) error {
 	for _, group := range groups {
-		if err := d.deployRange(ctx, &group, 0, group.Images, bootConcurrency); err != nil {
+		partCount := cmp.Or(d.PartCount, 1)
+		firstIndex, endIndex := group.Count*d.PartIndex/partCount, group.Count*(d.PartIndex+1)/partCount
+		firstSharingIndex := min(max(firstIndex, group.Images), endIndex)
+		if err := d.deployRange(ctx, &group, firstIndex, firstSharingIndex, bootConcurrency); err != nil {
 			return err
 		}
-		if err := d.deployRange(ctx, &group, group.Images, group.Count, deployConcurrency); err != nil {
+		if err := d.deployRange(ctx, &group, firstSharingIndex, endIndex, deployConcurrency); err != nil {
 			return err
 		}
 	}
