@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
@@ -86,9 +87,9 @@ func TestHostReachesOnlyRouters(t *testing.T) {
 	t.Parallel()
 	full, reaped := newGroup("full", 1, "4", "1s"), newGroup("reaped", 10, "4", "12s")
 	cluster := startCluster(t, testbed.Options{Workload: loadWorkload(t, full, reaped)})
-	home := cluster.FindHome("full-0")
 	stopStreams := cluster.StartTraffic(cluster.Routers, newHeldStreams(full, 4, 100))
 	waitForLeaseCount(t, cluster, "full-0", 4)
+	home := cluster.FindLeaseHost("full-0")
 	stopExcess := cluster.StartTraffic(cluster.Routers, newPoissonTraffic(workload.KindRequest, full.Name, 10))
 	wakes := cluster.RunBurst(testbed.NewBurst("wake-once", workload.KindRequest, reaped, 1))
 	require.NotEmpty(t, selectRecords(wakes, func(r *history.Record) bool { return strings.HasPrefix(r.Instance, home.Name) }))
@@ -133,7 +134,7 @@ func newCapOneOptions(t *testing.T) testbed.Options {
 // failHomeOfCapOne fails a host on which a stream holds the only slot. The app goes
 // on running the stream while the host is paused, so an early release would overlap with it.
 func failHomeOfCapOne(t *testing.T, cluster *testbed.Cluster, inject injector, finalState string) ([]*history.Record, *testbed.Fault) {
-	group, home := newCapOneGroup(), cluster.FindHome("exclusive-0")
+	group := newCapOneGroup()
 	stopStream := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 1, 50))
 	waitForLeaseCount(t, cluster, "exclusive-0", 1)
 	requests := newPoissonTraffic(workload.KindRequest, group.Name, 50)
@@ -141,6 +142,7 @@ func failHomeOfCapOne(t *testing.T, cluster *testbed.Cluster, inject injector, f
 	stopTraffic := cluster.StartTraffic(cluster.Routers, requests, newPoissonTraffic(workload.KindDeploy, group.Name, 0.5))
 	time.Sleep(fencingPeriod) // so that the routers can report what they have open
 
+	home := cluster.FindLeaseHost("exclusive-0")
 	fault := inject(cluster, home)
 	waitForNodeState(t, cluster, home, finalState)
 	time.Sleep(loadPeriod)
@@ -169,4 +171,28 @@ func TestHostsDrainInTurn(t *testing.T) {
 		}
 	}
 	cluster.RequirePromises()
+}
+
+// A pause that ends before any session does is no failure, although timers expire during it and restores finish unobserved.
+func TestShortHostPausesCutNothing(t *testing.T) {
+	t.Parallel()
+	group := newGroup("waking", 60, "1000", "10ms")
+	group.Images = 1
+	cluster := startCluster(t, testbed.Options{Workload: loadWorkload(t, group)})
+	streams := newPoissonTraffic(workload.KindEvents, group.Name, 0)
+	streams.Arrival = workload.Arrival{Type: "burst", Count: 30, Window: workload.Duration{Duration: 30 * time.Millisecond}}
+	streams.MessageCount = workload.Distribution{Median: 40, Max: 40}
+	streams.MessageIntervalMillis = workload.Distribution{Median: 100, Max: 100}
+	for range selectSize(6, 30) {
+		stopStreams := cluster.StartTraffic(cluster.Routers, streams)
+		time.Sleep(20 * time.Millisecond) // The pause must fall among the restores.
+		pause := cluster.Pause(cluster.Hosts...)
+		time.Sleep(2500 * time.Millisecond)
+		pause.Repair()
+		time.Sleep(2 * time.Second)
+		stopStreams()
+	}
+	for _, record := range cluster.RequirePromises() {
+		assert.False(t, record.HasFailed() && record.Delivery != "none", "%+v", record)
+	}
 }

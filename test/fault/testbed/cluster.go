@@ -193,5 +193,17 @@ func (c *Cluster) SampleInstances() []observe.Process {
 func (c *Cluster) FindHome(service string) *Machine {
 	status, err := c.API.GetService(c.t.Context(), &cirrusv1.GetServiceRequest{Service: service})
 	require.NoError(c.t, err)
-	return c.Hosts[slices.IndexFunc(c.Hosts, func(host *Machine) bool { return host.Name == status.GetHome() })]
+	return c.getHost(status.GetHome())
+}
+
+// FindLeaseHost returns the machine that has the oldest lease of service. A busy home may have passed it on.
+func (c *Cluster) FindLeaseHost(service string) *Machine {
+	response, err := c.API.ListLeases(c.t.Context(), &cirrusv1.ListLeasesRequest{Service: service})
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, response.GetLeases())
+	return c.getHost(response.GetLeases()[0].GetHost())
+}
+
+func (c *Cluster) getHost(name string) *Machine {
+	return c.Hosts[slices.IndexFunc(c.Hosts, func(host *Machine) bool { return host.Name == name })]
 }
