@@ -25,6 +25,8 @@ const (
 	// silenceGracePeriod is how much longer a request stays on a silent session
 	// when leaving at once has not helped. A slow host then gets time to answer.
 	silenceGracePeriod = time.Second
+	// resetGracePeriod is how long a host that answers again gets to read the resets that it has missed.
+	resetGracePeriod = 250 * time.Millisecond
 	// maxSameHostRetries bounds the broken instances that one request tries.
 	maxSameHostRetries = 3
 	// maxHostsPerRound bounds a chain of hints.
@@ -48,6 +50,9 @@ type admission struct {
 	hints           []string
 	roundDelay      time.Duration // zero in the first round
 	sameHostRetries int
+	// hasLeftSilentHost means that a host may still count an earlier ACQUIRE of
+	// this request against the cap, so the next concurrency_limit is not final.
+	hasLeftSilentHost bool
 	// refusalCode and retryDelay are the answer if no other host takes the request.
 	refusalCode failure.Code
 	retryDelay  time.Duration
@@ -194,6 +199,10 @@ func (a *admission) handleRejection(rejection *session.Rejection) {
 	}
 	switch retry := rejection.Retry; {
 	case a.request.isDropped:
+	case rejection.Code == failure.ConcurrencyLimit && a.hasLeftSilentHost:
+		a.hasLeftSilentHost = false
+		a.scheduleRound(resetGracePeriod)
+		return
 	case retry == session.RetryHere && a.sameHostRetries < maxSameHostRetries:
 		a.sameHostRetries++
 		a.triedHosts = a.triedHosts[:len(a.triedHosts)-1]
@@ -212,6 +221,7 @@ func (e *Exchange) handleSilence() {
 	}
 	a := e.admission
 	if host, isRedirected := a.selectHost(); host != nil && a.roundDelay == 0 {
+		a.hasLeftSilentHost = true
 		e.closeStream()
 		a.acquire(host, isRedirected)
 		return
@@ -230,6 +240,7 @@ func (a *admission) OnTimer() {
 	if e.stream != nil && !e.session.client.IsSilent() {
 		return
 	}
+	a.hasLeftSilentHost = a.hasLeftSilentHost || e.stream != nil
 	e.closeStream()
 	if d.loop.Now()+a.roundDelay > e.startTime+d.config.FailoverTimeout {
 		e.refuse(cmp.Or(a.refusalCode, failure.Unavailable), a.retryDelay)

@@ -123,6 +123,16 @@ func TestRequestWaitsForASlowHomeWhenNoOtherHostAdmits(t *testing.T) {
 	require.EqualValues(t, 1, f.appCalls.Load())
 }
 
+func TestCapRefusalAfterLeavingASlowHomeIsRetriedOnce(t *testing.T) {
+	f := startFixture(t, writeOK, useShortSilence)
+	resume := f.hosts[0].pauseLoop(t)
+	f.hosts[1].rejectAll(failure.ConcurrencyLimit, session.RetryNever)
+	f.hosts[2].closeServer()
+	f.sendRaw(getRequest).readResponse().requireRefusal(t, failure.ConcurrencyLimit)
+	require.GreaterOrEqual(t, f.hosts[1].acquireCount.Load(), int64(2))
+	resume()
+}
+
 func TestHostLossRetriesOnlyUnsentRequests(t *testing.T) {
 	f := startFixture(t, func(_ http.ResponseWriter, r *http.Request) {
 		if r.Host == "sent.localhost" {
