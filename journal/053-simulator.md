@@ -75,3 +75,6 @@ violation**, 18.5 minutes, 99 CPU-minutes.
 
 Half of the requests succeeded. The workload exceeds the caps on purpose, and refusals are checked in the
 fault-free fifth of the schedules and after every recovery.
+
+The next 150,000 seeds, run after shedding was added, found the model flaw and the heartbeat bug above. Both
+had been present throughout the clean million. With the fixes, seeds 1,000,001 to 1,400,000 pass at `4a040a9`.
