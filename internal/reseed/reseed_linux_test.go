@@ -39,8 +39,8 @@ var apps = []app{
 		"worker.Math.random worker.newContext worker.randomBytes worker.randomInt worker.randomUUID worker.tls"},
 	{"python", "python", "python3 server.py", "random RAND_bytes tls child.random child.tls"},
 	{"java", "java", "java Server.java", unsafeJavaGenerators},
-	{"java collecting", "java", "java -XX:MarkSweepDeadRatio=0 Server.java collect", unsafeJavaGenerators},
-	{"java G1", "java", "java -XX:+UseG1GC -XX:+IgnoreUnrecognizedVMOptions -XX:+UseCompactObjectHeaders Server.java", unsafeJavaGenerators},
+	{"java collecting", "java", "java -XX:+UseSerialGC Server.java collect", unsafeJavaGenerators},
+	{"java compact headers", "java", "java -XX:+IgnoreUnrecognizedVMOptions -XX:+UseCompactObjectHeaders Server.java", unsafeJavaGenerators},
 	{"java wide pointers", "java", "java -XX:+UseParallelGC -XX:-UseCompressedOops -XX:-UseCompressedClassPointers Server.java", unsafeJavaGenerators},
 }
 

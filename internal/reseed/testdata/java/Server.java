@@ -10,6 +10,8 @@ import javax.net.ssl.SSLContext;
 
 /** Answers with one line of "name value" for each generator. */
 public class Server {
+    static volatile boolean hasRequest;
+
     static long readClientRandom() throws Exception {
         var engine = SSLContext.getDefault().createSSLEngine();
         engine.setUseClientMode(true);
@@ -69,6 +71,7 @@ public class Server {
 
         var server = HttpServer.create(new InetSocketAddress(Integer.parseInt(System.getenv("PORT"))), 0);
         server.createContext("/", exchange -> {
+            hasRequest = true;
             try (exchange) {
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write(executor.submit(formatValues).get().getBytes());
@@ -77,10 +80,14 @@ public class Server {
             }
         });
         server.start();
-        // With this argument the JVM is compacting its heap at most moments.
-        while (List.of(arguments).contains("collect")) {
+        // With this argument the JVM is never idle before the first request, and is compacting its heap 80% of the time.
+        while (List.of(arguments).contains("collect") && !hasRequest) {
+            long start = System.nanoTime();
             System.gc();
-            Thread.sleep(5);
+            long end = start + (System.nanoTime() - start) * 5 / 4;
+            while (System.nanoTime() < end) {
+                Thread.onSpinWait();
+            }
         }
     }
 }
