@@ -74,6 +74,7 @@ func TestRestoreADayLaterFiresNoBacklogOfTimers(t *testing.T) {
 	require.NoError(t, unix.Unshare(unix.CLONE_NEWTIME))
 	require.NoError(t, os.WriteFile(fmt.Sprintf("/proc/%d/timens_offsets", unix.Gettid()), []byte("monotonic 86400 0\nboottime 86400 0\n"), 0))
 	cluster.Start()
+	cluster.CheckLeaksAtEnd(t)
 
 	wakeStart := time.Now()
 	second := fetchReport(t, cluster)
