@@ -14,9 +14,13 @@ requests pay for a TCP connection.
 3. Learn the timeout. An idle connection that is still open at age A proves a timeout above A, and one
    that the app closed at age C proves a timeout of at most C. Reuse below max(20 ms, A/2), and below C/3.
 
-Option 3 is in `forwarder/reuse.go`. The evidence is free: a connection that is too old to use is
-observed and then replaced. Strictly periodic traffic never gets reuse, since it never shows a longer
-survival than its own period; that costs time and no correctness.
+Option 3 is in `forwarder/reuse.go`. Its first version closed a connection that was too old to use, so
+it learned only as fast as the gaps between requests set new records. Now the oldest one stays open, and
+its age widens the window. Dials for 400 requests to 10 fresh instances, Poisson at 4/s each, one run:
+
+| Fixed 20 ms | Learned, unusable connection closed | Learned, oldest connection kept |
+| --- | --- | --- |
+| 372 | 126 | 31 |
 
 ## What holding idle connections broke
 

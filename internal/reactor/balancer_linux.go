@@ -14,18 +14,18 @@ const (
 	BalanceInterval = 25 * time.Millisecond
 
 	// The active set grows after growIntervalCount intervals above both limits.
-	growUtilization   = 0.8
-	growIterationTime = 80 * time.Microsecond
+	growUtilization   = 0.9
+	growIterationTime = 120 * time.Microsecond
 	growIntervalCount = 2
 
 	// It shrinks after shrinkDelay below either limit.
 	shrinkUtilization   = 0.4
-	shrinkIterationTime = 40 * time.Microsecond
+	shrinkIterationTime = 50 * time.Microsecond
 	shrinkDelay         = 250 * time.Millisecond
 
 	// Each loop feeds one loop of a peer, which may have more work per request.
 	// The peers' utilization also grows the set, and above this limit keeps its size.
-	holdPeerUtilization = 0.55
+	holdPeerUtilization = 0.65
 	peerReportLifetime  = 3 * BalanceInterval
 	// imbalanceFactor is how far above its group's mean a loop must be for spreading to help.
 	imbalanceFactor = 1.5
