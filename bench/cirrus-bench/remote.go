@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -106,12 +108,21 @@ func newLoadCommand() *cobra.Command {
 func newReportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "report HISTORY...", Short: "Merge histories and print their latencies", Args: cobra.MinimumNArgs(1)}
 	plotPath := command.Flags().String("plot", "", "SVG file for a latency plot")
+	from := command.Flags().Duration("from", 0, "omit operations scheduled earlier than this after the first")
+	until := command.Flags().Duration("until", 0, "omit operations scheduled later than this after the first")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		records, err := history.ReadFiles(paths)
 		if err != nil {
 			return err
 		}
-		summary := report.Summarize(records)
+		firstTime := int64(math.MaxInt64)
+		for _, record := range records {
+			firstTime = min(firstTime, record.ScheduledTime)
+		}
+		summary := report.Summarize(slices.DeleteFunc(records, func(record *history.Record) bool {
+			offset := time.Duration(record.ScheduledTime - firstTime)
+			return offset < *from || (*until > 0 && offset > *until)
+		}))
 		summary.Print(os.Stdout)
 		if *plotPath == "" {
 			return nil

@@ -51,6 +51,8 @@ type Arrival struct {
 	Count  int      `json:"count"`
 	Window Duration `json:"window"`
 	Period Duration `json:"period"`
+	// Ramp is the time over which a Poisson rate rises linearly from zero.
+	Ramp Duration `json:"ramp"`
 }
 
 func (a Arrival) validate() error {
@@ -70,7 +72,11 @@ func (a Arrival) generateOffsets(random *rand.Rand) iter.Seq[time.Duration] {
 	return func(yield func(time.Duration) bool) {
 		offset := a.Start.Duration
 		for a.Type == "poisson" {
-			if offset += time.Duration(random.ExpFloat64() / a.Rate * float64(time.Second)); !yield(offset) {
+			offset += time.Duration(random.ExpFloat64() / a.Rate * float64(time.Second))
+			if elapsed := offset - a.Start.Duration; elapsed < a.Ramp.Duration && random.Int64N(int64(a.Ramp.Duration)) > int64(elapsed) {
+				continue
+			}
+			if !yield(offset) {
 				return
 			}
 		}

@@ -17,8 +17,11 @@ import (
 	"cirrus.example/cirrus/internal/atomicfile"
 )
 
-// cacheWriteInterval bounds the rate at which the whole cache file is rewritten.
-const cacheWriteInterval = 250 * time.Millisecond
+// The whole cache file is rewritten at an interval that grows with its size, which bounds the cost to about 1% of a core.
+const (
+	minCacheWriteInterval      = 250 * time.Millisecond
+	cacheWriteIntervalPerShard = 250 * time.Microsecond
+)
 
 // formatCacheHeader returns the first line of a cache file. A serialized FeedUpdate follows it.
 func formatCacheHeader(body []byte) string {
@@ -69,7 +72,7 @@ func (f *Follower) writeCacheOnChange(ctx context.Context) {
 			return
 		}
 		select {
-		case <-time.After(cacheWriteInterval):
+		case <-time.After(max(minCacheWriteInterval, cacheWriteIntervalPerShard*time.Duration(f.GetCluster().GetShardCount()))):
 		case <-ctx.Done():
 		}
 	}
