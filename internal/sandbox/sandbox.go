@@ -63,7 +63,12 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		return nil, err
 	}
 	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess}
-	_, err = channel.Run(ctx, getInitProgram())
+	program := getInitProgram()
+	if !s.hasSysctls {
+		program, s.hasSysctls = program.Clone(), true // after a failure the slot is destroyed
+		addSysctls(program, p.config.IsPrivileged)
+	}
+	_, err = channel.Run(ctx, program)
 	if err = explainFirstReply(err); err == nil && use == useForRestore {
 		sandbox.target, err = restore.Prepare(ctx, channel)
 	}

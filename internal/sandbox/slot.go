@@ -40,6 +40,7 @@ type slot struct {
 	keeperPID    int              // in the host's namespace; a pidfd would cost a descriptor
 	group        *cgroup.Group    // nil if the host cannot use cgroups
 	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
+	hasSysctls   bool
 	guard        io.Closer
 	oomKillCount int64 // before the current sandbox
 }
@@ -138,15 +139,8 @@ func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
 		program.Call("set the group ID", unix.SYS_SETRESGID, 0, 0, 0)
 		program.Call("set the user ID", unix.SYS_SETRESUID, 0, 0, 0)
 		program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
-		// These count against the namespace's creator too, which all slots share.
-		addWriteFile(program, "/proc/sys/user/max_inotify_instances", "8")
-		addWriteFile(program, "/proc/sys/user/max_inotify_watches", "8192")
 	}
 	program.Call("create a cgroup namespace", unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP)
-	addWriteFile(program, "/proc/sys/user/max_user_namespaces", "0")
-	// TIME_WAIT sockets and cached metrics would show one tenant's peers to the next.
-	addWriteFile(program, "/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")
-	addWriteFile(program, "/proc/sys/net/ipv4/tcp_no_metrics_save", "1")
 	if err := errors.Join(addResourceLimits(program), addPrivilegeRestrictions(program)); err != nil {
 		return err
 	}
@@ -158,6 +152,21 @@ func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
 		s.guard = guard
 	}
 	return err
+}
+
+// addSysctls configures the slot's namespaces from its first sandbox, which has
+// its own procfs. In a shared one, each lookup would scan the entries of the same
+// name of every other slot, under one machine-wide lock (journal 023).
+func addSysctls(program *stub.Program, isPrivileged bool) {
+	addWriteFile(program, "/proc/sys/user/max_user_namespaces", "0")
+	if isPrivileged {
+		// These count against the namespace's creator too, which all slots share.
+		addWriteFile(program, "/proc/sys/user/max_inotify_instances", "8")
+		addWriteFile(program, "/proc/sys/user/max_inotify_watches", "8192")
+	}
+	// TIME_WAIT sockets and cached metrics would show one tenant's peers to the next.
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_no_metrics_save", "1")
 }
 
 func addResourceLimits(program *stub.Program) error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 )
 
 const cpuPeriodMicroseconds = 100_000
@@ -108,8 +109,13 @@ func (g *Group) CountOOMKills() int64 {
 	return readCounters(filepath.Join(g.location.memory, name))["oom_kill"]
 }
 
+// removalMutex makes goroutines wait instead of threads: the kernel removes one cgroup at a time.
+var removalMutex sync.Mutex
+
 // Remove deletes the group, which must have no processes.
 func (g *Group) Remove() error {
+	removalMutex.Lock()
+	defer removalMutex.Unlock()
 	var err error
 	for _, directory := range g.location.listDirectories() {
 		err = errors.Join(err, os.Remove(directory))
