@@ -70,7 +70,7 @@ func (r Revision) String() string {
 func ParseRevision(text string) (Revision, error) {
 	number, err := strconv.ParseUint(strings.TrimPrefix(strings.ToLower(text), "r"), 10, 64)
 	if err != nil || number == 0 {
-		return 0, fmt.Errorf("revision %q is not of the form r1, r2, ...", text)
+		return 0, fmt.Errorf("revision %q is not a name such as r3", text)
 	}
 	return Revision(number), nil
 }
