@@ -28,7 +28,6 @@ type defect struct {
 
 // buildWithDefects compiles cirrus from an overlay, so the checkout stays unchanged.
 func buildWithDefects(t *testing.T, defects []defect) string {
-	testbed.SkipUnlessIsolated(t)
 	directory, replacements := t.TempDir(), map[string]string{}
 	for _, defect := range defects {
 		pattern := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(defect.signature) + `.*\{$`)
@@ -103,7 +102,7 @@ func TestCheckerCatchesDefect(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, testbed.Options{Executable: buildWithDefects(t, mutation.defects)})
+			cluster := startCluster(t, testbed.Options{BuildExecutable: func() string { return buildWithDefects(t, mutation.defects) }})
 			mutation.runScenario(t, cluster)
 			require.Contains(t, cluster.Finish().ViolationCounts, mutation.expectedRule)
 		})
@@ -114,7 +113,9 @@ func TestCheckerCatchesDefect(t *testing.T) {
 func TestCheckerCatchesOverAdmissionInFailover(t *testing.T) {
 	t.Parallel()
 	options := newCapOneOptions(t)
-	options.Executable = buildWithDefects(t, []defect{{"internal/router/dispatch", "func (g *Group) CountRequests(", "return nil, nil"}})
+	options.BuildExecutable = func() string {
+		return buildWithDefects(t, []defect{{"internal/router/dispatch", "func (g *Group) CountRequests(", "return nil, nil"}})
+	}
 	cluster := startCluster(t, options)
 	failHomeOfCapOne(t, cluster, (*testbed.Cluster).Pause, "fenced")
 	require.Contains(t, cluster.Finish().ViolationCounts, promise.OverAdmission)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,7 +28,14 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-const sampleInterval = 5 * time.Second
+const (
+	sampleInterval = 5 * time.Second
+	// cpusPerCluster leaves slack above the 1 to 2.5 CPUs that a cluster under load uses.
+	// On an oversubscribed machine, nodes stall for seconds, which is a fault that the checker is not told of.
+	cpusPerCluster = 4
+)
+
+var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/cpusPerCluster))
 
 var keepsFiles = flag.Bool("keep", false, "keep the directory of a failed test, with its logs, history and observations")
 
@@ -35,8 +43,8 @@ var keepsFiles = flag.Bool("keep", false, "keep the directory of a failed test, 
 type Options struct {
 	RouterCount, HostCount int
 	Workload               *workload.Workload
-	// Executable replaces the cirrus that is built from the checkout.
-	Executable string
+	// BuildExecutable, if set, returns a replacement for the cirrus of the checkout.
+	BuildExecutable func() string
 	// LosesUnsyncedWrites gives each machine its own filesystem, from which PowerOff drops unsynced writes.
 	LosesUnsyncedWrites bool
 	// HostCPUs, if set, confines hosts and their instances.
@@ -50,6 +58,7 @@ type Cluster struct {
 
 	t             *testing.T
 	options       Options
+	executable    string
 	directory     string
 	layout        *dev.Layout
 	network       *network
@@ -66,11 +75,15 @@ type Cluster struct {
 
 // Start runs a cluster, deploys the workload's services and starts its traffic, which lasts until Finish.
 func Start(t *testing.T, options Options) *Cluster {
-	SkipUnlessIsolated(t)
-	if options.Executable == "" {
-		options.Executable = harness.BuildProgram(t, "cmd/cirrus")
+	if !isInPrivateNamespace {
+		t.Skip("the fault suite needs root, for network namespaces and loop devices")
 	}
-	c := &Cluster{t: t, options: options}
+	clusterSlots <- struct{}{}
+	t.Cleanup(func() { <-clusterSlots })
+	c := &Cluster{t: t, options: options, executable: harness.BuildProgram(t, "cmd/cirrus")}
+	if options.BuildExecutable != nil {
+		c.executable = options.BuildExecutable()
+	}
 	c.createDirectory()
 	c.createMachines()
 	c.startObservers()
@@ -96,13 +109,6 @@ func Start(t *testing.T, options Options) *Cluster {
 	c.deployServices()
 	c.stopLoad = c.StartTraffic(c.Routers, options.Workload.Traffic...)
 	return c
-}
-
-// SkipUnlessIsolated skips a test for which Main could not create namespaces.
-func SkipUnlessIsolated(t *testing.T) {
-	if !isInPrivateNamespace {
-		t.Skip("the fault suite needs root, for network namespaces and loop devices")
-	}
 }
 
 func (c *Cluster) createDirectory() {

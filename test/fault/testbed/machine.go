@@ -86,7 +86,9 @@ func (m *Machine) startNode() {
 					return err
 				}
 			}
-			return dev.RunProcess(context.Background(), c.options.Executable, c.layout.BuildArguments(m.spec), m.LogFile, func(pid int) {
+			// Otherwise each of a hundred nodes would size its threads for the whole machine.
+			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
+			return dev.RunProcess(context.Background(), "env", arguments, m.LogFile, func(pid int) {
 				started.Process, _ = os.FindProcess(pid)
 				pids <- pid
 			})
