@@ -49,13 +49,13 @@ func (p *idlePool) takeConnection() (*appConn, error) {
 
 // putConnection keeps a connection whose exchange is complete, or closes it.
 func (p *idlePool) putConnection(idle *appConn) {
-	if p.isClosed || p.worker.idleCount >= p.worker.maxIdleCount {
+	if p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
 		idle.close()
 		return
 	}
 	idle.idleSince = p.worker.loop.Now()
 	p.connections = append(p.connections, idle)
-	p.worker.idleCount++
+	p.worker.idleCount.Add(1)
 	if !p.timer.IsActive() {
 		p.worker.loop.StartTimer(&p.timer, maxIdleTime, p)
 	}
@@ -71,7 +71,7 @@ func (p *idlePool) discardConnection(idle *appConn) {
 
 func (p *idlePool) removeAt(index int) {
 	p.connections = slices.Delete(p.connections, index, index+1)
-	p.worker.idleCount--
+	p.worker.idleCount.Add(-1)
 }
 
 func (p *idlePool) closeOldest() {

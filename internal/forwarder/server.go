@@ -48,6 +48,7 @@ type Server struct {
 	cancel        context.CancelFunc
 	incarnation   atomic.Uint64
 	lastSessionID atomic.Uint64
+	idleCount     atomic.Int32
 	isDraining    atomic.Bool
 	closeOnce     sync.Once
 }
@@ -63,7 +64,7 @@ func New(config Config) (*Server, error) {
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.incarnation.Store(config.Hello.Incarnation)
 	for _, loop := range group.Loops() {
-		server.workers = append(server.workers, newWorker(loop, config, maxIdleConnections/len(group.Loops())))
+		server.workers = append(server.workers, newWorker(loop, config, &server.idleCount))
 	}
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(collector(server.workers)); err != nil {

@@ -21,8 +21,7 @@ type worker struct {
 	isClosing      bool
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
-	idleCount      int
-	maxIdleCount   int
+	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
 
 	// Every exchange on the loop reuses these within one callback.
 	response http1.Response
@@ -40,7 +39,7 @@ type routerSession struct {
 	owner   Owner
 }
 
-func newWorker(loop *reactor.Loop, config Config, maxIdleCount int) *worker {
+func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *worker {
 	return &worker{
 		loop:           loop,
 		admitter:       config.Admitter,
@@ -49,7 +48,7 @@ func newWorker(loop *reactor.Loop, config Config, maxIdleCount int) *worker {
 		sessions:       map[*routerSession]struct{}{},
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
-		maxIdleCount:   maxIdleCount,
+		idleCount:      idleCount,
 		scratch:        make([]byte, 0, 1024),
 	}
 }

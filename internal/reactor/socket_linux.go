@@ -50,3 +50,14 @@ func takeSocketError(fd int) syscall.Errno {
 	}
 	return unix.ECONNRESET
 }
+
+// growDescriptorTable sizes the kernel's descriptor table once. Each doubling under
+// load would stall the loop that accepts or dials for an RCU grace period.
+func growDescriptorTable() {
+	const maxTableSize = 1 << 16
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // cannot fail with these arguments
+	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxTableSize))-1); err == nil {
+		closeSocket(highest)
+	}
+}
