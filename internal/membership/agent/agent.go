@@ -31,8 +31,8 @@ type Config struct {
 	// ReadClock is the clock of the deadlines in Status. A host passes
 	// CLOCK_BOOTTIME. The default is the monotonic time since New.
 	ReadClock func() time.Duration
-	// OnStatus, if set, is called after every change of the Status, about once a
-	// second. Calls are ordered and do not overlap. It must not call the Agent.
+	// OnStatus, if set, receives the newest Status about once a second. Calls do not
+	// overlap, and the changes during a call are coalesced. It must not call the Agent.
 	OnStatus func(Status)
 	// Timing defaults to membership.DefaultTiming.
 	Timing membership.Timing
@@ -58,9 +58,12 @@ type Agent struct {
 	removal       event
 
 	// statusMutex is held, outside mutex, during OnStatus.
-	statusMutex sync.Mutex
-	mutex       sync.Mutex
-	lease       *membership.Lease
+	statusMutex      sync.Mutex
+	publishedVersion uint64
+
+	mutex         sync.Mutex
+	lease         *membership.Lease
+	statusVersion uint64 // counts the changes of lease.Status
 	// lastProblem is the last logged reason why renewals fail, or empty.
 	lastProblem       string
 	unconfirmedShards map[uint32]bool
@@ -163,18 +166,32 @@ func (a *Agent) Deregister(ctx context.Context) error {
 
 func (a *Agent) readClock() time.Time { return clockOrigin.Add(a.config.ReadClock()) }
 
-// updateLease calls update and publishes the resulting status.
+// updateLease calls update, and returns when the resulting status or a newer one is published.
 func (a *Agent) updateLease(update func(*membership.Lease)) {
-	a.statusMutex.Lock()
-	defer a.statusMutex.Unlock()
 	a.mutex.Lock()
 	previous := a.lease.Status()
 	update(a.lease)
-	status := a.lease.Status()
+	if status := a.lease.Status(); status != previous && status.Incarnation != 0 {
+		a.statusVersion++
+	}
+	version := a.statusVersion
 	a.mutex.Unlock()
-	if status == previous || status.Incarnation == 0 {
+	a.publishStatus(version)
+}
+
+// publishStatus always publishes the newest status. If it published each one in
+// turn, an OnStatus that is slower than the renewals would get ever older
+// deadlines, and finally expired ones.
+func (a *Agent) publishStatus(minimumVersion uint64) {
+	a.statusMutex.Lock()
+	defer a.statusMutex.Unlock()
+	if a.publishedVersion >= minimumVersion {
 		return
 	}
+	a.mutex.Lock()
+	status := a.lease.Status()
+	a.publishedVersion = a.statusVersion
+	a.mutex.Unlock()
 	if a.config.OnStatus != nil {
 		a.config.OnStatus(Status{
 			Incarnation:       status.Incarnation,
