@@ -23,6 +23,9 @@ type Admitter interface {
 type Request struct {
 	session.Acquire
 	Owner *Owner
+	// IsOverloaded means that the loop cannot keep up with the service's
+	// requests, so the Admitter should reject this one with no_capacity.
+	IsOverloaded bool
 }
 
 // Owner is the session that carries a lease's bytes. It is immutable.

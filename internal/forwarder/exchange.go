@@ -36,6 +36,7 @@ const (
 type exchange struct {
 	router   *routerSession
 	stream   *session.ServerStream
+	service  string
 	lease    Lease
 	endpoint *Endpoint
 	upstream upstream
@@ -62,8 +63,10 @@ type earlyRequest struct {
 
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
+	e.service = acquire.Service
+	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: e.router.backlog.shouldShed(e.service)}
 	var decision Decision
-	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
+	e.lease, decision = e.router.admitter.Acquire(request, e)
 	e.applyDecision(&decision)
 }
 
@@ -84,8 +87,13 @@ func (e *exchange) applyDecision(decision *Decision) {
 			e.sendDeferredLeased()
 		}
 		e.startTimer()
-		if e.endpoint = decision.Endpoint; e.endpoint != nil && e.early != nil {
+		if e.endpoint = decision.Endpoint; e.endpoint == nil || e.early == nil {
+			return
+		}
+		if e.router.backlog.canStartNow() {
 			e.relayEarlyRequest()
+		} else {
+			e.router.backlog.pushExchange(e)
 		}
 	}
 }
@@ -152,12 +160,15 @@ func (e *exchange) relayEarlyRequest() {
 }
 
 func (e *exchange) OnHead(head *session.RequestHead) {
-	if e.endpoint != nil {
+	if e.endpoint != nil && e.router.backlog.canStartNow() {
 		e.startRelay(head)
 		return
 	}
 	e.early = &earlyRequest{head: *head}
 	e.early.head.Text = bytes.Clone(head.Text)
+	if e.endpoint != nil {
+		e.router.backlog.pushExchange(e)
+	}
 }
 
 func (e *exchange) OnData(data []byte) {

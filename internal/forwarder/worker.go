@@ -22,6 +22,7 @@ type worker struct {
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
 	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
+	backlog        backlog
 
 	// Every exchange on the loop reuses these within one callback.
 	response http1.Response
@@ -49,6 +50,7 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *work
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
 		idleCount:      idleCount,
+		backlog:        backlog{loop: loop, queues: map[string]*serviceQueue{}},
 		scratch:        make([]byte, 0, 1024),
 	}
 }

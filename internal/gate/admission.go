@@ -30,6 +30,9 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if service.arrivalCount%growthNoticeInterval == 0 || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval == 0 {
 		service.Observer.NoteGrowth(now)
 	}
+	if request.IsOverloaded {
+		return g.shedLease(lease, now)
+	}
 	activity := g.activateService(service)
 	switch {
 	case activity.openCount < service.grant.Slots:
@@ -200,6 +203,21 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 		}
 	case failure.Unavailable, failure.NoCapacity, failure.RestoreFailed:
 		decision.Hosts = lease.service.Observer.Redirect(code, now)
+	}
+	g.leases.recycle(lease)
+	return decision
+}
+
+// shedLease rejects a request that this host has no time for. Unlike a lack of
+// memory, that does not move the service away. Only a few hosts of the spread are
+// named, in rotation, which bounds the retries when all of them are overloaded.
+func (g *Gate) shedLease(lease *lease, now time.Duration) Decision {
+	const maxHintCount = 2
+	decision := lease.buildDecision(Rejected, now)
+	decision.Code = failure.NoCapacity
+	if spread := lease.service.grant.Spread; len(spread) > 0 {
+		start := int(lease.service.arrivalCount % uint64(len(spread)))
+		decision.Hosts = spread[start:min(start+maxHintCount, len(spread))]
 	}
 	g.leases.recycle(lease)
 	return decision

@@ -60,6 +60,8 @@ type Request struct {
 	Session  SessionID
 	// Stream is an opaque value that every Decision on this request repeats.
 	Stream uint64
+	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
+	IsOverloaded bool
 }
 
 // Status is the kind of a Decision.

@@ -56,6 +56,9 @@ func (l *Loop) Index() int { return l.index }
 // Now returns the monotonic time at the start of this iteration. All loops share its origin.
 func (l *Loop) Now() time.Duration { return l.now }
 
+// MeasureIteration returns the time since Now.
+func (l *Loop) MeasureIteration() time.Duration { return time.Since(clockOrigin) - l.now }
+
 // Post runs task on the loop, after the tasks posted before it. It is safe for
 // concurrent use and never blocks. It returns false if the loop has stopped.
 func (l *Loop) Post(task func()) bool {

@@ -29,11 +29,12 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		s.routerIndexes[request.Owner.Router.Name] = routerIndex
 	}
 	decision := s.core.Acquire(gate.Request{
-		Service:  request.Service,
-		Revision: request.Revision,
-		Preview:  request.IsPreview,
-		Session:  gate.SessionID(request.Owner.SessionID),
-		Stream:   routerIndex,
+		Service:      request.Service,
+		Revision:     request.Revision,
+		Preview:      request.IsPreview,
+		Session:      gate.SessionID(request.Owner.SessionID),
+		Stream:       routerIndex,
+		IsOverloaded: request.IsOverloaded,
 	}, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
@@ -41,6 +42,9 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	result := s.convertDecisionLocked(&decision)
 	s.unlockCore(now)
 	if decision.Status == gate.Rejected {
+		if request.IsOverloaded && decision.Code == failure.NoCapacity {
+			result.Rejection.Retry = session.RetryElsewhere // The replicas may have time for it.
+		}
 		return nil, result
 	}
 	return &lease{shell: s, id: decision.Lease}, result

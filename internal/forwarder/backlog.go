@@ -1,0 +1,122 @@
+package forwarder
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/reactor"
+)
+
+// Starting a request can cost a hundred times as much as reading it, because it
+// may need a new connection. See journal/120-overload.md.
+const (
+	// An iteration starts requests as they arrive until it is startBudget old.
+	// The backlog then gets as much time as all other work, and at least startBudget.
+	startBudget = 5 * time.Millisecond
+	// maxStartsPerRound is below the events that an iteration handles, so
+	// responses cannot accumulate while requests start.
+	maxStartsPerRound = 64
+
+	// A loop is overloaded when it has had a backlog for burstDuration, and needs
+	// more than maxBacklogDelay to start what is in it.
+	burstDuration   = 3 * time.Second
+	maxBacklogDelay = 500 * time.Millisecond
+	// maxRoundDuration keeps a pause of the process from counting as a long backlog.
+	maxRoundDuration = maxBacklogDelay / 2
+)
+
+// backlog holds the leased requests that a loop has had no time to start, so
+// that each iteration stays short and pings, responses and open streams never
+// wait for them. Services take turns.
+type backlog struct {
+	loop     *reactor.Loop
+	queues   map[string]*serviceQueue
+	turns    []*serviceQueue // the values of queues, in round-robin order
+	length   int
+	detector overloadDetector
+}
+
+type serviceQueue struct {
+	service   string
+	exchanges []*exchange
+}
+
+func (b *backlog) canStartNow() bool {
+	return b.length == 0 && b.loop.MeasureIteration() < startBudget
+}
+
+func (b *backlog) pushExchange(waiting *exchange) {
+	if b.length == 0 {
+		b.detector.recordIdle(b.loop.Now())
+		b.loop.Post(b.runRound)
+	}
+	queue := b.queues[waiting.service]
+	if queue == nil {
+		queue = &serviceQueue{service: waiting.service}
+		b.queues[queue.service] = queue
+		b.turns = append(b.turns, queue)
+	}
+	queue.exchanges = append(queue.exchanges, waiting)
+	b.length++
+}
+
+func (b *backlog) popExchange() *exchange {
+	queue := b.turns[0]
+	next := queue.exchanges[0]
+	b.turns[0], queue.exchanges[0] = nil, nil
+	b.turns, queue.exchanges = b.turns[1:], queue.exchanges[1:]
+	if len(queue.exchanges) > 0 {
+		b.turns = append(b.turns, queue)
+	} else {
+		delete(b.queues, queue.service)
+	}
+	b.length--
+	return next
+}
+
+// runRound is posted exactly once while the backlog is not empty.
+func (b *backlog) runRound() {
+	elapsed := b.loop.MeasureIteration()
+	deadline, startCount := elapsed+max(startBudget, elapsed), 0
+	for b.length > 0 && startCount < maxStartsPerRound && (startCount == 0 || b.loop.MeasureIteration() < deadline) {
+		if next := b.popExchange(); next.state == stateAdmitting {
+			next.relayEarlyRequest()
+			startCount++
+		}
+	}
+	b.detector.recordRound(startCount, b.loop.Now())
+	if b.length > 0 {
+		b.loop.Post(b.runRound)
+	}
+}
+
+// shouldShed reports whether the loop is overloaded and service has at least an equal share of the backlog.
+func (b *backlog) shouldShed(service string) bool {
+	if !b.detector.isOverloaded(b.length) {
+		return false
+	}
+	queue := b.queues[service]
+	return queue != nil && len(queue.exchanges)*len(b.queues) >= b.length
+}
+
+// overloadDetector distinguishes a lasting overload from a burst.
+type overloadDetector struct {
+	updatedAt time.Duration
+	// backlogTime rises while there is a backlog, and falls while there is none.
+	backlogTime time.Duration
+	// recentStartCount is a moving average of the starts per maxBacklogDelay of backlog.
+	recentStartCount float64
+}
+
+func (d *overloadDetector) recordIdle(now time.Duration) {
+	d.backlogTime, d.updatedAt = max(0, d.backlogTime-(now-d.updatedAt)), now
+}
+
+func (d *overloadDetector) recordRound(startCount int, now time.Duration) {
+	elapsed := min(now-d.updatedAt, maxRoundDuration)
+	d.backlogTime, d.updatedAt = min(d.backlogTime+elapsed, burstDuration+maxBacklogDelay), now
+	d.recentStartCount = d.recentStartCount*(1-float64(elapsed)/float64(maxBacklogDelay)) + float64(startCount)
+}
+
+func (d *overloadDetector) isOverloaded(backlogLength int) bool {
+	return d.backlogTime >= burstDuration && backlogLength > max(int(d.recentStartCount), maxStartsPerRound)
+}
