@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/sandbox/cgroup"
 )
@@ -70,15 +68,6 @@ func (m *capacityMonitor) chargeMemory(chargeBytes int64) driver.Memory {
 	before := m.memory
 	m.memory.HeadroomBytes = max(before.HeadroomBytes-chargeBytes, 0)
 	return before
-}
-
-// growDescriptorTable allocates the kernel's descriptor table ahead of a burst.
-// Each doubling waits for an RCU grace period, and stalls every thread that opens a descriptor.
-func growDescriptorTable(descriptorLimit int) {
-	const maxTableSize = 1 << 16
-	if highest, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, min(descriptorLimit, maxTableSize)-1); err == nil {
-		unix.Close(highest)
-	}
 }
 
 // hasRoomForReserve keeps the idle sandboxes of all the machine's hosts from

@@ -133,7 +133,6 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		return err
 	}
 	d.poolConfig.DescriptorLimit = int(limit.Cur)
-	growDescriptorTable(int(limit.Cur))
 	if d.layers, err = newLayerStore(directory); err != nil {
 		return err
 	}

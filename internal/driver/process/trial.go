@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -37,7 +38,7 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	return b.runTrial(ctx, b.spec.OutputPath, plan.Mapped, func(trial *instance) error {
 		waitUntilQuiescent(trial.sandbox)
 		if trial.hasRootEnded(trial.sandbox.ListProcesses()) {
-			return attributeToApp(errTrialExited)
+			return describeTrialExit(trial)
 		}
 		return nil
 	})
@@ -55,10 +56,19 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, pat
 			err = workingset.Optimize(trial.snapshot.image, initPID, b.spec.OutputPath)
 		}
 		if err != nil && trial.IsCrashing() {
-			return attributeToApp(errTrialExited)
+			return describeTrialExit(trial)
 		}
 		return err
 	})
+}
+
+func describeTrialExit(trial *instance) error {
+	select {
+	case <-trial.exited:
+		return attributeToApp(fmt.Errorf("%w: %w", errTrialExited, trial.ExitError()))
+	case <-time.After(recordingTimeout): // only a worker has ended
+		return attributeToApp(errTrialExited)
+	}
 }
 
 // runTrial restores the snapshot at path, calls inspect and kills the instance.
