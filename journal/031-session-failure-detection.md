@@ -22,7 +22,7 @@ with quiet or backlogged. It imitates power loss with a socket filter that drops
   declare all its peers dead before it read their input.
 - Retransmissions back off to 0.2, 0.6, 1.4, 3.0 and 6.2 s, so an outage of 3.1 s looks like one of
   6 s. `TCP_RTO_MAX_MS` caps the interval at 1 s where the kernel has it.
-- The design called for prioritized pings. They are unnecessary: any input counts as an answer, and a
+- I had planned prioritized pings. They are unnecessary: any input counts as an answer, and a
   backlog that delays a pong is itself input.
 - The 250 ms silence signal runs only while a stream has no lease. It pings at 125 ms, so a host that
   merely queues the request is never reported.

@@ -22,7 +22,7 @@ reason a holder gets no slots from the moment its removal is requested until a n
 
 ## 2. The standing grant is explicit
 
-The design gave floor(cap/4) implicitly, for a whole shard. The standby would then derive its share from
+The first plan gave floor(cap/4) implicitly, for a whole shard. The standby would then derive its share from
 its own copy of the record. Take caps 4 → 100 → 4, where the home's feed merges the two changes: the
 standby admits 25 and the home believes that it has 1. Repairing that needs a store revision in the grant
 and a conversion to explicit charges on each cap change. An ordinary grant per service, batched into one
@@ -51,7 +51,7 @@ last grant while an account is unsettled, and the holder answers every copy. REC
 
 ## 6. A refusal needs proof
 
-The design refuses after one recall. But reports describe different instants, so a client that finishes on
+The first plan refused after one recall. But reports describe different instants, so a client that finishes on
 one host and continues on another is counted twice. The mutation "home refuses after one recall" restores
 that rule, and `TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused` then refuses one of exactly cap clients.
 

@@ -66,7 +66,7 @@ var Options = []Option{
 		set: func(r *request, text string) error { return ParseCores(text, &r.Settings.CpuMillicores) }},
 	{Flag: "protocol", Usage: "`protocol` that the app speaks: http1, or h2c for gRPC (default http1)",
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
-	{Flag: "readiness-path", Usage: "`path` that must answer 2xx before the snapshot is taken",
+	{Flag: "readiness-path", Usage: "`path` that must answer with a status below 400 before the snapshot is taken",
 		set: func(r *request, text string) error { r.Settings.ReadinessPath = &text; return nil }},
 	{Flag: "after-restore-path", Usage: "`path` that receives a POST after each restore, before any request",
 		set: func(r *request, text string) error { r.Settings.AfterRestorePath = &text; return nil }},
