@@ -188,15 +188,6 @@ func AppendChunkSize(output []byte, size int) []byte {
 	return append(strconv.AppendInt(output, int64(size), 16), '\r', '\n')
 }
 
-// AppendChunk appends payload as one chunk. It appends nothing for an empty
-// payload, since an empty chunk would end the body.
-func AppendChunk(output, payload []byte) []byte {
-	if len(payload) == 0 {
-		return output
-	}
-	return append(append(AppendChunkSize(output, len(payload)), payload...), '\r', '\n')
-}
-
 // AppendLastChunk ends a chunked body. trailers has the form of BodyDecoder.Trailers.
 func AppendLastChunk(output, trailers []byte) []byte {
 	return append(append(append(output, "0\r\n"...), trailers...), '\r', '\n')

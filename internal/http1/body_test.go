@@ -55,7 +55,7 @@ func TestBodyDecoderRejectsInvalidChunks(t *testing.T) {
 // FuzzChunkedBody checks that the result is independent of the piece size and agrees with net/http.
 func FuzzChunkedBody(f *testing.F) {
 	f.Add([]byte(chunkedBody), uint8(0))
-	f.Add(AppendLastChunk(AppendChunk(nil, []byte("payload")), nil), uint8(3))
+	f.Add(AppendLastChunk([]byte("7\r\npayload\r\n"), nil), uint8(3))
 	f.Fuzz(func(t *testing.T, input []byte, pieceSize uint8) {
 		whole, wholeErr := decodeInPieces(BodyDecoder{state: stateChunkSize}, input, len(input))
 		pieces, piecesErr := decodeInPieces(BodyDecoder{state: stateChunkSize}, input, int(pieceSize)+1)

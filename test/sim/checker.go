@@ -34,7 +34,7 @@ const (
 	FencingBreach Kind = "fencing_breach"
 	// ExcessRestore: a host started more instances than its demand calls for.
 	ExcessRestore Kind = "excess_restore"
-	// WrongResult: a request got two results, or a lease named an unusable instance.
+	// WrongResult: a request received two results, or a lease named an unusable instance.
 	WrongResult Kind = "wrong_result"
 	// NoProgress: the cluster did not recover after its faults had ended.
 	NoProgress Kind = "no_progress"
@@ -138,11 +138,11 @@ func (c *cluster) checkLease(s *stream, decision gate.Decision) bool {
 	})
 	switch instance := s.instance; {
 	case instance == nil || !instance.isRestored || instance.isStopped || instance.Revision != decision.Revision || instance.Service != request.service.key:
-		c.reportViolation(WrongResult, "request %d got %+v on instance %+v", request.id, decision, instance)
+		c.reportViolation(WrongResult, "request %d received %+v on instance %+v", request.id, decision, instance)
 	case request.pinnedRevision != 0 && request.pinnedRevision != decision.Revision && !s.isEnded:
-		c.reportViolation(WrongResult, "request %d is pinned to %v and got %v", request.id, request.pinnedRevision, decision.Revision)
+		c.reportViolation(WrongResult, "request %d is pinned to %v and received %v", request.id, request.pinnedRevision, decision.Revision)
 	case !hasTraffic && !s.isEnded && (request.pinnedRevision == 0 || !request.isPreview && !decision.Superseded):
-		c.reportViolation(StaleRevision, "request %d started after deploy %d of %s and got %+v", request.id, request.acknowledgedCount, request.service.key, decision)
+		c.reportViolation(StaleRevision, "request %d started after deploy %d of %s and received %+v", request.id, request.acknowledgedCount, request.service.key, decision)
 	}
 	return c.violation == nil
 }
@@ -175,7 +175,7 @@ func (c *cluster) checkResult(request *request, code failure.Code) {
 	lowestCap, _ := computeCapRange(request.service.listRecordsSince(request.acknowledgedCount))
 	switch {
 	case request.isFinished:
-		c.reportViolation(WrongResult, "request %d got %v after %v", request.id, code, request.code)
+		c.reportViolation(WrongResult, "request %d received %v after %v", request.id, code, request.code)
 	case request.isAbandoned:
 	case code == failure.None:
 		c.statistics[SuccessCount]++
@@ -183,12 +183,12 @@ func (c *cluster) checkResult(request *request, code failure.Code) {
 		c.reportViolation(Replay, "request %d reached an instance and was refused with %v", request.id, code)
 	case code == failure.ServiceNotFound:
 		if lowestCap > 0 && request.acknowledgedCount > 0 && !request.isPreview {
-			c.reportViolation(StaleRevision, "request %d got %v after deploy %d of %s", request.id, code, request.acknowledgedCount, request.service.key)
+			c.reportViolation(StaleRevision, "request %d received %v after deploy %d of %s", request.id, code, request.acknowledgedCount, request.service.key)
 		}
 	case code == failure.Unavailable && !request.hasRetainedRevision():
 		// Only the home can tell that a revision does not exist, and it may be moving.
 	case c.isFaultFree && (code != failure.ConcurrencyLimit || request.peakDemand <= lowestCap):
-		c.reportViolation(FalseRefusal, "request %d got %v with at most %d concurrent requests and cap %d", request.id, code, request.peakDemand, lowestCap)
+		c.reportViolation(FalseRefusal, "request %d received %v with at most %d concurrent requests and cap %d", request.id, code, request.peakDemand, lowestCap)
 	}
 }
 

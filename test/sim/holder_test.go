@@ -32,7 +32,7 @@ func (s *script) waitForHolderRemoval() {
 func TestFullReplicasSpillToHolderThatNextHomeCollects(t *testing.T) {
 	s := startScript(t, newSettings(3))
 	s.interceptMessage = func(envelope home.Envelope, _ func()) bool {
-		require.True(t, s.store.current.shards[0].hasMember(envelope.To), "%s got a message before the store listed it", envelope.To)
+		require.True(t, s.store.current.shards[0].hasMember(envelope.To), "%s received a message before the store listed it", envelope.To)
 		return false
 	}
 	s.spillToHolder()
