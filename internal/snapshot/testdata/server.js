@@ -1,7 +1,8 @@
 // The Node test server. See serverCommands for its interface.
 const bootValue = String(Math.random());
+/** @param {number} index */
 const createBlock = (index) => new Array(128).fill(index);
-const heap = Array.from({ length: process.argv[2] * 1024 }, (_, index) => createBlock(index));
+const heap = Array.from({ length: Number(process.argv[2]) * 1024 }, (_, index) => createBlock(index));
 
 function replaceBlocks() {
   require('v8').setFlagsFromString('--expose-gc');

@@ -132,7 +132,7 @@ def check_pipes_and_events():
     fifo = os.open("/tmp/fifo", os.O_RDONLY | os.O_NONBLOCK)
     Path("/tmp/fifo").write_bytes(b"named")
     os.set_blocking(fifo, True)
-    event = os.eventfd(3)
+    event = os.eventfd(3)  # type: ignore[attr-defined]  # absent from the stubs of mypy 1.0
     poller = select.epoll()
     poller.register(event, select.EPOLLIN)
     moved = os.dup2(event, 77)
@@ -141,7 +141,7 @@ def check_pipes_and_events():
     assert (os.read(reader, 99), os.read(reader, 99), os.get_blocking(reader)) == (b"queued", b"", False)
     assert os.read(fifo, 99) == b"named"
     assert poller.poll(0) == [(event, select.EPOLLIN)]
-    assert os.eventfd_read(moved) == 3
+    assert os.read(moved, 8) == struct.pack("Q", 3)
 
 
 def check_unix_sockets():
@@ -226,7 +226,8 @@ def check_timers():
 
 def check_threads_and_attributes():
     round_upward = 0x800
-    resume, results = threading.Event(), []
+    resume = threading.Event()
+    results: list[bool] = []
 
     def describe():
         files = [Path("/proc/thread-self", name).read_bytes() for name in ("comm", "cmdline", "environ", "limits")]

@@ -5,13 +5,18 @@ const { once } = require("node:events");
 const WebSocket = require("/usr/share/nodejs/ws");
 
 function runServer() {
-  new WebSocket.Server({ port: process.env.PORT, perMessageDeflate: true }).on("connection", (socket) => {
+  new WebSocket.Server({ port: Number(process.env.PORT), perMessageDeflate: true }).on("connection", (socket) => {
     socket.on("message", (data, binary) => (String(data) === "close" ? socket.close(4001) : socket.send(data, { binary })));
   });
 }
 
+/**
+ * @param {string} url
+ * @param {string} host
+ */
 async function runClient(url, host) {
-  const socket = new WebSocket(url, "chat", { headers: { host }, servername: host });
+  const options = { headers: { host }, servername: host };
+  const socket = new WebSocket(url, "chat", options);
   await once(socket, "open");
   for (const message of ["text", randomBytes(3 << 20)]) {
     socket.send(message);
@@ -24,4 +29,4 @@ async function runClient(url, host) {
   console.log(socket.protocol, socket.extensions, code);
 }
 
-process.argv.length > 2 ? runClient(...process.argv.slice(2)) : runServer();
+process.argv.length > 2 ? runClient(process.argv[2], process.argv[3]) : runServer();
