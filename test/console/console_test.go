@@ -25,12 +25,16 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) browser {
+	// A killed Chromium leaves a Unix socket in TMPDIR, whose path can exceed the limit under t.TempDir.
+	temporaryDirectory, err := os.MkdirTemp("", "cirrus-browser-")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(temporaryDirectory) })
 	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*harness.WaitTimeout)
 	t.Cleanup(cancelTimeout)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.WindowSize(1200, 800), chromedp.WSURLReadTimeout(harness.WaitTimeout))...)
+		chromedp.Env("TMPDIR="+temporaryDirectory), chromedp.WindowSize(1200, 800), chromedp.WSURLReadTimeout(harness.WaitTimeout))...)
 	t.Cleanup(stopBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)

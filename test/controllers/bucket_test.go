@@ -35,7 +35,7 @@ func startSeaweedFS(t *testing.T) *minio.Client {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
 	command := exec.Command("weed", "server", "-ip", ip, "-ip.bind", ip, "-dir", directory, "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=16", "-volume.max=100", "-s3", "-s3.config", "s3.json", "-filer.localSocket", "filer.sock", "-s3.localSocket", "s3.sock")
-	command.Dir = directory
+	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
 	startLogged(t, command, filepath.Join(directory, "weed.log"))
 	server, err := minio.New(ip+":8333", &minio.Options{Creds: credentials.NewStaticV4(bucketAccessKey, bucketSecretKey, "")})
 	require.NoError(t, err)
