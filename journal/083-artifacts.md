@@ -24,7 +24,7 @@ First measurements, single runs on a shared machine (32 cores, load average abou
 
 At that commit (ef57b50) the hosts dominated a redeploy, because each downloaded every blob again.
 
-Extracted files first had one constant modification time, so that a restored process sees the same files on every host. But static file servers compute an ETag from size and time, and would answer 304 for a changed file of equal size. The time is now derived from the artifact's digest.
+Extracted files first had one constant modification time, so that a restored process sees the same files on every host. But static file servers compute an ETag from size and time, and would answer 304 for a changed file of equal size. The time was then derived from the artifact's digest; journal 112 changes that.
 
 ## Collection that cannot race a deploy
 
