@@ -139,6 +139,8 @@ type BuildSpec struct {
 	// AfterRestorePath, if set, is requested with POST after every restore and
 	// before any other request. A status of 400 or above fails the restore.
 	AfterRestorePath string
+	// UsesH2C sends those requests as HTTP/2 without TLS, and not as HTTP/1.1.
+	UsesH2C bool
 	// BootTimeout bounds readiness and warm-up. Zero selects the driver's default.
 	BootTimeout time.Duration
 

@@ -46,6 +46,8 @@ type BootSpec struct {
 	WarmupPaths []string `protobuf:"bytes,10,rep,name=warmup_paths,json=warmupPaths,proto3" json:"warmup_paths,omitempty"`
 	// Path that is requested after each restore, before any client request.
 	AfterRestorePath string `protobuf:"bytes,11,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
+	// Those requests use HTTP/2 without TLS.
+	UsesH2C bool `protobuf:"varint,14,opt,name=uses_h2c,json=usesH2c,proto3" json:"uses_h2c,omitempty"`
 	// Unset selects the host's default.
 	BootTimeout   *durationpb.Duration `protobuf:"bytes,12,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -157,6 +159,13 @@ func (x *BootSpec) GetAfterRestorePath() string {
 		return x.AfterRestorePath
 	}
 	return ""
+}
+
+func (x *BootSpec) GetUsesH2C() bool {
+	if x != nil {
+		return x.UsesH2C
+	}
+	return false
 }
 
 func (x *BootSpec) GetBootTimeout() *durationpb.Duration {
@@ -1425,7 +1434,7 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xad\x05\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x05\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +
@@ -1438,7 +1447,8 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x0ereadiness_path\x18\t \x01(\tR\rreadinessPath\x12!\n" +
 	"\fwarmup_paths\x18\n" +
 	" \x03(\tR\vwarmupPaths\x12,\n" +
-	"\x12after_restore_path\x18\v \x01(\tR\x10afterRestorePath\x12<\n" +
+	"\x12after_restore_path\x18\v \x01(\tR\x10afterRestorePath\x12\x19\n" +
+	"\buses_h2c\x18\x0e \x01(\bR\ausesH2c\x12<\n" +
 	"\fboot_timeout\x18\f \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x1a>\n" +
 	"\x10EnvironmentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

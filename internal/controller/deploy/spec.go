@@ -103,6 +103,7 @@ func (d *Deployer) buildBootSpec(project string, spec *controllerv1.RevisionSpec
 		CpuMillicores:    uint32(spec.Settings.GetCpuMillicores()),
 		ReadinessPath:    spec.Settings.GetReadinessPath(),
 		AfterRestorePath: spec.Settings.GetAfterRestorePath(),
+		UsesH2C:          spec.Settings.GetProtocol() == "h2c",
 	}
 	for _, request := range spec.Settings.Warmup.GetRequests() {
 		boot.WarmupPaths = append(boot.WarmupPaths, slices.Repeat([]string{request.Path}, int(request.Count))...)

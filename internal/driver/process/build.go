@@ -140,7 +140,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 	if err != nil {
 		return err
 	}
-	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath}
+	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,

@@ -5,8 +5,10 @@ package process
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/netip"
 	"os"
@@ -22,10 +24,13 @@ const (
 	maxProbeContentBytes = 64 << 20
 )
 
+var errOnlyGRPC = errors.New("the app accepts only gRPC calls, but readiness_path, warmup and after_restore_path are plain HTTP requests; serve the path over HTTP, or unset the setting")
+
 // appClient sends the driver's own requests to an app, each on a new connection.
 type appClient struct {
 	sandbox *sandbox.Sandbox
 	address netip.AddrPort
+	usesH2C bool
 }
 
 // useConnection closes the connection when use returns or ctx ends.
@@ -56,6 +61,9 @@ func (c appClient) sendRequest(ctx context.Context, method, path string) error {
 	request.Close = true
 	request.Header.Set("User-Agent", probeUserAgent)
 	err = c.useConnection(ctx, func(connection *os.File) error {
+		if c.usesH2C {
+			return sendH2CRequest(connection, request)
+		}
 		if err := request.Write(connection); err != nil {
 			return err
 		}
@@ -81,11 +89,44 @@ func readResponse(connection io.Reader, request *http.Request) error {
 		if _, err := io.Copy(io.Discard, response.Body); err != nil && limited.N > 0 {
 			return err
 		}
-		if response.StatusCode >= http.StatusBadRequest {
-			return statusError(response.StatusCode)
-		}
-		return nil
+		return checkStatus(response)
 	}
+}
+
+// sendH2CRequest uses http.ClientConn, which never repeats a request.
+func sendH2CRequest(connection *os.File, request *http.Request) error {
+	transport := &http.Transport{
+		Protocols:              &http.Protocols{},
+		MaxResponseHeaderBytes: maxProbeHeaderBytes,
+		DialContext:            func(context.Context, string, string) (net.Conn, error) { return net.FileConn(connection) },
+		DisableCompression:     true,
+	}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	client, err := transport.NewClientConn(request.Context(), "http", "localhost:80")
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	response, err := client.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err := checkStatus(response); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, io.LimitReader(response.Body, maxProbeContentBytes))
+	return err
+}
+
+func checkStatus(response *http.Response) error {
+	switch {
+	case response.Header.Get("Grpc-Status") != "":
+		return errOnlyGRPC
+	case response.StatusCode >= http.StatusBadRequest:
+		return statusError(response.StatusCode)
+	}
+	return nil
 }
 
 // probeListener reports whether the app's port is open. If so, it sends

@@ -75,7 +75,7 @@ func (i *instance) waitRestored(ctx context.Context) error {
 }
 
 func (i *instance) newClient() appClient {
-	return appClient{i.sandbox, i.snapshot.image.ListenAddress()}
+	return appClient{i.sandbox, i.snapshot.image.ListenAddress(), i.snapshot.manifest.UsesH2C}
 }
 
 // Connect implements driver.Instance.

@@ -43,7 +43,7 @@ func warmUpApp(ctx context.Context, box *sandbox.Sandbox, spec *driver.BuildSpec
 		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, timeout/2))
 		defer cancel()
 		for _, address := range loopbackAddresses {
-			if client = (appClient{box, address}); client.probeListener(ctx) {
+			if client = (appClient{box, address, spec.UsesH2C}); client.probeListener(ctx) {
 				return true
 			}
 		}
@@ -59,9 +59,12 @@ func warmUpApp(ctx context.Context, box *sandbox.Sandbox, spec *driver.BuildSpec
 			if lastError == nil || ctx.Err() == nil {
 				lastError = err
 			}
-			return err == nil
+			return err == nil || errors.Is(err, errOnlyGRPC)
 		}) {
 			return fmt.Errorf("the app was not ready within %s: %w", timeout, lastError)
+		}
+		if errors.Is(lastError, errOnlyGRPC) {
+			return lastError
 		}
 	}
 	for _, path := range spec.WarmupPaths {

@@ -22,6 +22,7 @@ import (
 type manifest struct {
 	Version          int    `json:"version"`
 	AfterRestorePath string `json:"after_restore_path,omitempty"`
+	UsesH2C          bool   `json:"uses_h2c,omitempty"`
 	// PIDs are the app's processes, as numbered inside the sandbox.
 	PIDs []int `json:"pids"`
 }

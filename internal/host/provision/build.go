@@ -48,6 +48,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			ReadinessPath:     spec.ReadinessPath,
 			WarmupPaths:       spec.WarmupPaths,
 			AfterRestorePath:  spec.AfterRestorePath,
+			UsesH2C:           spec.UsesH2C,
 			BootTimeout:       spec.BootTimeout.AsDuration(),
 			Log:               output.WriteChunk,
 		})

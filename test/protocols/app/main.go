@@ -1,10 +1,11 @@
 // Command app is the HTTP and gRPC server that the protocol tests deploy.
-// With the argument "grpc" it serves gRPC, and otherwise HTTP/1.1.
+// With the argument "grpc" it serves gRPC, with "h2c" only HTTP/2, and otherwise HTTP/1.1.
 package main
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -34,7 +36,25 @@ func main() {
 		reflection.Register(server)
 		log.Fatal(server.Serve(listener))
 	}
+	if slices.Contains(os.Args, "h2c") {
+		server := &http.Server{Handler: &requestRecorder{}, Protocols: &http.Protocols{}}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		log.Fatal(server.Serve(listener))
+	}
 	log.Fatal(http.Serve(listener, http.HandlerFunc(serveTransfer)))
+}
+
+// requestRecorder answers with a line for each request so far.
+type requestRecorder struct {
+	mutex sync.Mutex
+	lines []byte
+}
+
+func (h *requestRecorder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lines = fmt.Appendln(h.lines, r.Method, r.URL.Path)
+	_, _ = w.Write(h.lines)
 }
 
 // serveTransfer verifies a body of `upload` bytes and sends one of `download`
