@@ -12,7 +12,6 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/test/fault/testbed"
-	"cirrus.example/cirrus/test/harness"
 )
 
 func TestFailedRouterLosesItsLeases(t *testing.T) {
@@ -117,9 +116,6 @@ func TestRepeatedRouterCrashesLeakNothing(t *testing.T) {
 		}
 	}
 	cluster.RequirePromises()
-	for _, host := range cluster.Hosts {
-		require.Zero(t, harness.ReadMetric(t, host.Node, "cirrus_host_leases"))
-	}
 	// Pools of sandboxes and connections vary in size, but not with the number of lost leases.
 	descriptorCount, _ := measureHosts(t, cluster)
 	require.Less(t, descriptorCount, firstDescriptorCount+2*streamCount)

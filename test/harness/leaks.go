@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/clusterfile"
 	"cirrus.example/cirrus/internal/pki"
 )
@@ -44,19 +45,24 @@ func (c *Cluster) SumMetric(t testing.TB, role pki.Role, name string) (sum float
 // lease, a client connection or a buffered request. It then deletes the services,
 // and requires that no node has more goroutines than now. Call it before the first deploy.
 func (c *Cluster) CheckLeaksAtEnd(t testing.TB) {
-	nodes := append(c.ListNodes(pki.RoleHost), c.ListNodes(pki.RoleRouter)...)
+	CheckNodeLeaksAtEnd(t, c.API, c.ReadClusterFile())
+}
+
+// CheckNodeLeaksAtEnd is Cluster.CheckLeaksAtEnd for a cluster that was started in another way.
+func CheckNodeLeaksAtEnd(t testing.TB, api *client.Client, cluster *clusterfile.Cluster) {
+	nodes := append(cluster.ListNodes(pki.RoleHost), cluster.ListNodes(pki.RoleRouter)...)
 	baselines := make([]goroutineCounts, len(nodes))
 	for index, node := range nodes {
 		WaitUntilReady(t, node)
 		baselines[index] = countGoroutines(t, node)
 	}
-	tolerance := goroutinesPerPeer*len(c.ReadClusterFile().Nodes) + goroutinesPerSandbox*reserveSandboxCount
+	tolerance := goroutinesPerPeer*len(cluster.Nodes) + goroutinesPerSandbox*reserveSandboxCount
 	t.Cleanup(func() {
 		for _, node := range nodes {
 			waitForNoLeak(t, node, func() []string { return listOpenWork(t, node) })
 		}
 		if !t.Failed() {
-			c.deleteServices(t)
+			deleteServices(t, api)
 		}
 		for index, node := range nodes {
 			waitForNoLeak(t, node, func() []string { return countGoroutines(t, node).listExcess(baselines[index], tolerance) })
@@ -64,13 +70,13 @@ func (c *Cluster) CheckLeaksAtEnd(t testing.TB) {
 	})
 }
 
-func (c *Cluster) deleteServices(t testing.TB) {
+func deleteServices(t testing.TB, api *client.Client) {
 	ctx := context.WithoutCancel(t.Context())
 	WaitUntil(t, "all services are deleted", func() bool {
-		page, err := c.API.ListServices(ctx, &cirrusv1.ListServicesRequest{})
+		page, err := api.ListServices(ctx, &cirrusv1.ListServicesRequest{})
 		require.NoError(t, err)
 		for _, service := range page.Services {
-			_, err := c.API.DeleteService(ctx, &cirrusv1.DeleteServiceRequest{Service: service.Name})
+			_, err := api.DeleteService(ctx, &cirrusv1.DeleteServiceRequest{Service: service.Name})
 			require.NoError(t, err)
 		}
 		return len(page.Services) == 0

@@ -106,6 +106,9 @@ func Start(t *testing.T, options Options) *Cluster {
 	c.API, err = client.New(client.Config{URLs: description.ListAPIURLs(), Token: description.Token})
 	require.NoError(t, err)
 	t.Cleanup(c.API.Close)
+	if options.BuildExecutable == nil {
+		harness.CheckNodeLeaksAtEnd(t, c.API, description)
+	}
 	c.deployServices()
 	c.stopLoad = c.StartTraffic(c.Routers, options.Workload.Traffic...)
 	return c
