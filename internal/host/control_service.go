@@ -75,7 +75,6 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	return &hostv1.BuildSnapshotResponse{
 		CompatibilityClass: s.driver.CompatibilityClass(),
 		SizeBytes:          uint64(files.Snapshot.Size()),
-		Booted:             files.HasBooted,
 	}, files.Artifact.Touch()
 }
 
@@ -108,7 +107,7 @@ func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[
 		entries = entries[max(0, len(entries)-count):]
 	}
 	for {
-		response := &hostv1.ReadLogsResponse{CaughtUp: true}
+		response := &hostv1.ReadLogsResponse{}
 		for _, entry := range entries {
 			response.Entries = append(response.Entries, &hostv1.LogEntry{
 				Time: timestamppb.New(entry.Time), Revision: uint64(entry.Revision), InstanceId: entry.Source, Text: entry.Text,

@@ -304,10 +304,8 @@ type BuildSnapshotResponse struct {
 	Failure            *BuildFailure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	CompatibilityClass string        `protobuf:"bytes,2,opt,name=compatibility_class,json=compatibilityClass,proto3" json:"compatibility_class,omitempty"`
 	SizeBytes          uint64        `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// False when the snapshot existed and nothing was booted.
-	Booted        bool `protobuf:"varint,4,opt,name=booted,proto3" json:"booted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BuildSnapshotResponse) Reset() {
@@ -359,13 +357,6 @@ func (x *BuildSnapshotResponse) GetSizeBytes() uint64 {
 		return x.SizeBytes
 	}
 	return 0
-}
-
-func (x *BuildSnapshotResponse) GetBooted() bool {
-	if x != nil {
-		return x.Booted
-	}
-	return false
 }
 
 type BuildFailure struct {
@@ -1131,10 +1122,8 @@ func (x *ReadLogsRequest) GetSince() *timestamppb.Timestamp {
 }
 
 type ReadLogsResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Entries []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// True from the message that carries the last stored line onward.
-	CaughtUp      bool `protobuf:"varint,2,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*LogEntry            `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,13 +1163,6 @@ func (x *ReadLogsResponse) GetEntries() []*LogEntry {
 		return x.Entries
 	}
 	return nil
-}
-
-func (x *ReadLogsResponse) GetCaughtUp() bool {
-	if x != nil {
-		return x.CaughtUp
-	}
-	return false
 }
 
 type LogEntry struct {
@@ -1464,13 +1446,12 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"serviceKey\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x04spec\x18\x03 \x01(\v2\x18.cirrus.host.v1.BootSpecR\x04spec\x12.\n" +
-	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\xb7\x01\n" +
+	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\x9f\x01\n" +
 	"\x15BuildSnapshotResponse\x126\n" +
 	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12\x16\n" +
-	"\x06booted\x18\x04 \x01(\bR\x06booted\"@\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"@\n" +
 	"\fBuildFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\tR\x06output\"\xb5\x01\n" +
@@ -1525,10 +1506,9 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"serviceKey\x12&\n" +
 	"\x0ftail_line_count\x18\x02 \x01(\rR\rtailLineCount\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x120\n" +
-	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"c\n" +
+	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"F\n" +
 	"\x10ReadLogsResponse\x122\n" +
-	"\aentries\x18\x01 \x03(\v2\x18.cirrus.host.v1.LogEntryR\aentries\x12\x1b\n" +
-	"\tcaught_up\x18\x02 \x01(\bR\bcaughtUp\"\x8b\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.cirrus.host.v1.LogEntryR\aentries\"\x8b\x01\n" +
 	"\bLogEntry\x12.\n" +
 	"\x04time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
