@@ -26,23 +26,23 @@ func TestDeployTakesEffectOnceWhenControllerIsKilledAtEachStep(t *testing.T) {
 	directory, file := t.TempDir(), cluster.ReadClusterFile()
 	require.NoError(t, os.CopyFS(directory, os.DirFS(harness.BuildTestApp(t))))
 	for index, step := range []string{"store", "snapshot", "commit", "push", "done"} {
-		victimIndex := index % 3
-		victim, err := client.New(client.Config{URLs: file.ListAPIURLs()[victimIndex : victimIndex+1], Token: file.Token})
+		targetIndex := index % 3
+		target, err := client.New(client.Config{URLs: file.ListAPIURLs()[targetIndex : targetIndex+1], Token: file.Token})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "step"), []byte(step), 0o600))
 		request := &cirrusv1.DeployRequest{Service: "web", Command: []string{"./testapp"}, Env: map[string]string{"STEP": step}, IdempotencyKey: step}
 		harness.WaitUntil(t, "the deploy reaches the step "+step, func() bool {
-			if request.ArtifactDigest, err = victim.UploadDirectory(t.Context(), "", directory, nil); err != nil {
+			if request.ArtifactDigest, err = target.UploadDirectory(t.Context(), "", directory, nil); err != nil {
 				return false
 			}
-			events, err := victim.DeployWithProgress(t.Context(), request)
+			events, err := target.DeployWithProgress(t.Context(), request)
 			if err != nil {
 				return false
 			}
 			defer events.Close()
 			for events.Receive() {
 				if events.Msg().Step == step {
-					cluster.SignalNode(fmt.Sprint("controller-", victimIndex), syscall.SIGKILL)
+					cluster.SignalNode(fmt.Sprint("controller-", targetIndex), syscall.SIGKILL)
 					return true
 				}
 			}
@@ -74,10 +74,10 @@ func TestAcknowledgedWritesSurviveKillsDuringRejoin(t *testing.T) {
 		erased.stopProcess(syscall.SIGKILL)
 		require.NoError(t, os.RemoveAll(filepath.Join(erased.dataDir, "store")))
 		erased.startProcess()
-		for _, victim := range []*machine{erased, site.controllers[random.IntN(3)], site.controllers[random.IntN(3)]} {
+		for _, target := range []*machine{erased, site.controllers[random.IntN(3)], site.controllers[random.IntN(3)]} {
 			time.Sleep(time.Duration(random.IntN(400)) * time.Millisecond)
-			victim.stopProcess(syscall.SIGKILL)
-			victim.startProcess()
+			target.stopProcess(syscall.SIGKILL)
+			target.startProcess()
 		}
 		for _, controller := range site.controllers {
 			controller.waitUntilReady()

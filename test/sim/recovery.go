@@ -12,8 +12,8 @@ import (
 const (
 	// recoveryTimeout covers a straggling message followed by the survival timeout, with margin.
 	recoveryTimeout = 2 * time.Minute
-	// quietInterval is longer than every periodic timer of the core.
-	quietInterval = 1500 * time.Millisecond
+	// quiescenceInterval is longer than every periodic timer of the core.
+	quiescenceInterval = 1500 * time.Millisecond
 )
 
 // isHealthy reports whether all nodes are members, have the store's state and have applied all deploys.
@@ -65,14 +65,14 @@ func (c *cluster) waitUntilIdle() {
 	if !c.runUntil(time.Minute, isIdle) && busyHost != nil {
 		c.reportViolation(Leak, "%s has %+v a minute after the last request", busyHost.address, busyHost.core.GetTotals())
 	}
-	activityCount, quietSince := int64(-1), c.now
-	isQuiet := func() bool {
+	activityCount, lastActivityAt := int64(-1), c.now
+	isQuiescent := func() bool {
 		if count := c.statistics[MessageCount] + c.statistics[TickCount] + c.store.current.revision; count != activityCount {
-			activityCount, quietSince = count, c.now
+			activityCount, lastActivityAt = count, c.now
 		}
-		return c.now-quietSince >= quietInterval && c.now >= c.lastArrivalAt && !slices.ContainsFunc(c.hosts, (*host).hasTimer) && c.isHealthy()
+		return c.now-lastActivityAt >= quiescenceInterval && c.now >= c.lastArrivalAt && !slices.ContainsFunc(c.hosts, (*host).hasTimer) && c.isHealthy()
 	}
-	if !c.runUntil(recoveryTimeout, isQuiet) {
+	if !c.runUntil(recoveryTimeout, isQuiescent) {
 		c.reportViolation(Leak, "hosts still run timers or send messages %v after the last request", recoveryTimeout)
 	}
 	for _, shard := range c.store.current.shards {

@@ -15,11 +15,11 @@ import (
 
 const (
 	// The first placement and all balancing wait until no new host has registered
-	// for a quiet period, but at most maxQuietPeriods of them. Otherwise each shard of
+	// for a debounce period, but at most maxDebouncePeriods of them. Otherwise each shard of
 	// a starting cluster would move many times. The period grows with that cost.
-	minQuietPeriod      = 250 * time.Millisecond
-	quietPeriodPerShard = 250 * time.Microsecond
-	maxQuietPeriods     = 40
+	minDebouncePeriod      = 250 * time.Millisecond
+	debouncePeriodPerShard = 250 * time.Microsecond
+	maxDebouncePeriods     = 40
 	// balanceMoveInterval paces balancing. A move costs four store writes, and every router receives each.
 	balanceMoveInterval = 2 * time.Millisecond
 	// minPlanInterval combines changes that arrive together into one plan.
@@ -152,12 +152,12 @@ func (l *placementLoop) listHosts(now time.Time) []placement.Host {
 }
 
 func (l *placementLoop) extendGrowth(now time.Time) {
-	quietPeriod := max(minQuietPeriod, quietPeriodPerShard*time.Duration(l.store.Cluster.Get(store.SingletonKey).GetShardCount()))
-	if now.Sub(l.growthEnd) > quietPeriod {
+	debouncePeriod := max(minDebouncePeriod, debouncePeriodPerShard*time.Duration(l.store.Cluster.Get(store.SingletonKey).GetShardCount()))
+	if now.Sub(l.growthEnd) > debouncePeriod {
 		l.growthStart = now
 	}
-	if now.Sub(l.growthStart) < maxQuietPeriods*quietPeriod {
-		l.growthEnd = now.Add(quietPeriod)
+	if now.Sub(l.growthStart) < maxDebouncePeriods*debouncePeriod {
+		l.growthEnd = now.Add(debouncePeriod)
 	}
 }
 
