@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"time"
+	"unsafe"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sys/unix"
@@ -66,7 +67,8 @@ type host struct {
 // while the machine is suspended, as the admission lease requires.
 func readClock() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an invalid clock or pointer.
+	// It runs under the admission mutex, so it bypasses the Go scheduler. It fails only for an invalid clock or pointer.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }
 

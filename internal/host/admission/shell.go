@@ -110,6 +110,13 @@ func (s *Shell) CallCore(call func(core *hostcore.Core, now time.Duration)) {
 // lockCore reads the clock under the mutex. A process that is paused while it
 // waits for the mutex must not admit with the time from before the pause.
 func (s *Shell) lockCore() (now time.Duration) {
+	// Parking an event loop costs far more than a critical section, so spin for some tens of microseconds first.
+	const maxSpinCount = 30_000
+	for range maxSpinCount {
+		if s.mutex.TryLock() {
+			return s.config.ReadClock()
+		}
+	}
 	s.mutex.Lock()
 	return s.config.ReadClock()
 }
