@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -251,7 +252,11 @@ func TestLivenessSeparatesDeadMachineFromPausedProcess(t *testing.T) {
 			pauseLoop(t, pair.client.loop)
 			if test.dropsPackets {
 				dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-				require.NoError(t, unix.SetsockoptSockFprog(pair.client.conn.FD(), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+				err := unix.SetsockoptSockFprog(pair.client.conn.FD(), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+				if errors.Is(err, unix.EPERM) {
+					t.Skip("a socket filter needs CAP_NET_ADMIN on this kernel")
+				}
+				require.NoError(t, err)
 			}
 			pair.server.loop.Call(func() { serverStream.Write(make([]byte, test.backlogBytes)) })
 			pair.serverEvents.expect(t, failure.HostLost, test.expected)
