@@ -1,9 +1,12 @@
 package forwarder
 
 import (
+	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/session"
 )
 
 // Starting a request can cost a hundred times as much as reading it, because it
@@ -22,6 +25,8 @@ const (
 	maxBacklogDelay = 500 * time.Millisecond
 	// maxRoundDuration keeps a pause of the process from counting as a long backlog.
 	maxRoundDuration = maxBacklogDelay / 2
+
+	maxEvictionsPerArrival = 4
 )
 
 // backlog holds the leased requests that a loop has had no time to start, so
@@ -89,13 +94,30 @@ func (b *backlog) runRound() {
 	}
 }
 
-// shouldShed reports whether the loop is overloaded and service has at least an equal share of the backlog.
-func (b *backlog) shouldShed(service string) bool {
+// shedArrival reports whether a new request must be rejected: the loop is
+// overloaded and service has at least an equal share of the backlog. It then also
+// rejects the service's newest queued requests. So what accumulated before the
+// overload was detected shrinks quickly, but a burst that has ended is served in full.
+func (b *backlog) shedArrival(service string) bool {
 	if !b.detector.isOverloaded(b.length) {
 		return false
 	}
 	queue := b.queues[service]
-	return queue != nil && len(queue.exchanges)*len(b.queues) >= b.length
+	if queue == nil || len(queue.exchanges)*len(b.queues) < b.length {
+		return false
+	}
+	for range min(maxEvictionsPerArrival, len(queue.exchanges)-1) {
+		if !b.detector.isOverloaded(b.length - 1) {
+			break
+		}
+		last := len(queue.exchanges) - 1
+		if newest := queue.exchanges[last]; newest.state == stateAdmitting {
+			newest.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
+		}
+		queue.exchanges = slices.Delete(queue.exchanges, last, last+1)
+		b.length--
+	}
+	return true
 }
 
 // overloadDetector distinguishes a lasting overload from a burst.

@@ -64,7 +64,7 @@ type earlyRequest struct {
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
 	e.service = acquire.Service
-	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: e.router.backlog.shouldShed(e.service)}
+	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: e.router.backlog.shedArrival(e.service)}
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(request, e)
 	e.applyDecision(&decision)

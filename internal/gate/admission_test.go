@@ -139,3 +139,16 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 	f.requireRejections(3, failure.Unavailable)
 	f.requireDormant()
 }
+
+func TestOverloadedRequestCountsAsDemandAndTakesNoSlot(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.service.grant.Spread = []string{"a", "b", "c"}
+	for _, expectedHosts := range [][]string{{"b", "c"}, {"c"}, {"a", "b"}} {
+		decision := f.Acquire(f.service, Request{IsOverloaded: true}, f.now)
+		require.Equal(t, Rejected, decision.Status)
+		require.Equal(t, failure.NoCapacity, decision.Code)
+		require.Equal(t, expectedHosts, decision.Hosts)
+	}
+	require.EqualValues(t, 3, f.service.GetUsage().ArrivalCount)
+	f.requireDormant()
+}

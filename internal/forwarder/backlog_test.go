@@ -1,0 +1,98 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/session"
+)
+
+// slowInstance uses the whole startBudget for each connection.
+type slowInstance struct{ *fakeInstance }
+
+func (i slowInstance) Connect() (int, error) {
+	time.Sleep(startBudget)
+	return i.fakeInstance.Connect()
+}
+
+// startBurst sends callCount requests in one write, each of which needs a slow connection.
+func startBurst(t *testing.T, callCount int) (*fixture, []*call) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.grant.Endpoint.instance = slowInstance{f.instance}
+	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok", false))
+	calls := make([]*call, callCount)
+	f.routerLoop.Call(func() {
+		for index := range calls {
+			calls[index] = &call{fixture: f, changed: make(chan struct{}, 1)}
+			calls[index].stream = f.client.Open(&session.Acquire{Service: "hot"}, calls[index])
+			calls[index].stream.WriteHead(&getHead)
+		}
+	})
+	return f, calls
+}
+
+func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
+	f, calls := startBurst(t, 600)
+	calls[0].waitForEnd().requireComplete(t, "ok")
+	pong := make(chan struct{})
+	f.routerLoop.Call(func() { f.client.Ping(func() { close(pong) }) })
+	<-pong
+	f.performCall(getHead).requireComplete(t, "ok")
+	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
+	for _, started := range calls {
+		started.waitForEnd().requireComplete(t, "ok")
+	}
+}
+
+func TestOverloadRejectsTheNewestRequestsOfTheBackloggedService(t *testing.T) {
+	f, calls := startBurst(t, 3000)
+	newest := calls[len(calls)-1]
+	newest.waitUntil(func(r result) bool { return len(r.leases) > 0 })
+	isOtherServiceShed := false
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() {
+			worker.backlog.detector.backlogTime = burstDuration
+			isOtherServiceShed = isOtherServiceShed || worker.backlog.shedArrival("app")
+			for range calls {
+				worker.backlog.shedArrival("hot")
+			}
+		})
+	}
+	require.False(t, isOtherServiceShed)
+	rejection := newest.waitForEnd().rejection
+	require.Equal(t, failure.NoCapacity, rejection.Code)
+	require.Equal(t, session.RetryElsewhere, rejection.Retry)
+	completedCount := 0
+	for _, started := range calls {
+		if ended := started.waitForEnd(); ended.rejection.Code == failure.None {
+			ended.requireComplete(t, "ok")
+			completedCount++
+		}
+	}
+	require.GreaterOrEqual(t, completedCount, maxStartsPerRound)
+	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
+}
+
+func TestOverloadDetectorIgnoresBurstsAndPauses(t *testing.T) {
+	var detector overloadDetector
+	now := time.Minute
+	runAtThousandPerSecond := func(duration time.Duration) {
+		for end := now + duration; now < end; {
+			now += 10 * time.Millisecond
+			detector.recordRound(10, now)
+		}
+	}
+	detector.recordRound(1, now) // after a pause of one minute
+	runAtThousandPerSecond(burstDuration / 2)
+	require.False(t, detector.isOverloaded(100_000))
+
+	runAtThousandPerSecond(time.Minute)
+	require.False(t, detector.isOverloaded(450))
+	require.True(t, detector.isOverloaded(550))
+
+	detector.recordIdle(now + time.Second)
+	require.False(t, detector.isOverloaded(100_000))
+}
