@@ -40,10 +40,21 @@ host, on a loaded machine, showed two others:
 
 - 5,538 dials, where the wakes need 1,000. The limit on idle connections was divided evenly among
   loops, so a packed loop had an eighth of it. It is now shared.
-- The loops spent 1.4 s parked on the gate's mutex, or waiting to run again after it.
+- The loops spent 1.4 s parked on the gate's mutex, or waiting to run again after it. They now spin
+  first, and the clock read under the mutex bypasses the scheduler.
 
 Separately, the kernel waits for an RCU grace period whenever a threaded process's descriptor table
 doubles: 10 to 40 ms each time on the loaded machine. Routers now size the table at start.
+
+These three fixes were measured only together, with a few unrelated commits between the two versions:
+
+| | Mix: µs CPU | Warm p99 ms | Cold p99 ms | Hot: µs CPU |
+| --- | --- | --- | --- | --- |
+| Before (`491d519`) | 497 / 487 / 502 | 30 / 25 / 16 | 44 / 35 / 21 | 82 / 82 / 80 |
+| After (`b3809b9`) | 475 / 460 / 431 | 10.0 / 8.6 / 7.2 | 16 / 15 / 13 | 58 / 55 / 54 |
+
+Warm p99 is still three to four times nginx's, although nginx wakes nothing. The next suspect is the
+host's garbage collector: in that trace it ran three times, for 14 to 23 ms each.
 
 ## Scaling from 1 to 8 cores
 
