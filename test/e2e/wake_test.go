@@ -34,7 +34,8 @@ func TestWakeRestoresBootStateWithoutBooting(t *testing.T) {
 			for range 3 {
 				harness.WaitUntil(t, "the service has no process", func() bool { return len(listProcesses()) == 0 })
 				response := cluster.Get(t, service, "/info")
-				require.Len(t, listProcesses(), 1)
+				// If the home is slow to answer, the router fails over and a second host restores one too.
+				require.Contains(t, []int{1, 2}, len(listProcesses()), "process count")
 				require.Equal(t, http.StatusOK, response.Status, response.Body)
 				require.Equal(t, "true", response.Header.Get("Cirrus-Wake"))
 				require.Equal(t, revision, response.Header.Get("Cirrus-Revision"))
