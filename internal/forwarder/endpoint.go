@@ -91,3 +91,17 @@ func isSignaled(signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+// crashExitTimeout ends the wait for an instance of which only a worker has crashed.
+const crashExitTimeout = 500 * time.Millisecond
+
+// waitForCrashedInstance returns once a crashing instance has exited. A dying app may
+// close a connection before its listener, which would accept and lose the client's next request.
+func waitForCrashedInstance(instance Instance) {
+	if !isSignaled(instance.Exited()) && instance.IsCrashing() {
+		select {
+		case <-instance.Exited():
+		case <-time.After(crashExitTimeout):
+		}
+	}
+}

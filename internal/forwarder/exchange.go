@@ -250,15 +250,12 @@ func (e *exchange) failInstance(cause error) {
 // and if that fails, the app has read none of them.
 func (e *exchange) failConnection(cause error) {
 	instance := e.endpoint.instance
-	if isSignaled(instance.Restored()) {
-		e.failInstance(cause)
-		return
-	}
 	go func() {
 		select {
 		case <-instance.Restored():
 		case <-instance.Exited():
 		}
+		waitForCrashedInstance(instance)
 		e.postToLoop(func() {
 			if isSignaled(instance.Restored()) {
 				e.failInstance(cause)
