@@ -36,7 +36,7 @@ const (
 type finder func(space *memory.Space) error
 
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
-var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL}
+var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite}
 
 // FindPatches returns the patches that reseed the generators of processes.
 func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {

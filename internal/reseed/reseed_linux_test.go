@@ -37,7 +37,7 @@ var apps = []app{
 	{"go", "go", "./server", "thread"},
 	{"node", "node", "node server.js", "Math.random bootContext newContext randomBytes randomInt randomUUID webUUID getRandomValues ecdh tls " +
 		"worker.Math.random worker.newContext worker.randomBytes worker.randomInt worker.randomUUID worker.tls"},
-	{"python", "python", "python3 server.py", "random RAND_bytes tls child.random child.tls"},
+	{"python", "python", "python3 server.py", "random sqlite RAND_bytes tls child.random child.tls"},
 	{"java", "java", "java Server.java", unsafeJavaGenerators},
 	{"java collecting", "java", "java -XX:+UseSerialGC Server.java collect", unsafeJavaGenerators},
 	{"java compact headers", "java", "java -XX:+IgnoreUnrecognizedVMOptions -XX:+UseCompactObjectHeaders Server.java", unsafeJavaGenerators},
@@ -55,6 +55,23 @@ func TestRestoresRepeatNoRandomValue(t *testing.T) {
 			spec.Environment = append(spec.Environment, reseed.DisablingVariable)
 			require.Subset(t, listRepeatingGenerators(t, d, buildSnapshot(t, d, spec)), strings.Fields(app.unsafeGenerators))
 		})
+	}
+}
+
+func TestGeneratorsFirstUsedAfterBootRepeatNoValue(t *testing.T) {
+	d := startDriver(t)
+	for _, app := range apps {
+		if app.name != app.directory {
+			continue
+		}
+		for firstUse, warmupPaths := range map[string][]string{"warm-up": {"/", "/"}, "restore": nil} {
+			t.Run(app.name+" "+firstUse, func(t *testing.T) {
+				t.Parallel()
+				spec := prepareApp(t, app)
+				spec.Environment, spec.WarmupPaths = append(spec.Environment, "SKIP_BOOT_VALUES=1"), warmupPaths
+				require.Empty(t, listRepeatingGenerators(t, d, buildSnapshot(t, d, spec)))
+			})
+		}
 	}
 }
 

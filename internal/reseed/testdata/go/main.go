@@ -48,6 +48,8 @@ func writeValues(output io.Writer) {
 }
 
 func main() {
-	writeValues(io.Discard)
+	if os.Getenv("SKIP_BOOT_VALUES") == "" {
+		writeValues(io.Discard)
+	}
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeValues(w) })))
 }

@@ -1,11 +1,13 @@
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.security.KeyPairGenerator;
 import java.security.SecureRandom;
 import java.util.*;
 import java.util.concurrent.*;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import javax.crypto.KeyGenerator;
 import javax.net.ssl.SSLContext;
 
 /** Answers with one line of "name value" for each generator. */
@@ -51,8 +53,13 @@ public class Server {
         generators.put("shuffle", Server::shuffleNumbers);
         generators.put("UUID", UUID::randomUUID);
         generators.put("tls", Server::readClientRandom);
+        generators.put("strong", SecureRandom.getInstanceStrong()::nextLong);
+        generators.put("newDefault", () -> new SecureRandom().nextLong());
+        generators.put("AES", () -> Arrays.toString(KeyGenerator.getInstance("AES").generateKey().getEncoded()));
+        generators.put("EC", () -> Arrays.toString(KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate().getEncoded()));
         for (String algorithm : List.of("NativePRNG", "NativePRNGBlocking", "DRBG", "SHA1PRNG")) {
             generators.put(algorithm, SecureRandom.getInstance(algorithm)::nextLong);
+            generators.put("seed" + algorithm, () -> Arrays.toString(SecureRandom.getInstance(algorithm).generateSeed(16)));
             generators.put("new" + algorithm, () -> SecureRandom.getInstance(algorithm).nextLong());
         }
         var executor = Executors.newSingleThreadExecutor();
@@ -63,11 +70,13 @@ public class Server {
             }
             return text.toString();
         };
-        // The collection leaves stale copies of the generators in the heap.
-        executor.submit(formatValues).get();
-        System.gc();
-        executor.submit(formatValues).get();
-        postdateNativeBuffer();
+        if (System.getenv("SKIP_BOOT_VALUES") == null) {
+            // The collection leaves stale copies of the generators in the heap.
+            executor.submit(formatValues).get();
+            System.gc();
+            executor.submit(formatValues).get();
+            postdateNativeBuffer();
+        }
 
         var server = HttpServer.create(new InetSocketAddress(Integer.parseInt(System.getenv("PORT"))), 0);
         server.createContext("/", exchange -> {

@@ -32,6 +32,11 @@ async function formatValues(prefix) {
     webUUID: crypto.webcrypto.randomUUID(),
     getRandomValues: crypto.webcrypto.getRandomValues(new BigUint64Array(1))[0],
     ecdh: crypto.createECDH("prime256v1").generateKeys("hex"),
+    asyncRandomInt: await new Promise((resolve) => crypto.randomInt(2 ** 47, (_, value) => resolve(value))),
+    uncachedUUID: crypto.randomUUID({ disableEntropyCache: true }),
+    ed25519: crypto.generateKeyPairSync("ed25519").privateKey.export({ format: "der", type: "pkcs8" }).toString("hex"),
+    prime: crypto.generatePrimeSync(96, { bigint: true }),
+    subtleKey: crypto.KeyObject.from(await crypto.webcrypto.subtle.generateKey({ name: "AES-GCM", length: 128 }, true, ["encrypt"])).export().toString("hex"),
     tls: await readClientRandom(),
     threadPool: await new Promise((resolve) => crypto.randomBytes(16, (_, bytes) => resolve(bytes.toString("hex")))),
   };
@@ -46,7 +51,7 @@ async function startServer() {
     worker.postMessage(null);
     return values + (await once(worker, "message"))[0];
   };
-  await collectValues();
+  if (!process.env.SKIP_BOOT_VALUES) await collectValues();
   http.createServer(async (_, response) => response.end(await collectValues())).listen(process.env.PORT);
 }
 

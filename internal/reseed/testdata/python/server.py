@@ -6,10 +6,13 @@ import multiprocessing
 import os
 import random
 import secrets
+import sqlite3
 import ssl
 import uuid
 
 seeded = random.Random(1)
+system_random = random.SystemRandom()
+database = sqlite3.connect(":memory:")
 tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 
 
@@ -25,6 +28,9 @@ def format_values(prefix: str) -> str:
         "random": random.random(),
         "secrets": secrets.token_hex(),
         "uuid4": uuid.uuid4(),
+        "uuid1": uuid.uuid1(),
+        "SystemRandom": system_random.random(),
+        "sqlite": database.execute("select hex(randomblob(16))").fetchone()[0],
         "RAND_bytes": ssl.RAND_bytes(16).hex(),
         "tls": read_client_random(),
         "seeded": seeded.random(),
@@ -48,5 +54,6 @@ to_child, to_parent = multiprocessing.Pipe()
 if os.fork() == 0:
     while True:
         to_parent.send(format_values(to_parent.recv()))
-collect_values()
+if "SKIP_BOOT_VALUES" not in os.environ:
+    collect_values()
 http.server.HTTPServer(("", int(os.environ["PORT"])), Handler).serve_forever()
