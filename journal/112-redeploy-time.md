@@ -58,4 +58,4 @@ on one disk. Separate disks were not measured. Six revisions of that app take 55
   initializers and 2,400 page faults. A separate client executable would avoid it; it was not built.
 - Derived times have no order. A server that validates only by `If-Modified-Since` can answer 304 for a changed file,
   as it could before. Files of one artifact now differ in time, so a tool that compares them may rebuild at boot.
-  Keeping real times would fix both, but a fresh checkout would then share neither snapshots nor inodes.
+  Keeping real times would fix both, but a fresh checkout would then share neither snapshots nor inodes. Journal 140 does so.

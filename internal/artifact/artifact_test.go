@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -51,6 +52,7 @@ func writeRandomFile(t testing.TB, directory, path string, size int) {
 	_, _ = rand.NewChaCha8(seed).Read(content)
 	require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o755))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, path), content, 0o644))
+	require.NoError(t, os.Chtimes(filepath.Join(directory, path), time.Time{}, time.Unix(1_700_000_000+int64(size), 0)))
 }
 
 func writeSmallFiles(t testing.TB, count int) string {
@@ -61,7 +63,7 @@ func writeSmallFiles(t testing.TB, count int) string {
 	return directory
 }
 
-// describeTree maps each path to its type, execute bit and content.
+// describeTree maps each path to its type, execute bit, content and, for a file, modification time.
 func describeTree(t *testing.T, directory string) map[string]string {
 	tree, fileSystem := map[string]string{}, os.DirFS(directory)
 	require.NoError(t, fs.WalkDir(fileSystem, ".", func(path string, item fs.DirEntry, err error) error {
@@ -70,6 +72,9 @@ func describeTree(t *testing.T, directory string) map[string]string {
 		target, _ := fs.ReadLink(fileSystem, path)
 		content, _ := fs.ReadFile(fileSystem, path)
 		tree[path] = fmt.Sprint(info.Mode()&(fs.ModeType|0o100), target, ComputeDigest(content))
+		if info.Mode().IsRegular() {
+			tree[path] += info.ModTime().String()
+		}
 		return err
 	}))
 	return tree

@@ -9,47 +9,40 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
-
-// computeModificationTime returns a second between 2000 and 2017 that depends only on hash.
-func computeModificationTime(hash uint64) time.Time {
-	return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(hash%(1<<29)) * time.Second)
-}
 
 // extraction is one call of Extract.
 type extraction struct {
 	*Manifest
-	directory string
-	segments  [][]segment
-	// files has the entries with content. The map itself is constant.
+	directory, baseDirectory string
+	segments                 [][]segment
+	// isInBase tells for each blob whether the files of baseDirectory have its content.
+	isInBase []bool
+	// files has every entry. The map itself is constant.
 	files map[*Entry]*outputFile
 }
 
 type outputFile struct {
-	// hash covers the file's blobs and its offset in them, and gives its modification
-	// time. That time is equal on all hosts, so a restored process sees unchanged files.
-	// It changes with the content, because static file servers derive their ETag from
-	// size and time. It ignores the other blobs, so that two artifacts can share the inode.
-	hash     uint64
-	isLinked bool
+	// hasEqualMetadata is true if the file in baseDirectory has the same mode and modification time.
+	hasEqualMetadata bool
+	isLinked         bool
 }
 
 // Extract writes the artifact with the given digest into directory, which must
 // be empty or absent. Every entry is readable by all users.
 //
 // baseDirectory, unless empty, is another extracted artifact of the same tenant.
-// Its unchanged files are verified and hard-linked, so neither tree may be modified.
+// Blobs that it contains are not fetched. Its files with equal content, mode and
+// modification time are hard-linked, so neither tree may be modified.
 //
 // Extract does not fsync. It returns the paths that need it: the directories and
 // the files that it wrote. It leaves a partial tree on failure.
 func Extract(ctx context.Context, fetch FetchFunc, digest, directory, baseDirectory string) (writtenPaths []string, err error) {
 	manifest, err := FetchManifest(ctx, fetch, digest)
 	if err == nil {
-		output := newExtraction(manifest, directory)
-		if err = output.createEntries(ctx, fetch, baseDirectory); err == nil {
-			writtenPaths, err = output.setModificationTimes(ctx, xxhash.Sum64String(digest))
+		output := newExtraction(manifest, directory, baseDirectory)
+		if err = output.createEntries(ctx, fetch); err == nil {
+			writtenPaths, err = output.setModificationTimes(ctx)
 		}
 	}
 	if err != nil {
@@ -58,23 +51,18 @@ func Extract(ctx context.Context, fetch FetchFunc, digest, directory, baseDirect
 	return writtenPaths, nil
 }
 
-func newExtraction(manifest *Manifest, directory string) *extraction {
-	e := &extraction{Manifest: manifest, directory: directory, segments: manifest.listSegments(), files: make(map[*Entry]*outputFile, len(manifest.Entries))}
-	for index, parts := range e.segments {
-		var offset int64
-		for _, part := range parts {
-			if part.offset == 0 {
-				e.files[part.entry] = &outputFile{}
-			}
-			file := e.files[part.entry]
-			file.hash = xxhash.Sum64String(fmt.Sprintln(file.hash, e.Blobs[index].Digest, offset))
-			offset += part.length
-		}
+func newExtraction(manifest *Manifest, directory, baseDirectory string) *extraction {
+	files := make(map[*Entry]*outputFile, len(manifest.Entries))
+	for index := range manifest.Entries {
+		files[&manifest.Entries[index]] = &outputFile{}
 	}
-	return e
+	return &extraction{
+		Manifest: manifest, directory: directory, baseDirectory: baseDirectory,
+		segments: manifest.listSegments(), isInBase: make([]bool, len(manifest.Blobs)), files: files,
+	}
 }
 
-func (e *extraction) createEntries(ctx context.Context, fetch FetchFunc, baseDirectory string) error {
+func (e *extraction) createEntries(ctx context.Context, fetch FetchFunc) error {
 	if err := errors.Join(os.MkdirAll(e.directory, 0o755), os.Chmod(e.directory, 0o755)); err != nil {
 		return err
 	}
@@ -83,8 +71,8 @@ func (e *extraction) createEntries(ctx context.Context, fetch FetchFunc, baseDir
 			return err
 		}
 	}
-	if baseDirectory != "" {
-		if err := e.linkUnchangedFiles(ctx, baseDirectory); err != nil {
+	if e.baseDirectory != "" {
+		if err := e.linkUnchangedFiles(ctx); err != nil {
 			return err
 		}
 	}
@@ -97,7 +85,7 @@ func (e *extraction) writeBlob(ctx context.Context, fetch FetchFunc, index int) 
 		return nil
 	}
 	blob := e.Blobs[index]
-	content, err := fetch(ctx, blob.Digest)
+	content, err := e.loadBlob(ctx, fetch, index)
 	if err != nil {
 		return err
 	}
@@ -115,21 +103,34 @@ func (e *extraction) writeBlob(ctx context.Context, fetch FetchFunc, index int) 
 	return nil
 }
 
-// setModificationTimes returns the paths whose time it has set. Entries without content use artifactHash.
-func (e *extraction) setModificationTimes(ctx context.Context, artifactHash uint64) ([]string, error) {
-	paths, hashes := []string{e.directory}, []uint64{artifactHash}
-	for index, entry := range e.Entries {
-		file := e.files[&e.Entries[index]]
-		if file == nil {
-			file = &outputFile{hash: artifactHash}
+func (e *extraction) loadBlob(ctx context.Context, fetch FetchFunc, index int) ([]byte, error) {
+	if e.isInBase[index] {
+		if content, err := readBlob(e.baseDirectory, e.Blobs[index], e.segments[index]); err == nil {
+			return content, nil
 		}
-		if entry.Type != TypeSymlink && !file.isLinked {
-			paths, hashes = append(paths, filepath.Join(e.directory, entry.Path)), append(hashes, file.hash)
+	}
+	return fetch(ctx, e.Blobs[index].Digest)
+}
+
+// setModificationTimes returns the paths whose time it has set. Directories get the
+// time of the newest file, so that a restored process sees equal times on all hosts.
+func (e *extraction) setModificationTimes(ctx context.Context) ([]string, error) {
+	var newestTime int64
+	for _, entry := range e.Entries {
+		newestTime = max(newestTime, entry.ModTime)
+	}
+	paths, modTimes := []string{e.directory}, []int64{newestTime}
+	for index, entry := range e.Entries {
+		if entry.Type == TypeDirectory {
+			entry.ModTime = newestTime
+		}
+		if entry.Type != TypeSymlink && !e.files[&e.Entries[index]].isLinked {
+			paths, modTimes = append(paths, filepath.Join(e.directory, entry.Path)), append(modTimes, entry.ModTime)
 		}
 	}
 	return paths, forEachIndex(ctx, len(paths), func(_ context.Context, index int) error {
-		modified := computeModificationTime(hashes[index])
-		return os.Chtimes(paths[index], modified, modified)
+		modTime := time.Unix(0, modTimes[index])
+		return os.Chtimes(paths[index], modTime, modTime)
 	})
 }
 

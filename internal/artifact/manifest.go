@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"time"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	maxFileNameLength = 255
 )
 
-// EntryType is the kind of a directory entry. Owners, times and other mode bits are not stored.
+// EntryType is the kind of a directory entry. Owners and other mode bits are not stored.
 type EntryType string
 
 // The entry types.
@@ -34,6 +35,14 @@ type Entry struct {
 	Type   EntryType `json:"type"`
 	Size   int64     `json:"size,omitempty"`
 	Target string    `json:"target,omitempty"`
+	// ModTime is in nanoseconds since the Unix epoch. Only regular files have one: a
+	// directory's time also changes with its excluded files, and would change the digest.
+	ModTime int64 `json:"mtime,omitempty"`
+}
+
+// encodeModTime saturates outside the years 1678 to 2262, where UnixNano overflows.
+func encodeModTime(modTime time.Time) int64 {
+	return modTime.Sub(time.Unix(0, 0)).Nanoseconds()
 }
 
 func (e Entry) isRegular() bool {

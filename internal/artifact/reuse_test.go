@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -41,17 +42,22 @@ func TestExtractionFromABaseEqualsAFullDownload(t *testing.T) {
 		content[0]++
 		return errors.Join(err, os.WriteFile(path, content, 0), os.Chtimes(path, modified, modified))
 	}
+	touchFile := func(directory, path string) error {
+		return os.Chtimes(filepath.Join(directory, path), time.Time{}, statFile(t, directory, path).ModTime().Add(time.Microsecond))
+	}
 	for name, test := range map[string]struct {
 		change            func(source, base string) error
 		expectedBlobCount int64
 	}{
 		"nothing":            {func(_, _ string) error { return nil }, 0},
 		"content":            {func(source, _ string) error { return flipFirstByte(source, changedPath) }, 1},
-		"start of two blobs": {func(source, _ string) error { return flipFirstByte(source, "large") }, 2},
-		"mode":               {func(source, _ string) error { return os.Chmod(filepath.Join(source, changedPath), 0o755) }, 1},
+		"start of two blobs": {func(source, _ string) error { return flipFirstByte(source, "large") }, 1},
+		"mode":               {func(source, _ string) error { return os.Chmod(filepath.Join(source, changedPath), 0o755) }, 0},
+		"time":               {func(source, _ string) error { return touchFile(source, changedPath) }, 0},
+		"time of two blobs":  {func(source, _ string) error { return touchFile(source, "large") }, 0},
 		"truncation":         {func(source, _ string) error { return os.Truncate(filepath.Join(source, "large"), maxChunkSize) }, 1},
-		"removal":            {func(source, _ string) error { return os.Remove(filepath.Join(source, changedPath)) }, 1},
-		"corrupt base":       {func(_, base string) error { return flipFirstByte(base, "large") }, 2},
+		"removal":            {func(source, _ string) error { return os.Remove(filepath.Join(source, changedPath)) }, 0},
+		"corrupt base":       {func(_, base string) error { return flipFirstByte(base, "large") }, 1},
 		"truncated base":     {func(_, base string) error { return os.Truncate(filepath.Join(base, changedPath), 0) }, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -59,7 +65,6 @@ func TestExtractionFromABaseEqualsAFullDownload(t *testing.T) {
 			source := writeSmallFiles(t, 400)
 			writeRandomFile(t, source, "large", maxChunkSize+1)
 			base, _, _ := extractDirectory(t, source, "")
-			original := describeTree(t, base)
 			require.NoError(t, test.change(source, base))
 			expectedBase := describeTree(t, base)
 
@@ -72,8 +77,8 @@ func TestExtractionFromABaseEqualsAFullDownload(t *testing.T) {
 				info, previous := statFile(t, output, path), statFile(t, base, path)
 				require.Equal(t, statFile(t, downloaded, path).ModTime(), info.ModTime(), path)
 				require.NotEqual(t, os.SameFile(previous, info), slices.Contains(writtenPaths, filepath.Join(output, path)), path)
-				if description != original[path] && name != "mode" {
-					require.NotEqual(t, previous.ModTime(), info.ModTime(), path)
+				if info.Mode().IsRegular() && blobCount == 0 {
+					require.Equal(t, description == expectedBase[path], os.SameFile(previous, info), path)
 				}
 			}
 		})

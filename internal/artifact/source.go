@@ -104,11 +104,12 @@ func describeEntry(fileSystem fs.FS, path string, item fs.DirEntry) (Entry, erro
 	if err != nil {
 		return Entry{}, err
 	}
+	entry := Entry{Path: path, Type: TypeFile, Size: info.Size(), ModTime: encodeModTime(info.ModTime())}
 	// Windows has no execute bit, and a cross-compiled binary must still run.
 	if info.Mode()&0o111 != 0 || runtime.GOOS == "windows" {
-		return Entry{Path: path, Type: TypeExecutable, Size: info.Size()}, nil
+		entry.Type = TypeExecutable
 	}
-	return Entry{Path: path, Type: TypeFile, Size: info.Size()}, nil
+	return entry, nil
 }
 
 // planBlobs returns the blobs with their sizes and without digests.
@@ -144,9 +145,9 @@ func hasBoundaryAfter(entry Entry) bool {
 	return int64(xxhash.Sum64String(entry.Path)%averageChunkSize) < max(entry.Size, minimumFileWeight)
 }
 
-func (s *Source) readBlob(index int) ([]byte, error) {
-	content := make([]byte, 0, s.Manifest.Blobs[index].Size)
-	err := readSegments(s.directory, s.segments[index], func(data []byte) { content = append(content, data...) })
+func readBlob(directory string, blob Blob, parts []segment) ([]byte, error) {
+	content := make([]byte, 0, blob.Size)
+	err := readSegments(directory, parts, func(data []byte) { content = append(content, data...) })
 	return content, err
 }
 

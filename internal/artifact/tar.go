@@ -71,7 +71,8 @@ func (t *tarImporter) addMember(header *tar.Header, content io.Reader) error {
 	case tar.TypeSymlink:
 		entry.Type, entry.Target = TypeSymlink, header.Linkname
 	case tar.TypeReg, tar.TypeGNUSparse:
-		if entry.Type, entry.Size = TypeFile, header.Size; header.Mode&0o111 != 0 {
+		entry.Type, entry.Size, entry.ModTime = TypeFile, header.Size, encodeModTime(header.ModTime)
+		if header.Mode&0o111 != 0 {
 			entry.Type = TypeExecutable
 		}
 	case tar.TypeLink:

@@ -42,7 +42,7 @@ func (s *Source) Upload(ctx context.Context, uploader Uploader, progress Progres
 		if !isFileContent {
 			return uploader.UploadBlob(ctx, s.Digest, EncodeBlob(s.manifestContent))
 		}
-		content, err := s.readBlob(index)
+		content, err := readBlob(s.directory, s.Manifest.Blobs[index], s.segments[index])
 		if err != nil {
 			return err
 		}

@@ -129,6 +129,8 @@ func (c *testCluster) newClient(token string, configs ...controller.Config) *cli
 func writeApp(t *testing.T, content string) string {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "app"), []byte(content), 0o755))
+	// A constant time gives equal content an equal artifact digest.
+	require.NoError(t, os.Chtimes(filepath.Join(directory, "app"), time.Time{}, time.Unix(1_700_000_000, 0)))
 	return directory
 }
 

@@ -73,14 +73,28 @@ func Deploy(ctx context.Context, cluster client.Config) error {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	executable, err := os.ReadFile("/proc/self/exe")
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(filepath.Join(directory, command[0]), executable, 0o755); err != nil {
+	if err := copyExecutable(filepath.Join(directory, command[0])); err != nil {
 		return err
 	}
 	request := &cirrusv1.DeployRequest{Service: ServiceName, Command: command, Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout)}}
 	_, err = apiClient.DeployDirectory(ctx, directory, request, nil)
 	return err
+}
+
+// copyExecutable keeps the modification time, which is part of the artifact, so
+// that a restart of the cluster reuses the snapshot.
+func copyExecutable(outputPath string) error {
+	const executablePath = "/proc/self/exe"
+	info, err := os.Stat(executablePath)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(executablePath)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(outputPath, content, 0o755); err != nil {
+		return err
+	}
+	return os.Chtimes(outputPath, time.Time{}, info.ModTime())
 }

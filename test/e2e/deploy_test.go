@@ -1,9 +1,13 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -42,4 +46,29 @@ func TestRejectedDeployNamesTheCauseAndChangesNothing(t *testing.T) {
 	command.Env = append(command.Env, "CIRRUS_TOKEN=incorrect")
 	_, err := harness.CaptureOutput(command)
 	require.ErrorContains(t, err, "unauthenticated")
+}
+
+func TestRedeployedFileIsNewerThanACachedCopy(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{}), t.TempDir()
+	path, firstTime := filepath.Join(directory, "page.txt"), time.Unix(1_700_000_000, 0).UTC()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("static", "/page.txt"), nil)
+	require.NoError(t, err)
+	var expectedTimes, actualTimes []string
+	for version := range 4 {
+		modTime := firstTime.Add(time.Duration(version) * time.Second)
+		require.NoError(t, os.WriteFile(path, fmt.Appendln(nil, version), 0o644))
+		require.NoError(t, os.Chtimes(path, modTime, modTime))
+		cluster.Deploy(t, "static", directory, nil, []string{"sh", "-c", "exec python3 -m http.server $PORT"})
+		require.Equal(t, fmt.Sprintln(version), cluster.Get(t, "static", "/page.txt").Body)
+
+		response, err := cluster.NewHTTPClient().Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode, "version %d", version)
+		request.Header.Set("If-Modified-Since", response.Header.Get("Last-Modified"))
+		expectedTimes = append(expectedTimes, modTime.Format(http.TimeFormat))
+		actualTimes = append(actualTimes, response.Header.Get("Last-Modified"))
+	}
+	require.Equal(t, expectedTimes, actualTimes)
 }
