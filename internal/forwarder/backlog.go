@@ -18,6 +18,8 @@ const (
 	// maxStartsPerRound is below the events that an iteration handles, so
 	// responses cannot accumulate while requests start.
 	maxStartsPerRound = 64
+	// minStartsPerRound keeps writes batched when the thread is often preempted.
+	minStartsPerRound = 16
 
 	// A loop is overloaded when it has had a backlog for burstDuration, and needs
 	// more than maxBacklogDelay to start what is in it.
@@ -29,20 +31,29 @@ const (
 	maxEvictionsPerArrival = 4
 )
 
-// backlog holds the leased requests that a loop has had no time to start, so
-// that each iteration stays short and pings, responses and open streams never
-// wait for them. Services take turns.
+// backlog holds the requests that a loop has had no time to start, so that each
+// iteration stays short and pings, responses and open streams never wait for
+// them. Services take turns.
 type backlog struct {
-	loop     *reactor.Loop
-	queues   map[string]*serviceQueue
-	turns    []*serviceQueue // the values of queues, in round-robin order
-	length   int
-	detector overloadDetector
+	loop          *reactor.Loop
+	queues        map[string]*serviceQueue
+	turns         []*serviceQueue // the values of queues, in round-robin order
+	length        int
+	isRoundPosted bool
+	detector      overloadDetector
 }
 
+// serviceQueue keeps most of its requests unadmitted. With leases they would
+// cause restores, which take yet more time from the host.
 type serviceQueue struct {
-	service   string
-	exchanges []*exchange
+	service            string
+	leased, unadmitted []*exchange
+}
+
+func (q *serviceQueue) countRequests() int { return len(q.leased) + len(q.unadmitted) }
+
+func (b *backlog) canAdmitNow(service string) bool {
+	return b.length < maxStartsPerRound || b.queues[service] == nil || b.queues[service].countRequests() < maxStartsPerRound
 }
 
 func (b *backlog) canStartNow() bool {
@@ -50,9 +61,9 @@ func (b *backlog) canStartNow() bool {
 }
 
 func (b *backlog) pushExchange(waiting *exchange) {
-	if b.length == 0 {
+	if !b.isRoundPosted {
 		b.detector.recordIdle(b.loop.Now())
-		b.loop.Post(b.runRound)
+		b.isRoundPosted = b.loop.Post(b.runRound)
 	}
 	queue := b.queues[waiting.service]
 	if queue == nil {
@@ -60,16 +71,22 @@ func (b *backlog) pushExchange(waiting *exchange) {
 		b.queues[queue.service] = queue
 		b.turns = append(b.turns, queue)
 	}
-	queue.exchanges = append(queue.exchanges, waiting)
+	if waiting.postponed == nil {
+		queue.leased = append(queue.leased, waiting)
+	} else {
+		queue.unadmitted = append(queue.unadmitted, waiting)
+	}
 	b.length++
 }
 
 func (b *backlog) popExchange() *exchange {
-	queue := b.turns[0]
-	next := queue.exchanges[0]
-	b.turns[0], queue.exchanges[0] = nil, nil
-	b.turns, queue.exchanges = b.turns[1:], queue.exchanges[1:]
-	if len(queue.exchanges) > 0 {
+	queue := popFront(&b.turns)
+	list := &queue.leased
+	if len(queue.leased) == 0 {
+		list = &queue.unadmitted
+	}
+	next := popFront(list)
+	if queue.countRequests() > 0 {
 		b.turns = append(b.turns, queue)
 	} else {
 		delete(b.queues, queue.service)
@@ -78,20 +95,28 @@ func (b *backlog) popExchange() *exchange {
 	return next
 }
 
-// runRound is posted exactly once while the backlog is not empty.
+func popFront[T any](list *[]*T) *T {
+	first := (*list)[0]
+	(*list)[0], *list = nil, (*list)[1:]
+	return first
+}
+
 func (b *backlog) runRound() {
 	elapsed := b.loop.MeasureIteration()
-	deadline, startCount := elapsed+max(startBudget, elapsed), 0
-	for b.length > 0 && startCount < maxStartsPerRound && (startCount == 0 || b.loop.MeasureIteration() < deadline) {
-		if next := b.popExchange(); next.state == stateAdmitting {
+	deadline, startCount, admissionCount := elapsed+max(startBudget, elapsed), 0, 0
+	for b.length > 0 && max(startCount, admissionCount) < maxStartsPerRound && (startCount < minStartsPerRound || b.loop.MeasureIteration() < deadline) {
+		switch next := b.popExchange(); {
+		case next.state != stateAdmitting:
+		case next.postponed != nil:
+			next.requestLease(next.postponed, false)
+			admissionCount++
+		default:
 			next.relayEarlyRequest()
 			startCount++
 		}
 	}
-	b.detector.recordRound(startCount, b.loop.Now())
-	if b.length > 0 {
-		b.loop.Post(b.runRound)
-	}
+	b.detector.recordRound(max(startCount, admissionCount), b.loop.Now())
+	b.isRoundPosted = b.length > 0 && b.loop.Post(b.runRound)
 }
 
 // shedArrival reports whether a new request must be rejected: the loop is
@@ -103,18 +128,18 @@ func (b *backlog) shedArrival(service string) bool {
 		return false
 	}
 	queue := b.queues[service]
-	if queue == nil || len(queue.exchanges)*len(b.queues) < b.length {
+	if queue == nil || queue.countRequests()*len(b.queues) < b.length {
 		return false
 	}
-	for range min(maxEvictionsPerArrival, len(queue.exchanges)-1) {
+	for range min(maxEvictionsPerArrival, len(queue.unadmitted)-1) {
 		if !b.detector.isOverloaded(b.length - 1) {
 			break
 		}
-		last := len(queue.exchanges) - 1
-		if newest := queue.exchanges[last]; newest.state == stateAdmitting {
+		last := len(queue.unadmitted) - 1
+		if newest := queue.unadmitted[last]; newest.state == stateAdmitting {
 			newest.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
 		}
-		queue.exchanges = slices.Delete(queue.exchanges, last, last+1)
+		queue.unadmitted = slices.Delete(queue.unadmitted, last, last+1)
 		b.length--
 	}
 	return true

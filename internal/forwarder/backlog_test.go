@@ -34,14 +34,19 @@ func startBurst(t *testing.T, callCount int) (*fixture, []*call) {
 	return f, calls
 }
 
-func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
-	f, calls := startBurst(t, 600)
-	calls[0].waitForEnd().requireComplete(t, "ok")
+func (f *fixture) waitForPong() {
 	pong := make(chan struct{})
 	f.routerLoop.Call(func() { f.client.Ping(func() { close(pong) }) })
 	<-pong
+}
+
+func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
+	f, calls := startBurst(t, 600)
+	calls[0].waitForEnd().requireComplete(t, "ok")
+	f.waitForPong()
 	f.performCall(getHead).requireComplete(t, "ok")
 	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
+	require.Less(t, int(f.leaseCount.Load()), len(calls)/2, "queued requests hold leases")
 	for _, started := range calls {
 		started.waitForEnd().requireComplete(t, "ok")
 	}
@@ -50,7 +55,7 @@ func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 func TestOverloadRejectsTheNewestRequestsOfTheBackloggedService(t *testing.T) {
 	f, calls := startBurst(t, 3000)
 	newest := calls[len(calls)-1]
-	newest.waitUntil(func(r result) bool { return len(r.leases) > 0 })
+	f.waitForPong()
 	isOtherServiceShed := false
 	for _, worker := range f.server.workers {
 		worker.loop.Call(func() {

@@ -41,6 +41,8 @@ type exchange struct {
 	endpoint *Endpoint
 	upstream upstream
 	early    *earlyRequest
+	// postponed is set while the request waits in the backlog for its admission.
+	postponed *session.Acquire
 	// timer sends a deferred LEASED, and then enforces the deadline.
 	timer     reactor.Timer
 	leased    session.Leased
@@ -64,7 +66,19 @@ type earlyRequest struct {
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
 	e.service = acquire.Service
-	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: e.router.backlog.shedArrival(e.service)}
+	backlog := &e.router.backlog
+	if isOverloaded := backlog.shedArrival(e.service); isOverloaded || backlog.canAdmitNow(e.service) {
+		e.requestLease(acquire, isOverloaded)
+		return
+	}
+	postponed := *acquire
+	e.postponed = &postponed
+	backlog.pushExchange(e)
+}
+
+func (e *exchange) requestLease(acquire *session.Acquire, isOverloaded bool) {
+	e.postponed = nil
+	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: isOverloaded}
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(request, e)
 	e.applyDecision(&decision)
