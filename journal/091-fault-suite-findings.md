@@ -19,6 +19,9 @@ seconds can fail the suite.
 - A wait for readiness timed out although the host had been serving for 30 s: later faults had used up its two minutes. It now counts from the last repair.
 - Twelve scenarios at once, or two on two cores, failed in numbers: the clients ran up to 14 s late and could not connect. One scenario uses 1 to 2.5 CPUs.
   The suite now runs one for every four CPUs, and gives each node `GOMAXPROCS=2`. Loads and checks did not change.
+- Pinned to two cores of a machine at a load average of up to 450, 6 scenarios still failed on refusals and connect timeouts, with clients 1 to 20 s late.
+  No replay, cut stream, stale revision or over-admission occurred. The guess was that the load is too much for two cores. It was wrong: at a load average near 100 the same 6 passed
+  on two cores both unchanged and at half the rate, so the rate stays.
 
 ## Targets that the design cannot meet as worded
 
