@@ -18,6 +18,7 @@ import (
 	"github.com/vishvananda/netlink"
 
 	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/sandbox/cgroup"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -54,7 +55,15 @@ func runChild() error {
 	if _, err := harness.CaptureOutput(exec.Command("go", "list", "-deps", harness.GetRepositoryPath("cmd/cirrus"))); err != nil {
 		return err
 	}
+	defer removeAbandonedCgroups()
 	return command.Run()
+}
+
+// removeAbandonedCgroups removes the cgroups of killed hosts, as the next host would at its start.
+func removeAbandonedCgroups() {
+	if tree, err := cgroup.NewTree(); err == nil {
+		_ = tree.Close()
+	}
 }
 
 func preparePrivateNamespace() error {
