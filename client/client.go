@@ -137,6 +137,10 @@ func (t *failoverTransport) Do(request *http.Request) (*http.Response, error) {
 		attempt.URL.Scheme, attempt.URL.Host, attempt.Host, attempt.Body = t.endpoints[index].Scheme, t.endpoints[index].Host, "", body
 		attempt.Header.Set("Authorization", t.authorization)
 		response, err := t.sendWithWatchdog(attempt)
+		if err == nil && response.Header.Get("Cirrus-Error") != "" {
+			_ = response.Body.Close()
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("API URL %q is the address of a router, expected the API address of a controller", t.endpoints[index].Redacted()))
+		}
 		if networkError, ok := errors.AsType[*net.OpError](err); !ok || networkError.Op != "dial" {
 			t.hasConnected.Store(true)
 			t.currentIndex.CompareAndSwap(uint32(firstIndex), uint32(index))
