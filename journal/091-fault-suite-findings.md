@@ -28,3 +28,8 @@ seconds can fail the suite.
 "Cap 4 or more answers within 500 ms" holds only if the standby still has its quarter. A saturated service has recalled it, and waited
 8.1 to 8.5 s for the fence. "Smaller caps within 10 s" holds only if a slot was free: a request that was open on the silent host may still be
 running, so cap 1 then waits 37 s. Both follow from a hard cap.
+
+## Two changes that weakened the suite
+
+A second reading found that `GOMAXPROCS=2` had left each host with one event loop, so no fault test had loops that
+race, and that the default number of random schedules had gone from 3 to 2. Hosts now get `--event-loops=2`, and the default is 3 again.

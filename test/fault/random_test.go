@@ -18,7 +18,7 @@ const (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "first seed of the random fault schedules")
-	seedCount = flag.Uint64("seeds", 2, "number of random fault schedules")
+	seedCount = flag.Uint64("seeds", 3, "number of random fault schedules")
 )
 
 func TestRandomFaults(t *testing.T) {

@@ -88,6 +88,9 @@ func (m *Machine) startNode() {
 			}
 			// Otherwise each of a hundred nodes would size its threads for the whole machine.
 			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
+			if m.Role == pki.RoleHost {
+				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
+			}
 			return dev.RunProcess(context.Background(), "env", arguments, m.LogFile, func(pid int) {
 				started.Process, _ = os.FindProcess(pid)
 				pids <- pid
