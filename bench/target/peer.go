@@ -132,19 +132,25 @@ func (t *Target) startHop(ctx context.Context, program string, configTemplate *t
 		return err
 	}
 	t.proxyPIDs = append(t.proxyPIDs, command.Process.Pid)
-	// Only nginx has worker processes, and it forks them after it listens.
-	for workers := []string{}; program == "nginx" && ctx.Err() == nil; {
-		children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", command.Process.Pid))
+	if program == "nginx" { // The other peers use threads.
+		return t.addWorkers(ctx, command.Process.Pid, config.WorkerCount)
+	}
+	return ctx.Err()
+}
+
+// addWorkers waits for workerCount children of masterPID, which forks them after it listens.
+func (t *Target) addWorkers(ctx context.Context, masterPID, workerCount int) error {
+	var workers []string
+	for len(workers) != workerCount && ctx.Err() == nil {
+		children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", masterPID))
 		if err != nil {
 			return err
 		}
-		if workers = append(workers[:0], strings.Fields(string(children))...); len(workers) == config.WorkerCount {
-			for _, worker := range workers {
-				pid, _ := strconv.Atoi(worker)
-				t.proxyPIDs = append(t.proxyPIDs, pid)
-			}
-			break
-		}
+		workers = strings.Fields(string(children))
+	}
+	for _, worker := range workers {
+		pid, _ := strconv.Atoi(worker)
+		t.proxyPIDs = append(t.proxyPIDs, pid)
 	}
 	return ctx.Err()
 }
