@@ -111,7 +111,7 @@ func newReportCommand() *cobra.Command {
 	from := command.Flags().Duration("from", 0, "omit operations scheduled earlier than this after the first")
 	until := command.Flags().Duration("until", 0, "omit operations scheduled later than this after the first")
 	command.RunE = func(_ *cobra.Command, paths []string) error {
-		records, err := history.ReadFiles(paths)
+		records, err := history.ReadFiles(paths, history.ReadFile)
 		if err != nil {
 			return err
 		}

@@ -104,14 +104,14 @@ func WriteFile(path string, records []*Record) error {
 	return errors.Join(err, compressor.Close(), file.Close())
 }
 
-// ReadFiles reads the files in parallel and concatenates their records.
-func ReadFiles(paths []string) ([]*Record, error) {
-	parts := make([][]*Record, len(paths))
+// ReadFiles calls readFile for the paths in parallel and concatenates the results.
+func ReadFiles[T any](paths []string, readFile func(path string) ([]T, error)) ([]T, error) {
+	parts := make([][]T, len(paths))
 	var readers errgroup.Group
 	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for index, path := range paths {
 		readers.Go(func() (err error) {
-			parts[index], err = ReadFile(path)
+			parts[index], err = readFile(path)
 			return err
 		})
 	}

@@ -54,13 +54,11 @@ func appendFiles[T any](items *[]T, patterns []string, readFile func(path string
 		if len(paths) == 0 {
 			return fmt.Errorf("no file matches %q", pattern)
 		}
-		for _, path := range paths {
-			part, err := readFile(path)
-			if err != nil {
-				return err
-			}
-			*items = append(*items, part...)
+		part, err := history.ReadFiles(paths, readFile)
+		if err != nil {
+			return err
 		}
+		*items = append(*items, part...)
 	}
 	return nil
 }
