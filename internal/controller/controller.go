@@ -127,16 +127,23 @@ func (c *controller) runStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return useStore(ctx, server, func(s *store.Store) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return c.member.Run(ctx) })
+		group.Go(func() error { return c.startComponents(ctx, group, server, s) })
+		return group.Wait()
+	})
+}
+
+// useStore calls use with the store of server, and then closes both.
+func useStore(ctx context.Context, server *quorum.Server, use func(*store.Store) error) error {
 	defer server.Close()
 	s, err := store.Open(ctx, server.Client, server.IsLeader)
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.member.Run(ctx) })
-	group.Go(func() error { return c.startComponents(ctx, group, server, s) })
-	return group.Wait()
+	return use(s)
 }
 
 func (c *controller) startComponents(ctx context.Context, group *errgroup.Group, server *quorum.Server, s *store.Store) error {

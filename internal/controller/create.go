@@ -64,11 +64,5 @@ func updateStandaloneStore(ctx context.Context, dataDir, name string, fill func(
 	if err != nil {
 		return err
 	}
-	defer server.Close()
-	s, err := store.Open(ctx, server.Client, server.IsLeader)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	return fill(s)
+	return useStore(ctx, server, fill)
 }

@@ -111,6 +111,14 @@ func GenerateKey() (crypto.Signer, error) {
 	return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 }
 
+// GenerateKeyPair returns a new private key for a node, and its public key in PKIX form.
+func GenerateKeyPair() (key crypto.Signer, publicKeyDER []byte, err error) {
+	if key, err = GenerateKey(); err == nil {
+		publicKeyDER, err = x509.MarshalPKIXPublicKey(key.Public())
+	}
+	return key, publicKeyDER, err
+}
+
 func encodeCertificate(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
 }

@@ -3,7 +3,6 @@ package renewal
 
 import (
 	"context"
-	"crypto/x509"
 	"log/slog"
 	"time"
 
@@ -37,11 +36,7 @@ func Run(ctx context.Context, identity *pki.Identity, sign SignFunc) error {
 }
 
 func renewCertificate(ctx context.Context, identity *pki.Identity, sign SignFunc) error {
-	key, err := pki.GenerateKey()
-	if err != nil {
-		return err
-	}
-	publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+	key, publicKey, err := pki.GenerateKeyPair()
 	if err != nil {
 		return err
 	}

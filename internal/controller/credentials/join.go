@@ -26,11 +26,7 @@ const joinTimeout = 30 * time.Second
 // cluster addresses of the controllers. The node's private key never leaves dataDir.
 func Join(ctx context.Context, dataDir, apiURL, token string, peer pki.Peer) (controllers []string, err error) {
 	err = CreateDataDirectory(dataDir, func() error {
-		key, err := pki.GenerateKey()
-		if err != nil {
-			return err
-		}
-		publicKey, err := x509.MarshalPKIXPublicKey(key.Public())
+		key, publicKey, err := pki.GenerateKeyPair()
 		if err != nil {
 			return err
 		}
