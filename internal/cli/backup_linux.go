@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -26,23 +27,40 @@ func init() {
 }
 
 func newBackupCommand() *cobra.Command {
-	return newAPICommand("backup FILE", "Save the cluster's records, artifacts and keys to a file", cobra.ExactArgs(1), runBackup)
+	var keyFile string
+	command := newAPICommand("backup FILE --key-file KEY_FILE", "Save the cluster's records, artifacts and keys to an encrypted file", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+		if err := backup.CreateKeyFile(keyFile); err == nil {
+			call.printWarning("created the key file " + keyFile + "; no backup can be restored without it, so keep a copy on another machine, apart from the backups")
+		} else if !errors.Is(err, fs.ErrExist) {
+			return fmt.Errorf("--key-file: %w", err)
+		}
+		return runBackup(ctx, call, keyFile)
+	})
+	command.Flags().StringVar(&keyFile, "key-file", "", "`file` with the key that encrypts the backup; created if it does not exist")
+	_ = command.MarkFlagRequired("key-file")
+	return command
 }
 
 // runBackup replaces an earlier backup only with a complete and verified one.
-func runBackup(ctx context.Context, call *invocation) error {
+func runBackup(ctx context.Context, call *invocation, keyFile string) error {
 	path := call.arguments[0]
+	key, err := backup.LoadKey(keyFile)
+	if err != nil {
+		return err
+	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return fmt.Errorf("%s exists and is not a regular file", path)
+	} else if keyInfo, _ := os.Stat(keyFile); os.SameFile(info, keyInfo) {
+		return fmt.Errorf("FILE and --key-file are both %s", path)
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".tmp-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	size, err := downloadBackup(ctx, call, file)
-	if err == nil {
-		err = backup.Verify(io.NewSectionReader(file, 0, size))
+	var size int64
+	if err = downloadBackup(ctx, call, key, file); err == nil {
+		size, err = verifyBackup(key, file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
@@ -53,29 +71,59 @@ func runBackup(ctx context.Context, call *invocation) error {
 	if call.useJSON {
 		return json.NewEncoder(call.stdout).Encode(map[string]any{"file": path, "size_bytes": size})
 	}
-	_, err = fmt.Fprintf(call.stdout, "Wrote %s (%s). It contains the cluster's keys; keep it secret.\n", path, humanize.IBytes(uint64(size)))
+	_, err = fmt.Fprintf(call.stdout, "wrote %s (%s), encrypted with the key in %s\n", path, humanize.IBytes(uint64(size)), keyFile)
 	return err
 }
 
-func downloadBackup(ctx context.Context, call *invocation, output io.Writer) (size int64, err error) {
+func downloadBackup(ctx context.Context, call *invocation, key *backup.Key, output io.Writer) error {
+	encryptor, err := key.Encrypt(output)
+	if err != nil {
+		return err
+	}
 	chunks, err := call.CreateBackup(ctx, &cirrusv1.CreateBackupRequest{})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer chunks.Close()
 	for chunks.Receive() {
-		count, err := output.Write(chunks.Msg().Data)
-		if size += int64(count); err != nil {
-			return size, err
+		if _, err := encryptor.Write(chunks.Msg().Data); err != nil {
+			return err
 		}
 	}
-	return size, chunks.Err()
+	return errors.Join(chunks.Err(), encryptor.Close())
+}
+
+func verifyBackup(key *backup.Key, file *os.File) (size int64, err error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	archive, err := key.Decrypt(io.NewSectionReader(file, 0, info.Size()))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), backup.Verify(archive)
+}
+
+// restoreBackup reads an unencrypted archive if keyFile is empty.
+func restoreBackup(ctx context.Context, target newNodeFlags, archive io.Reader, keyFile string) error {
+	if keyFile != "" {
+		key, err := backup.LoadKey(keyFile)
+		if err != nil {
+			return err
+		}
+		if archive, err = key.Decrypt(archive); err != nil {
+			return err
+		}
+	}
+	return controller.RestoreCluster(ctx, target.dataDir, target.name, archive)
 }
 
 func newRestoreCommand() *cobra.Command {
 	var target newNodeFlags
+	var keyFile string
 	command := &cobra.Command{
-		Use:   "restore FILE",
+		Use:   "restore FILE --key-file KEY_FILE",
 		Short: "Create the first controller's data directory from a backup",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -85,13 +133,17 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer file.Close()
-			if err := controller.RestoreCluster(command.Context(), target.dataDir, target.name, file); err != nil {
+			if err := restoreBackup(command.Context(), target, file, keyFile); err != nil {
 				return fmt.Errorf("restore %s: %w", arguments[0], err)
 			}
 			return printFirstController(command, target)
 		},
 	}
 	target.addFlags(command)
+	command.Flags().StringVar(&keyFile, "key-file", "", "`file` with the key that encrypted the backup")
+	command.Flags().Bool("unencrypted", false, "FILE is not encrypted, like the output of the API call CreateBackup")
+	command.MarkFlagsOneRequired("key-file", "unencrypted")
+	command.MarkFlagsMutuallyExclusive("key-file", "unencrypted")
 	return command
 }
 

@@ -84,21 +84,26 @@ func TestRestoreServesStateOfBackup(t *testing.T) {
 	host, router := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
 	site.runCommand("project", "set", "team")
 	site.deployTestApp("web", "--project", "team", "--secret", "KEY=before-backup")
-	backupPath := filepath.Join(site.directory, "cirrus.backup")
-	site.runCommand("backup", backupPath)
+	backupPath, keyFlag := filepath.Join(site.directory, "cirrus.backup"), "--key-file="+filepath.Join(site.directory, "backup.key")
+	site.runCommand("backup", backupPath, keyFlag)
+	site.runCommand("backup", backupPath+".later", keyFlag) // Must keep the key of the first backup.
+	site.runCommand("backup", backupPath+".other", keyFlag+".other")
+	require.ErrorContains(t, site.tryCommand("backup", filepath.Join(site.directory, "backup.key"), keyFlag), "FILE and --key-file")
+	require.ErrorContains(t, site.tryCommand("restore", backupPath, keyFlag+".other", "--data-dir", t.TempDir(), "--name", "other"), "a key other than")
+	require.ErrorContains(t, site.tryCommand("restore", backupPath, "--unencrypted", "--data-dir", t.TempDir(), "--name", "other"), "not a complete Cirrus backup")
 	site.deployTestApp("web", "--project", "team", "--secret", "KEY=after-backup")
 	site.controllers[0].stopProcess(syscall.SIGKILL)
 
 	content, truncatedPath, unusedDirectory := readFile(t, backupPath), backupPath+".truncated", t.TempDir()
 	require.NoError(t, os.WriteFile(truncatedPath, []byte(content[:len(content)-1]), 0o600))
-	require.ErrorContains(t, site.tryCommand("restore", truncatedPath, "--data-dir", unusedDirectory, "--name", "other"), "not a complete Cirrus backup")
+	require.ErrorContains(t, site.tryCommand("restore", truncatedPath, keyFlag, "--data-dir", unusedDirectory, "--name", "other"), "not a complete Cirrus backup")
 	require.NoError(t, os.Remove(unusedDirectory), "a failed restore leaves the directory empty")
-	require.ErrorContains(t, site.tryCommand("restore", backupPath, "--data-dir", site.controllers[0].dataDir, "--name", "other"), "is not empty")
+	require.ErrorContains(t, site.tryCommand("restore", backupPath, keyFlag, "--data-dir", site.controllers[0].dataDir, "--name", "other"), "is not empty")
 
 	// At the same address, the running nodes find the replaced store and exit.
 	first := site.controllers[0]
 	require.NoError(t, os.RemoveAll(first.dataDir))
-	site.runCommand("restore", backupPath, "--data-dir", first.dataDir, "--name", first.name)
+	site.runCommand("restore", backupPath, keyFlag, "--data-dir", first.dataDir, "--name", first.name)
 	first.startProcess()
 	first.waitUntilReady()
 	for _, node := range []*machine{host, router} {
@@ -109,7 +114,7 @@ func TestRestoreServesStateOfBackup(t *testing.T) {
 	require.Contains(t, router.waitForAppInfo("web.team").Body, "KEY=before-backup")
 
 	// The backup alone is enough for a cluster on other machines.
-	site.createFirstController("restored-0", "restore", backupPath)
+	site.createFirstController("restored-0", "restore", backupPath, keyFlag)
 	site.joinNode(pki.RoleController, "restored-1")
 	site.joinNode(pki.RoleHost, "host-1")
 	require.Contains(t, site.joinNode(pki.RoleRouter, "router-1").waitForAppInfo("web.team").Body, "KEY=before-backup")
