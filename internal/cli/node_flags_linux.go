@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/startup"
 )
 
 // defaultPorts differ by role so that one machine can run a node of each.
@@ -40,6 +41,7 @@ func addNodeFlags(command *cobra.Command, config *node.Config, role pki.Role) {
 // runNode sets up logging, opens the data directory (which sets
 // config.Identity) and calls run, which returns when the node has stopped.
 func runNode(command *cobra.Command, config *node.Config, role pki.Role, run func(context.Context) error) (err error) {
+	startup.CompleteInitialization()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(command.Flag("log-level").Value.String())); err != nil {
 		return fmt.Errorf("--log-level: %w", err)

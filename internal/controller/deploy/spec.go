@@ -24,7 +24,9 @@ import (
 // maxSpecSize keeps each argument and variable below the kernel's limit of 128 KiB.
 const maxSpecSize = 128 << 10
 
-var variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.-]{0,255}$`)
+const maxVariableNameLength = 256
+
+var variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.-]*$`)
 
 // mergeSpec returns base with the changes in request.
 func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest) (*controllerv1.RevisionSpec, error) {
@@ -67,6 +69,8 @@ func validateVariables(request *cirrusv1.DeployRequest) error {
 	for parameter, variables := range map[string]map[string]string{"env": request.Env, "secret": request.Secrets} {
 		for name, value := range variables {
 			switch {
+			case len(name) > maxVariableNameLength:
+				return fmt.Errorf("%s name %.40q has %d bytes, above the maximum of %d", parameter, name, len(name), maxVariableNameLength)
 			case !variableNamePattern.MatchString(name):
 				return fmt.Errorf("%s name %.40q must match %s", parameter, name, variableNamePattern)
 			case name == "PORT":
