@@ -14,7 +14,7 @@ import (
 
 // Cluster is the content of cluster.json.
 type Cluster struct {
-	// APIURL is the API of the first controller.
+	// APIURL reaches the API while any controller serves it.
 	APIURL string `json:"api_url"`
 	Token  string `json:"token"`
 	Domain string `json:"domain"`

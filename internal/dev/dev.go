@@ -107,12 +107,18 @@ func prepareLayout(config Config) (*Layout, error) {
 			reservePort(*port)
 		}
 	}
+	reservePort(layout.APIProxyPort)
 	if err := errors.Join(
 		layout.addLoopbackNodes(pki.RoleController, config.ControllerCount, DefaultControllerCount),
 		layout.addLoopbackNodes(pki.RoleRouter, config.RouterCount, DefaultRouterCount),
 		layout.addLoopbackNodes(pki.RoleHost, config.HostCount, DefaultHostCount),
 	); err != nil {
 		return nil, err
+	}
+	if layout.APIProxyPort == 0 && len(layout.listNodes(pki.RoleController)) > 1 {
+		if layout.APIProxyPort, err = FindFreePort(); err != nil {
+			return nil, err
+		}
 	}
 	if config.Port != nil && *config.Port != 0 {
 		layout.setRouterPorts(*config.Port)

@@ -30,6 +30,8 @@ type Layout struct {
 	Token      string     `json:"token"`
 	ShardCount int        `json:"shard_count"`
 	Nodes      []NodeSpec `json:"nodes"`
+	// APIProxyPort is the loopback port of the apiProxy, or zero if there is none.
+	APIProxyPort int `json:"api_proxy_port,omitempty"`
 
 	directory string
 }
@@ -153,7 +155,14 @@ func (l *Layout) Describe() *clusterfile.Cluster {
 		cluster.Nodes = append(cluster.Nodes, node)
 	}
 	cluster.APIURL = cluster.ListAPIURLs()[0]
+	if l.APIProxyPort != 0 {
+		cluster.APIURL = "http://" + l.getAPIProxyAddress()
+	}
 	return cluster
+}
+
+func (l *Layout) getAPIProxyAddress() string {
+	return net.JoinHostPort(loopbackIP, strconv.Itoa(l.APIProxyPort))
 }
 
 // BuildArguments returns the arguments of the cirrus command that runs spec.

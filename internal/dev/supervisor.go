@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -47,6 +48,13 @@ func (s *supervisor) run(ctx context.Context) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	description := s.layout.Describe()
+	if s.layout.APIProxyPort != 0 {
+		listener, err := net.Listen("tcp", s.layout.getAPIProxyAddress())
+		if err != nil {
+			return fmt.Errorf("listen at api_url: %w", err)
+		}
+		group.Go(func() error { return serveAPIProxy(groupContext, listener, description.ListNodes(pki.RoleController)) })
+	}
 	hostLog, hostLogOffset := description.ListNodes(pki.RoleHost)[0].LogFile, 0
 	if info, err := os.Stat(hostLog); err == nil {
 		hostLogOffset = int(info.Size())
