@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,9 +21,11 @@ import (
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
 )
 
+// RetryTimeout is how long Retry waits for an unavailable cluster.
+const RetryTimeout = 2 * time.Minute
+
 const (
 	connectTimeout     = 5 * time.Second
-	retryTimeout       = 2 * time.Minute
 	retryInterval      = 250 * time.Millisecond
 	maxIdleConnections = 512
 )
@@ -32,16 +33,22 @@ const (
 // Config locates a cluster.
 type Config struct {
 	// URLs holds the API URL of one or more controllers.
-	URLs  []string `json:"api_urls"`
-	Token string   `json:"token"`
+	URLs []string `json:"api_urls"`
+	// DiscoveredURLs are tried after URLs, until a controller announces the current ones.
+	DiscoveredURLs []string `json:"discovered_urls,omitempty"`
+	Token          string   `json:"token"`
 	// AuthorityPEM, if set, replaces the system's trusted certificates for https URLs.
 	AuthorityPEM string `json:"authority_pem,omitempty"`
+	// OnDiscovery, if set, receives each new value for DiscoveredURLs.
+	OnDiscovery func(urls []string) `json:"-"`
 }
 
 // Client calls the API. It is safe for concurrent use.
 type Client struct {
 	cirrusv1connect.CirrusServiceClient
 	cirrusv1connect.AdminServiceClient
+	// OnRetry, if set before the first call, receives each distinct error after which Retry repeats a call.
+	OnRetry func(error)
 
 	transport *failoverTransport
 }
@@ -60,14 +67,15 @@ func New(config Config) (*Client, error) {
 			return nil, errors.New("the certificate authority file contains no PEM certificate")
 		}
 	}
-	transport := &failoverTransport{base: base, authorization: "Bearer " + strings.TrimSpace(config.Token)}
+	transport := &failoverTransport{base: base, authorization: "Bearer " + strings.TrimSpace(config.Token), onDiscovery: config.OnDiscovery}
 	for _, text := range config.URLs {
 		endpoint, err := url.Parse(strings.TrimSpace(text))
 		if err != nil || endpoint.Host == "" || (endpoint.Scheme != "http" && endpoint.Scheme != "https") {
 			return nil, fmt.Errorf("API URL %q must have the form http://HOST:PORT or https://HOST:PORT", text)
 		}
-		transport.endpoints = append(transport.endpoints, endpoint)
+		transport.configured = append(transport.configured, endpoint)
 	}
+	transport.setDiscoveredURLs(config.DiscoveredURLs)
 	const baseURL = "http://controller" // failoverTransport replaces the scheme and host.
 	return &Client{
 		CirrusServiceClient: cirrusv1connect.NewCirrusServiceClient(transport, baseURL),
@@ -79,10 +87,11 @@ func New(config Config) (*Client, error) {
 // Close releases idle connections.
 func (c *Client) Close() { c.transport.base.CloseIdleConnections() }
 
-// Retry repeats call, which must be idempotent, for up to two minutes while the
+// Retry repeats call, which must be idempotent, for up to RetryTimeout while the
 // cluster is unavailable. It does not wait for a cluster that has never answered.
 func (c *Client) Retry(ctx context.Context, call func() error) error {
 	var deadline time.Time
+	isReported := map[string]bool{}
 	for {
 		usedIndex := c.transport.currentIndex.Load()
 		err := call()
@@ -90,9 +99,13 @@ func (c *Client) Retry(ctx context.Context, call func() error) error {
 			return err
 		}
 		if deadline.IsZero() {
-			deadline = time.Now().Add(retryTimeout)
+			deadline = time.Now().Add(RetryTimeout)
 		} else if time.Now().After(deadline) {
 			return err
+		}
+		if c.OnRetry != nil && !isReported[err.Error()] {
+			isReported[err.Error()] = true
+			c.OnRetry(err)
 		}
 		c.transport.currentIndex.CompareAndSwap(usedIndex, usedIndex+1) // Concurrent failures advance it once.
 		select {
@@ -116,41 +129,5 @@ func isTransient(err error) bool {
 		return !connect.IsWireError(err) // The library gives these codes to a truncated response.
 	default:
 		return false
-	}
-}
-
-// failoverTransport sends each call to the first controller that accepts a connection.
-type failoverTransport struct {
-	base          *http.Transport
-	authorization string
-	endpoints     []*url.URL
-	currentIndex  atomic.Uint32
-	hasConnected  atomic.Bool
-}
-
-func (t *failoverTransport) Do(request *http.Request) (*http.Response, error) {
-	firstIndex := int(t.currentIndex.Load())
-	body := request.Body
-	for offset := 0; ; offset++ {
-		index := (firstIndex + offset) % len(t.endpoints)
-		attempt := request.Clone(request.Context())
-		attempt.URL.Scheme, attempt.URL.Host, attempt.Host, attempt.Body = t.endpoints[index].Scheme, t.endpoints[index].Host, "", body
-		attempt.Header.Set("Authorization", t.authorization)
-		response, err := t.sendWithWatchdog(attempt)
-		if err == nil && response.Header.Get("Cirrus-Error") != "" {
-			_ = response.Body.Close()
-			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("API URL %q is the address of a router, expected the API address of a controller", t.endpoints[index].Redacted()))
-		}
-		if networkError, ok := errors.AsType[*net.OpError](err); !ok || networkError.Op != "dial" {
-			t.hasConnected.Store(true)
-			t.currentIndex.CompareAndSwap(uint32(firstIndex), uint32(index))
-			return response, err
-		}
-		if offset == len(t.endpoints)-1 || request.GetBody == nil {
-			return nil, fmt.Errorf("no controller is reachable: %w", err)
-		}
-		if body, err = request.GetBody(); err != nil {
-			return nil, err
-		}
 	}
 }

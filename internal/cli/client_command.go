@@ -44,6 +44,9 @@ func newAPICommand(use, summary string, checkArguments cobra.PositionalArgs, run
 			defer apiClient.Close()
 			project, _ := command.Flags().GetString("project")
 			output := printer{stdout: command.OutOrStdout(), stderr: command.ErrOrStderr(), useJSON: useJSON}
+			apiClient.OnRetry = func(err error) {
+				output.printWarning(fmt.Sprintf("retrying for up to %s: %v", client.RetryTimeout, err))
+			}
 			return run(command.Context(), &invocation{Client: apiClient, printer: output, arguments: arguments, project: project})
 		},
 	}

@@ -35,6 +35,7 @@ func newLoginCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			config.OnDiscovery = func(urls []string) { config.DiscoveredURLs = urls }
 			apiClient, err := client.New(config)
 			if err != nil {
 				return err

@@ -42,17 +42,19 @@ func newNodeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		call.printWarning(result.GetWarning())
 		if cancel {
 			return call.printLine(result, "%s is in service", call.arguments[0])
 		}
 		return call.printLine(result, "%s is draining", call.arguments[0])
 	})
 	drain.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")
-	remove := newAPICommand("remove NODE", "Remove a node that is no longer running", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
+	remove := newAPICommand("remove NODE", "Remove a node for good; a running host or router drains and exits first", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
 		result, err := call.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0]})
 		if err != nil {
 			return err
 		}
+		call.printWarning(result.GetWarning())
 		return call.printLine(result, "removed %s", call.arguments[0])
 	})
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)

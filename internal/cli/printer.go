@@ -57,9 +57,16 @@ func (p printer) printProgress(message string) {
 	}
 }
 
+// printWarning prints nothing for an empty message.
+func (p printer) printWarning(message string) {
+	if message != "" {
+		fmt.Fprintln(p.stderr, "warning:", escapeControlCharacters(message, "\n"))
+	}
+}
+
 func (p printer) warnUnreachable(hosts []string) {
 	if len(hosts) > 0 {
-		fmt.Fprintf(p.stderr, "warning: the result is incomplete, because these hosts did not answer: %s\n", strings.Join(hosts, ", "))
+		p.printWarning("the result is incomplete, because these hosts did not answer: " + strings.Join(hosts, ", "))
 	}
 }
 

@@ -14,7 +14,7 @@ func init() {
 	registerCommand(newServicesCommand)
 }
 
-const maxPageSize = 1000
+const maxPageSize = 50_000
 
 func newServicesCommand() *cobra.Command {
 	var limit int

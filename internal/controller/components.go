@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/apiheader"
 	"cirrus.example/cirrus/internal/console"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
@@ -106,5 +107,6 @@ func (h *deferredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		mux.ServeHTTP(w, r)
 		return
 	}
+	w.Header().Set(apiheader.Delivery, apiheader.DeliveryNone)
 	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errStarting))
 }

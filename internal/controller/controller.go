@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/quorum"
@@ -27,8 +28,9 @@ import (
 )
 
 const (
-	readinessTimeout = 2 * time.Second
-	creationInterval = 10 * time.Millisecond
+	readinessTimeout      = 2 * time.Second
+	creationInterval      = 10 * time.Millisecond
+	publicationRetryDelay = 250 * time.Millisecond
 )
 
 var errStarting = errors.New("the controller is starting, or waiting for the other controllers")
@@ -41,6 +43,8 @@ type controller struct {
 	metrics     *prometheus.Registry
 	clusterRPCs deferredHandler
 	api         deferredHandler
+	// apiURL is empty unless the cluster's authority signs the API's certificate, which then names its host.
+	apiURL string
 	// readyStore is nil until the API is served.
 	readyStore atomic.Pointer[store.Store]
 }
@@ -89,6 +93,9 @@ func (c *controller) listenForAPI() (net.Listener, error) {
 	tlsConfig, err := c.credentials.NewAPITLSConfig(hosts, c.config.APICertificateFile, c.config.APIKeyFile)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
+	}
+	if c.config.APICertificateFile == "" {
+		c.apiURL = "https://" + c.config.Advertise(listener.Addr())
 	}
 	return tls.NewListener(listener, tlsConfig), nil
 }
@@ -166,9 +173,22 @@ func (c *controller) startComponents(ctx context.Context, group *errgroup.Group,
 	for _, run := range c.registerHandlers(parts) {
 		group.Go(func() error { return run(ctx) })
 	}
+	group.Go(func() error { return c.publishAPIURL(ctx, s) })
 	c.readyStore.Store(s)
 	slog.Info("controller is ready", "api", c.config.APIListen, "store_revision", s.GetRevision())
 	return nil
+}
+
+// publishAPIURL stores the URL that the other controllers announce to clients.
+func (c *controller) publishAPIURL(ctx context.Context, s *store.Store) error {
+	for ctx.Err() == nil && s.Controllers.Get(c.config.Name).GetApiUrl() != c.apiURL {
+		txn := s.Begin()
+		s.Controllers.Put(txn, c.config.Name, &controllerv1.ControllerRecord{ApiUrl: c.apiURL})
+		if _, err := txn.Commit(ctx); err != nil {
+			time.Sleep(publicationRetryDelay)
+		}
+	}
+	return ctx.Err()
 }
 
 // waitForCluster creates the cluster record once every initial controller is a

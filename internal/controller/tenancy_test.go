@@ -25,7 +25,7 @@ func (c *testCluster) createToken(request *cirrusv1.CreateTokenRequest) (api *cl
 }
 
 func (c *testCluster) createTenant(project string, quota *cirrusv1.Quota) *client.Client {
-	require.NoError(c.t, getError(c.api.SetProject(c.t.Context(), &cirrusv1.SetProjectRequest{Name: project, Quota: quota})))
+	require.NoError(c.t, getError(c.api.SetProject(c.t.Context(), &cirrusv1.SetProjectRequest{Name: project, Quota: quota, AllowedDomains: &cirrusv1.DomainList{Names: []string{"example.com"}}})))
 	api, _ := c.createToken(&cirrusv1.CreateTokenRequest{Project: project})
 	return api
 }
@@ -99,6 +99,29 @@ func TestTenantCannotReachAnotherProject(t *testing.T) {
 	requireError(t, getError(other.SetDomain(ctx, &cirrusv1.SetDomainRequest{Service: "web", Name: "APP.example.com."})), connect.CodeAlreadyExists, "another project")
 	requireError(t, getError(other.SetDomain(ctx, &cirrusv1.SetDomainRequest{Service: "web", Name: "web.owner.localhost"})), connect.CodeInvalidArgument, "cluster's domain")
 	requireError(t, getError(other.DeleteDomain(ctx, &cirrusv1.DeleteDomainRequest{Name: "app.example.com"})), connect.CodeNotFound, "not found")
+}
+
+func TestTenantAddsOnlyAllowedDomains(t *testing.T) {
+	c, ctx := startCluster(t, clusterOptions{}), t.Context()
+	tenant := c.createTenant("team", nil)
+	require.NoError(t, getError(tenant.DeployDirectory(ctx, writeApp(t, "one"), newDeployRequest("web"), nil)))
+	setDomain := func(api *client.Client, name string) error {
+		return getError(api.SetDomain(ctx, &cirrusv1.SetDomainRequest{Project: "team", Service: "web", Name: name}))
+	}
+	setAllowedDomains := func(list *cirrusv1.DomainList) error {
+		return getError(c.api.SetProject(ctx, &cirrusv1.SetProjectRequest{Name: "team", AllowedDomains: list}))
+	}
+	requireError(t, setAllowedDomains(&cirrusv1.DomainList{Names: []string{"*.team.test"}}), connect.CodeInvalidArgument, `"*.team.test"`)
+	require.NoError(t, setAllowedDomains(&cirrusv1.DomainList{Names: []string{"Team.test."}}))
+	require.NoError(t, setAllowedDomains(nil))
+
+	require.NoError(t, setDomain(tenant, "team.test"))
+	require.NoError(t, setDomain(tenant, "a.b.TEAM.test"))
+	for _, name := range []string{"app.example.com", "other-team.test", "team.test.example.org"} {
+		requireError(t, setDomain(tenant, name), connect.CodePermissionDenied, "--allowed-domains")
+	}
+	require.NoError(t, setDomain(c.api, "app.example.com"))
+	require.NoError(t, setDomain(tenant, "app.example.com"), "a project can change a domain that it has")
 }
 
 func TestReadTokenRevocationAndExpiry(t *testing.T) {

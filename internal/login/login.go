@@ -98,7 +98,13 @@ func loadSavedLogin() (client.Config, error) {
 	if saved.Version != formatVersion {
 		return client.Config{}, fmt.Errorf("%s has format version %d; this build reads version %d", path, saved.Version, formatVersion)
 	}
-	return saved.Config, nil
+	config := saved.Config
+	config.OnDiscovery = func(urls []string) {
+		updated := saved.Config
+		updated.DiscoveredURLs = urls
+		_ = Save(updated) // A read-only login still works with the URLs that it has.
+	}
+	return config, nil
 }
 
 // Save makes config the saved login.

@@ -521,7 +521,9 @@ func (x *DrainNodeRequest) GetCancel() bool {
 }
 
 type DrainNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if no node of the same role remains in service.
+	Warning       string `protobuf:"bytes,1,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +556,13 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
 	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DrainNodeResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type RemoveNodeRequest struct {
@@ -601,7 +610,9 @@ func (x *RemoveNodeRequest) GetName() string {
 }
 
 type RemoveNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set if no node of the same role remains in service.
+	Warning       string `protobuf:"bytes,1,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +645,13 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RemoveNodeResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // Zero means unlimited. In a request, an unset field keeps its earlier value.
@@ -726,13 +744,14 @@ func (x *Quota) GetMaxCpuMillicores() int32 {
 }
 
 type Project struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
-	ServiceCount  int32                  `protobuf:"varint,3,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
-	StorageBytes  int64                  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Quota          *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	ServiceCount   int32                  `protobuf:"varint,3,opt,name=service_count,json=serviceCount,proto3" json:"service_count,omitempty"`
+	StorageBytes   int64                  `protobuf:"varint,4,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	AllowedDomains *DomainList            `protobuf:"bytes,5,opt,name=allowed_domains,json=allowedDomains,proto3" json:"allowed_domains,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Project) Reset() {
@@ -793,17 +812,71 @@ func (x *Project) GetStorageBytes() int64 {
 	return 0
 }
 
-type SetProjectRequest struct {
+func (x *Project) GetAllowedDomains() *DomainList {
+	if x != nil {
+		return x.AllowedDomains
+	}
+	return nil
+}
+
+type DomainList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *DomainList) Reset() {
+	*x = DomainList{}
+	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DomainList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DomainList) ProtoMessage() {}
+
+func (x *DomainList) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DomainList.ProtoReflect.Descriptor instead.
+func (*DomainList) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DomainList) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type SetProjectRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Quota *Quota                 `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
+	// The custom domains, with their subdomains, that the project's tokens may add.
+	// Unset keeps the earlier list.
+	AllowedDomains *DomainList `protobuf:"bytes,3,opt,name=allowed_domains,json=allowedDomains,proto3" json:"allowed_domains,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *SetProjectRequest) Reset() {
 	*x = SetProjectRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +888,7 @@ func (x *SetProjectRequest) String() string {
 func (*SetProjectRequest) ProtoMessage() {}
 
 func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[13]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +901,7 @@ func (x *SetProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetProjectRequest.ProtoReflect.Descriptor instead.
 func (*SetProjectRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetProjectRequest) GetName() string {
@@ -845,6 +918,13 @@ func (x *SetProjectRequest) GetQuota() *Quota {
 	return nil
 }
 
+func (x *SetProjectRequest) GetAllowedDomains() *DomainList {
+	if x != nil {
+		return x.AllowedDomains
+	}
+	return nil
+}
+
 type ListProjectsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -853,7 +933,7 @@ type ListProjectsRequest struct {
 
 func (x *ListProjectsRequest) Reset() {
 	*x = ListProjectsRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +945,7 @@ func (x *ListProjectsRequest) String() string {
 func (*ListProjectsRequest) ProtoMessage() {}
 
 func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[14]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +958,7 @@ func (x *ListProjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListProjectsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ListProjectsResponse struct {
@@ -890,7 +970,7 @@ type ListProjectsResponse struct {
 
 func (x *ListProjectsResponse) Reset() {
 	*x = ListProjectsResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +982,7 @@ func (x *ListProjectsResponse) String() string {
 func (*ListProjectsResponse) ProtoMessage() {}
 
 func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[15]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +995,7 @@ func (x *ListProjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListProjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListProjectsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListProjectsResponse) GetProjects() []*Project {
@@ -934,7 +1014,7 @@ type DeleteProjectRequest struct {
 
 func (x *DeleteProjectRequest) Reset() {
 	*x = DeleteProjectRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1026,7 @@ func (x *DeleteProjectRequest) String() string {
 func (*DeleteProjectRequest) ProtoMessage() {}
 
 func (x *DeleteProjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[16]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1039,7 @@ func (x *DeleteProjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteProjectRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteProjectRequest) GetName() string {
@@ -977,7 +1057,7 @@ type DeleteProjectResponse struct {
 
 func (x *DeleteProjectResponse) Reset() {
 	*x = DeleteProjectResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1069,7 @@ func (x *DeleteProjectResponse) String() string {
 func (*DeleteProjectResponse) ProtoMessage() {}
 
 func (x *DeleteProjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[17]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1082,7 @@ func (x *DeleteProjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteProjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteProjectResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type Token struct {
@@ -1019,7 +1099,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1111,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[18]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1124,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Token) GetId() string {
@@ -1104,7 +1184,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1196,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[19]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1209,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateTokenRequest) GetProject() string {
@@ -1171,7 +1251,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1263,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[20]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1276,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -1223,7 +1303,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1315,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[21]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1328,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListTokensRequest) GetProject() string {
@@ -1267,7 +1347,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1359,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[22]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1372,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -1311,7 +1391,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1403,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[23]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1416,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -1354,7 +1434,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1446,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_admin_proto_msgTypes[24]
+	mi := &file_cirrus_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1459,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_cirrus_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 var File_cirrus_v1_admin_proto protoreflect.FileDescriptor
@@ -1423,11 +1503,13 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x17unavailable_shard_count\x18\x03 \x01(\x05R\x15unavailableShardCount\">\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x13\n" +
-	"\x11DrainNodeResponse\"'\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"-\n" +
+	"\x11DrainNodeResponse\x12\x18\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"'\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveNodeResponse\"\x8d\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\".\n" +
+	"\x12RemoveNodeResponse\x12\x18\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"\x8d\x03\n" +
 	"\x05Quota\x12&\n" +
 	"\fmax_services\x18\x01 \x01(\x05H\x00R\vmaxServices\x88\x01\x01\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x01R\x0emaxConcurrency\x88\x01\x01\x12-\n" +
@@ -1441,15 +1523,20 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x11_max_memory_bytesB\x14\n" +
 	"\x12_max_storage_bytesB\x0e\n" +
 	"\f_max_domainsB\x15\n" +
-	"\x13_max_cpu_millicores\"\x8f\x01\n" +
+	"\x13_max_cpu_millicores\"\xcf\x01\n" +
 	"\aProject\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12#\n" +
 	"\rservice_count\x18\x03 \x01(\x05R\fserviceCount\x12#\n" +
-	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytes\"O\n" +
+	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytes\x12>\n" +
+	"\x0fallowed_domains\x18\x05 \x01(\v2\x15.cirrus.v1.DomainListR\x0eallowedDomains\"\"\n" +
+	"\n" +
+	"DomainList\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x8f\x01\n" +
 	"\x11SetProjectRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x05quota\x18\x02 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\"\x15\n" +
+	"\x05quota\x18\x02 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12>\n" +
+	"\x0fallowed_domains\x18\x03 \x01(\v2\x15.cirrus.v1.DomainListR\x0eallowedDomains\"\x15\n" +
 	"\x13ListProjectsRequest\"F\n" +
 	"\x14ListProjectsResponse\x12.\n" +
 	"\bprojects\x18\x01 \x03(\v2\x12.cirrus.v1.ProjectR\bprojects\"*\n" +
@@ -1509,7 +1596,7 @@ func file_cirrus_v1_admin_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_admin_proto_rawDescData
 }
 
-var file_cirrus_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cirrus_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_cirrus_v1_admin_proto_goTypes = []any{
 	(*JoinRequest)(nil),           // 0: cirrus.v1.JoinRequest
 	(*JoinResponse)(nil),          // 1: cirrus.v1.JoinResponse
@@ -1524,58 +1611,61 @@ var file_cirrus_v1_admin_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),    // 10: cirrus.v1.RemoveNodeResponse
 	(*Quota)(nil),                 // 11: cirrus.v1.Quota
 	(*Project)(nil),               // 12: cirrus.v1.Project
-	(*SetProjectRequest)(nil),     // 13: cirrus.v1.SetProjectRequest
-	(*ListProjectsRequest)(nil),   // 14: cirrus.v1.ListProjectsRequest
-	(*ListProjectsResponse)(nil),  // 15: cirrus.v1.ListProjectsResponse
-	(*DeleteProjectRequest)(nil),  // 16: cirrus.v1.DeleteProjectRequest
-	(*DeleteProjectResponse)(nil), // 17: cirrus.v1.DeleteProjectResponse
-	(*Token)(nil),                 // 18: cirrus.v1.Token
-	(*CreateTokenRequest)(nil),    // 19: cirrus.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 20: cirrus.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 21: cirrus.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 22: cirrus.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 23: cirrus.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 24: cirrus.v1.RevokeTokenResponse
-	(*timestamppb.Timestamp)(nil), // 25: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*DomainList)(nil),            // 13: cirrus.v1.DomainList
+	(*SetProjectRequest)(nil),     // 14: cirrus.v1.SetProjectRequest
+	(*ListProjectsRequest)(nil),   // 15: cirrus.v1.ListProjectsRequest
+	(*ListProjectsResponse)(nil),  // 16: cirrus.v1.ListProjectsResponse
+	(*DeleteProjectRequest)(nil),  // 17: cirrus.v1.DeleteProjectRequest
+	(*DeleteProjectResponse)(nil), // 18: cirrus.v1.DeleteProjectResponse
+	(*Token)(nil),                 // 19: cirrus.v1.Token
+	(*CreateTokenRequest)(nil),    // 20: cirrus.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),   // 21: cirrus.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),     // 22: cirrus.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),    // 23: cirrus.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),    // 24: cirrus.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),   // 25: cirrus.v1.RevokeTokenResponse
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 27: google.protobuf.Duration
 }
 var file_cirrus_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: cirrus.v1.ListNodesResponse.nodes:type_name -> cirrus.v1.Node
 	11, // 1: cirrus.v1.Project.quota:type_name -> cirrus.v1.Quota
-	11, // 2: cirrus.v1.SetProjectRequest.quota:type_name -> cirrus.v1.Quota
-	12, // 3: cirrus.v1.ListProjectsResponse.projects:type_name -> cirrus.v1.Project
-	25, // 4: cirrus.v1.Token.create_time:type_name -> google.protobuf.Timestamp
-	25, // 5: cirrus.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
-	26, // 6: cirrus.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
-	18, // 7: cirrus.v1.CreateTokenResponse.token:type_name -> cirrus.v1.Token
-	18, // 8: cirrus.v1.ListTokensResponse.tokens:type_name -> cirrus.v1.Token
-	5,  // 9: cirrus.v1.AdminService.ListNodes:input_type -> cirrus.v1.ListNodesRequest
-	7,  // 10: cirrus.v1.AdminService.DrainNode:input_type -> cirrus.v1.DrainNodeRequest
-	9,  // 11: cirrus.v1.AdminService.RemoveNode:input_type -> cirrus.v1.RemoveNodeRequest
-	13, // 12: cirrus.v1.AdminService.SetProject:input_type -> cirrus.v1.SetProjectRequest
-	14, // 13: cirrus.v1.AdminService.ListProjects:input_type -> cirrus.v1.ListProjectsRequest
-	16, // 14: cirrus.v1.AdminService.DeleteProject:input_type -> cirrus.v1.DeleteProjectRequest
-	19, // 15: cirrus.v1.AdminService.CreateToken:input_type -> cirrus.v1.CreateTokenRequest
-	21, // 16: cirrus.v1.AdminService.ListTokens:input_type -> cirrus.v1.ListTokensRequest
-	23, // 17: cirrus.v1.AdminService.RevokeToken:input_type -> cirrus.v1.RevokeTokenRequest
-	2,  // 18: cirrus.v1.AdminService.CreateBackup:input_type -> cirrus.v1.CreateBackupRequest
-	0,  // 19: cirrus.v1.JoinService.Join:input_type -> cirrus.v1.JoinRequest
-	6,  // 20: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
-	8,  // 21: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
-	10, // 22: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
-	12, // 23: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
-	15, // 24: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
-	17, // 25: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
-	20, // 26: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
-	22, // 27: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
-	24, // 28: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
-	3,  // 29: cirrus.v1.AdminService.CreateBackup:output_type -> cirrus.v1.BackupChunk
-	1,  // 30: cirrus.v1.JoinService.Join:output_type -> cirrus.v1.JoinResponse
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 2: cirrus.v1.Project.allowed_domains:type_name -> cirrus.v1.DomainList
+	11, // 3: cirrus.v1.SetProjectRequest.quota:type_name -> cirrus.v1.Quota
+	13, // 4: cirrus.v1.SetProjectRequest.allowed_domains:type_name -> cirrus.v1.DomainList
+	12, // 5: cirrus.v1.ListProjectsResponse.projects:type_name -> cirrus.v1.Project
+	26, // 6: cirrus.v1.Token.create_time:type_name -> google.protobuf.Timestamp
+	26, // 7: cirrus.v1.Token.expire_time:type_name -> google.protobuf.Timestamp
+	27, // 8: cirrus.v1.CreateTokenRequest.ttl:type_name -> google.protobuf.Duration
+	19, // 9: cirrus.v1.CreateTokenResponse.token:type_name -> cirrus.v1.Token
+	19, // 10: cirrus.v1.ListTokensResponse.tokens:type_name -> cirrus.v1.Token
+	5,  // 11: cirrus.v1.AdminService.ListNodes:input_type -> cirrus.v1.ListNodesRequest
+	7,  // 12: cirrus.v1.AdminService.DrainNode:input_type -> cirrus.v1.DrainNodeRequest
+	9,  // 13: cirrus.v1.AdminService.RemoveNode:input_type -> cirrus.v1.RemoveNodeRequest
+	14, // 14: cirrus.v1.AdminService.SetProject:input_type -> cirrus.v1.SetProjectRequest
+	15, // 15: cirrus.v1.AdminService.ListProjects:input_type -> cirrus.v1.ListProjectsRequest
+	17, // 16: cirrus.v1.AdminService.DeleteProject:input_type -> cirrus.v1.DeleteProjectRequest
+	20, // 17: cirrus.v1.AdminService.CreateToken:input_type -> cirrus.v1.CreateTokenRequest
+	22, // 18: cirrus.v1.AdminService.ListTokens:input_type -> cirrus.v1.ListTokensRequest
+	24, // 19: cirrus.v1.AdminService.RevokeToken:input_type -> cirrus.v1.RevokeTokenRequest
+	2,  // 20: cirrus.v1.AdminService.CreateBackup:input_type -> cirrus.v1.CreateBackupRequest
+	0,  // 21: cirrus.v1.JoinService.Join:input_type -> cirrus.v1.JoinRequest
+	6,  // 22: cirrus.v1.AdminService.ListNodes:output_type -> cirrus.v1.ListNodesResponse
+	8,  // 23: cirrus.v1.AdminService.DrainNode:output_type -> cirrus.v1.DrainNodeResponse
+	10, // 24: cirrus.v1.AdminService.RemoveNode:output_type -> cirrus.v1.RemoveNodeResponse
+	12, // 25: cirrus.v1.AdminService.SetProject:output_type -> cirrus.v1.Project
+	16, // 26: cirrus.v1.AdminService.ListProjects:output_type -> cirrus.v1.ListProjectsResponse
+	18, // 27: cirrus.v1.AdminService.DeleteProject:output_type -> cirrus.v1.DeleteProjectResponse
+	21, // 28: cirrus.v1.AdminService.CreateToken:output_type -> cirrus.v1.CreateTokenResponse
+	23, // 29: cirrus.v1.AdminService.ListTokens:output_type -> cirrus.v1.ListTokensResponse
+	25, // 30: cirrus.v1.AdminService.RevokeToken:output_type -> cirrus.v1.RevokeTokenResponse
+	3,  // 31: cirrus.v1.AdminService.CreateBackup:output_type -> cirrus.v1.BackupChunk
+	1,  // 32: cirrus.v1.JoinService.Join:output_type -> cirrus.v1.JoinResponse
+	22, // [22:33] is the sub-list for method output_type
+	11, // [11:22] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_admin_proto_init() }
@@ -1590,7 +1680,7 @@ func file_cirrus_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_admin_proto_rawDesc), len(file_cirrus_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -322,9 +322,11 @@ type ProjectRecord struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Quota         *v1.Quota              `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`
 	// While set, no service can be created.
-	Deleting      bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleting bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
+	// Normalized host names.
+	AllowedDomains []string `protobuf:"bytes,5,rep,name=allowed_domains,json=allowedDomains,proto3" json:"allowed_domains,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ProjectRecord) Reset() {
@@ -385,6 +387,67 @@ func (x *ProjectRecord) GetDeleting() bool {
 	return false
 }
 
+func (x *ProjectRecord) GetAllowedDomains() []string {
+	if x != nil {
+		return x.AllowedDomains
+	}
+	return nil
+}
+
+// Key: the controller's name. The record outlives the controller's membership.
+type ControllerRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	// Empty unless the API has a certificate of the cluster's authority.
+	ApiUrl        string `protobuf:"bytes,2,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControllerRecord) Reset() {
+	*x = ControllerRecord{}
+	mi := &file_controller_v1_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControllerRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControllerRecord) ProtoMessage() {}
+
+func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControllerRecord.ProtoReflect.Descriptor instead.
+func (*ControllerRecord) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ControllerRecord) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+func (x *ControllerRecord) GetApiUrl() string {
+	if x != nil {
+		return x.ApiUrl
+	}
+	return ""
+}
+
 // Key: the token's ID.
 type TokenRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -397,7 +460,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[5]
+	mi := &file_controller_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +472,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[5]
+	mi := &file_controller_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +485,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenRecord) GetStoreRevision() int64 {
@@ -462,7 +525,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +537,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +550,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UsageRecord) GetStoreRevision() int64 {
@@ -544,7 +607,7 @@ type UsageCursor struct {
 
 func (x *UsageCursor) Reset() {
 	*x = UsageCursor{}
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +619,7 @@ func (x *UsageCursor) String() string {
 func (*UsageCursor) ProtoMessage() {}
 
 func (x *UsageCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +632,7 @@ func (x *UsageCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCursor.ProtoReflect.Descriptor instead.
 func (*UsageCursor) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageCursor) GetStoreRevision() int64 {
@@ -604,7 +667,7 @@ type AcmeRecord struct {
 
 func (x *AcmeRecord) Reset() {
 	*x = AcmeRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +679,7 @@ func (x *AcmeRecord) String() string {
 func (*AcmeRecord) ProtoMessage() {}
 
 func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +692,7 @@ func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeRecord.ProtoReflect.Descriptor instead.
 func (*AcmeRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AcmeRecord) GetStoreRevision() int64 {
@@ -664,7 +727,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +739,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +752,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockRecord) GetStoreRevision() int64 {
@@ -748,12 +811,16 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"storage_id\x18\x04 \x01(\tR\tstorageId\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12\x1b\n" +
-	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\x8e\x01\n" +
+	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\xb7\x01\n" +
 	"\rProjectRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\x05quota\x18\x03 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12\x1a\n" +
-	"\bdeleting\x18\x04 \x01(\bR\bdeleting\"}\n" +
+	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12'\n" +
+	"\x0fallowed_domains\x18\x05 \x03(\tR\x0eallowedDomains\"R\n" +
+	"\x10ControllerRecord\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x17\n" +
+	"\aapi_url\x18\x02 \x01(\tR\x06apiUrl\"}\n" +
 	"\vTokenRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12&\n" +
 	"\x05token\x18\x02 \x01(\v2\x10.cirrus.v1.TokenR\x05token\x12\x1f\n" +
@@ -795,31 +862,32 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),   // 0: cirrus.controller.v1.RevisionSpec
-	(*OperationLog)(nil),   // 1: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),      // 2: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil), // 3: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),  // 4: cirrus.controller.v1.ProjectRecord
-	(*TokenRecord)(nil),    // 5: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),    // 6: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),    // 7: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),     // 8: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),     // 9: cirrus.controller.v1.LockRecord
-	nil,                    // 10: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                    // 11: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	(*v1.Settings)(nil),    // 12: cirrus.v1.Settings
-	(*v1.Quota)(nil),       // 13: cirrus.v1.Quota
-	(*v1.Token)(nil),       // 14: cirrus.v1.Token
+	(*RevisionSpec)(nil),     // 0: cirrus.controller.v1.RevisionSpec
+	(*OperationLog)(nil),     // 1: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),        // 2: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),   // 3: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),    // 4: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil), // 5: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),      // 6: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),      // 7: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),      // 8: cirrus.controller.v1.UsageCursor
+	(*AcmeRecord)(nil),       // 9: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),       // 10: cirrus.controller.v1.LockRecord
+	nil,                      // 11: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                      // 12: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	(*v1.Settings)(nil),      // 13: cirrus.v1.Settings
+	(*v1.Quota)(nil),         // 14: cirrus.v1.Quota
+	(*v1.Token)(nil),         // 15: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	12, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
-	10, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
-	11, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	13, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	11, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
+	12, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
 	2,  // 3: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	13, // 4: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	14, // 5: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	14, // 4: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	15, // 5: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -838,7 +906,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/apiheader"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
@@ -78,6 +80,9 @@ func (m *Manager) RequireScope(handler http.Handler, scopes ...Scope) http.Handl
 		principal, err := m.authenticate(r.Context(), r.Header.Get("Authorization"))
 		if err == nil && !slices.Contains(scopes, principal.Scope) {
 			err = newScopeError(principal, scopes...)
+		}
+		if errors.Is(err, store.ErrUnavailable) {
+			w.Header().Set(apiheader.Delivery, apiheader.DeliveryNone)
 		}
 		if err != nil {
 			_ = errorWriter.Write(w, r, err)

@@ -31,7 +31,8 @@ func (m *Manager) ListProjectNames() []string {
 }
 
 // PutProject creates a project, or changes the fields of its quota that quota sets.
-func (m *Manager) PutProject(ctx context.Context, name string, quota *cirrusv1.Quota) error {
+// A nil allowedDomains keeps the earlier list.
+func (m *Manager) PutProject(ctx context.Context, name string, quota *cirrusv1.Quota, allowedDomains *cirrusv1.DomainList) error {
 	if err := rpcerror.CheckArguments(naming.ValidateName("project", name)); err != nil {
 		return err
 	}
@@ -45,7 +46,10 @@ func (m *Manager) PutProject(ctx context.Context, name string, quota *cirrusv1.Q
 		if previous.GetDeleting() {
 			return rpcerror.NewFailedPrecondition("project %q is being deleted; delete it again to finish", name)
 		}
-		record := &controllerv1.ProjectRecord{Name: name, Quota: &cirrusv1.Quota{}}
+		record := &controllerv1.ProjectRecord{Name: name, Quota: &cirrusv1.Quota{}, AllowedDomains: previous.GetAllowedDomains()}
+		if allowedDomains != nil {
+			record.AllowedDomains = allowedDomains.Names
+		}
 		proto.Merge(record.Quota, previous.GetQuota())
 		proto.Merge(record.Quota, quota)
 		m.store.Projects.Expect(txn, name, previous.GetStoreRevision())
@@ -96,7 +100,7 @@ func (m *Manager) markDeleting(ctx context.Context, name string, isDeleting bool
 	return m.store.Update(ctx, func(txn *store.Transaction) error {
 		record, err := m.findProject(name)
 		m.store.Projects.Expect(txn, name, record.GetStoreRevision())
-		m.store.Projects.Put(txn, name, &controllerv1.ProjectRecord{Name: name, Quota: record.GetQuota(), Deleting: isDeleting})
+		m.store.Projects.Put(txn, name, &controllerv1.ProjectRecord{Name: name, Quota: record.GetQuota(), AllowedDomains: record.GetAllowedDomains(), Deleting: isDeleting})
 		return err
 	})
 }

@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
@@ -40,17 +42,34 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 		if d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == "" {
 			d.startArtifactPrefetch(ctx, &hostv1.PrefetchArtifactRequest{ServiceKey: a.record.Key, ArtifactDigest: boot.ArtifactDigest})
 		}
-		for startTime := time.Now(); ; {
-			builder, err := d.buildOnAnyReplica(ctx, request)
-			if err == nil {
-				d.replicateSnapshot(ctx, request, builder)
-				return nil
-			}
-			if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(startTime) > hostWaitTimeout || !sleepFor(ctx, hostRetryDelay+time.Since(startTime)/4) {
-				return err
-			}
+		builder, err := d.waitForBuild(ctx, request, a.progress)
+		if err == nil {
+			d.replicateSnapshot(ctx, request, builder)
+		} else if errors.Is(err, errNoReplica) && !slices.ContainsFunc(d.config.Store.Nodes.List(), isEligibleHost) {
+			return rpcerror.NewFailedPrecondition("the cluster has no host in service; an operator must start or join one, or cancel a drain (see cirrus nodes)")
 		}
+		return err
 	})
+}
+
+func isEligibleHost(record *clusterv1.NodeRecord) bool {
+	return record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && store.IsInService(record)
+}
+
+// waitForBuild repeats buildOnAnyReplica for up to hostWaitTimeout while no replica is available.
+func (d *Deployer) waitForBuild(ctx context.Context, request *hostv1.BuildSnapshotRequest, progress ProgressFunc) (builder *hostv1.Peer, err error) {
+	for startTime, attemptIndex := time.Now(), 0; ; attemptIndex++ {
+		builder, err = d.buildOnAnyReplica(ctx, request)
+		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(startTime) > hostWaitTimeout {
+			return builder, err
+		}
+		if attemptIndex == 0 && progress != nil {
+			progress(StepSnapshot, fmt.Sprintf("waiting up to %s for one of the service's hosts to become available", hostWaitTimeout))
+		}
+		if !sleepFor(ctx, hostRetryDelay+time.Since(startTime)/4) {
+			return nil, err
+		}
+	}
 }
 
 // startArtifactPrefetch lets the other replicas download while the first one builds.

@@ -104,12 +104,26 @@ func normalizeName(text string) (string, error) {
 	return name, nil
 }
 
+// NormalizeNames replaces each of names by its lowercase ASCII form.
+func NormalizeNames(names []string) (err error) {
+	for index, text := range names {
+		if names[index], err = normalizeName(text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isWithinDomain(name, domain string) bool {
+	return strings.HasSuffix("."+name, "."+domain)
+}
+
 func (r *Registry) newRecord(serviceKey string, request *cirrusv1.SetDomainRequest) (*clusterv1.DomainRecord, error) {
 	name, err := normalizeName(request.Name)
 	if err != nil {
 		return nil, err
 	}
-	if clusterDomain := r.store.Cluster.Get(store.SingletonKey).GetDomain(); strings.HasSuffix("."+name, "."+clusterDomain) {
+	if clusterDomain := r.store.Cluster.Get(store.SingletonKey).GetDomain(); isWithinDomain(name, clusterDomain) {
 		return nil, rpcerror.NewInvalidArgument("domain %q is under the cluster's domain %q, whose names belong to services", name, clusterDomain)
 	}
 	record := &clusterv1.DomainRecord{Name: name, ServiceKey: serviceKey}
@@ -141,27 +155,34 @@ func parseKeyPair(name string, certificatePEM, keyPEM []byte) (chainPEM []byte, 
 	return chainPEM, nil
 }
 
-// SetDomain points a domain at a service. The first project to add a name owns it.
-func (r *Registry) SetDomain(ctx context.Context, serviceKey string, request *cirrusv1.SetDomainRequest) (*cirrusv1.Domain, error) {
+// SetDomain points a domain at a service. Unless isAdmin, a new name must be within the project's allowed domains.
+func (r *Registry) SetDomain(ctx context.Context, serviceKey string, request *cirrusv1.SetDomainRequest, isAdmin bool) (*cirrusv1.Domain, error) {
 	record, err := r.newRecord(serviceKey, request)
 	if err != nil {
 		return nil, err
 	}
 	_, err = r.store.Update(ctx, func(txn *store.Transaction) (err error) {
-		r.store.View(func(int64) { err = r.planRecord(txn, record) })
+		r.store.View(func(int64) { err = r.planRecord(txn, record, isAdmin) })
 		return err
 	})
 	return describeDomain(record), err
 }
 
-func (r *Registry) planRecord(txn *store.Transaction, record *clusterv1.DomainRecord) error {
+func (r *Registry) planRecord(txn *store.Transaction, record *clusterv1.DomainRecord, isAdmin bool) error {
 	s := r.store
 	projectName := getOwner(record)
 	previous, service, project := s.Domains.Get(record.Name), s.Services.Get(record.ServiceKey), s.Projects.Get(projectName)
 	if err := catalog.CheckLive(record.ServiceKey, service); err != nil {
 		return err
 	}
-	if owner := getOwner(previous); owner != "" && owner != projectName {
+	switch owner := getOwner(previous); {
+	case owner == projectName:
+	case !isAdmin && !slices.ContainsFunc(project.GetAllowedDomains(), func(allowed string) bool { return isWithinDomain(record.Name, allowed) }):
+		return rpcerror.New(connect.CodePermissionDenied, "domain %q is outside the project's allowed domains %q; an admin can change them with: cirrus project set %s --allowed-domains DOMAIN,...",
+			record.Name, project.GetAllowedDomains(), projectName)
+	case owner != "" && isAdmin:
+		return rpcerror.New(connect.CodeAlreadyExists, "domain %q belongs to project %q", record.Name, owner)
+	case owner != "":
 		return rpcerror.New(connect.CodeAlreadyExists, "domain %q belongs to another project", record.Name)
 	}
 	if len(r.byService[service.Key]) >= maxServiceDomainCount && previous.GetServiceKey() != service.Key {

@@ -7,11 +7,15 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/backup"
+	"cirrus.example/cirrus/internal/controller/domains"
 )
 
-// SetProject creates a project or changes its quota.
+// SetProject creates a project or changes its quota and allowed domains.
 func (s *Server) SetProject(ctx context.Context, request *cirrusv1.SetProjectRequest) (*cirrusv1.Project, error) {
-	if err := s.PutProject(ctx, request.Name, request.Quota); err != nil {
+	if err := domains.NormalizeNames(request.AllowedDomains.GetNames()); err != nil {
+		return nil, err
+	}
+	if err := s.PutProject(ctx, request.Name, request.Quota, request.AllowedDomains); err != nil {
 		return nil, err
 	}
 	return s.describeProject(request.Name), nil
@@ -27,11 +31,13 @@ func (s *Server) ListProjects(context.Context, *cirrusv1.ListProjectsRequest) (*
 }
 
 func (s *Server) describeProject(name string) *cirrusv1.Project {
+	record := s.Store.Projects.Get(name)
 	return &cirrusv1.Project{
-		Name:         name,
-		Quota:        s.Store.Projects.Get(name).GetQuota(),
-		ServiceCount: int32(s.Catalog.CountServices(name)),
-		StorageBytes: s.Repository.GetStorageSize(name),
+		Name:           name,
+		Quota:          record.GetQuota(),
+		AllowedDomains: &cirrusv1.DomainList{Names: record.GetAllowedDomains()},
+		ServiceCount:   int32(s.Catalog.CountServices(name)),
+		StorageBytes:   s.Repository.GetStorageSize(name),
 	}
 }
 

@@ -76,7 +76,7 @@ func (s *Server) SetDomain(ctx context.Context, request *cirrusv1.SetDomainReque
 	if err != nil {
 		return nil, err
 	}
-	return s.Domains.SetDomain(ctx, key, request)
+	return s.Domains.SetDomain(ctx, key, request, access.GetPrincipal(ctx).Scope == access.ScopeAdmin)
 }
 
 // DeleteDomain deletes a custom domain.

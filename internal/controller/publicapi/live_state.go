@@ -21,6 +21,8 @@ import (
 const (
 	hostQueryTimeout  = 3 * time.Second
 	maxHostLeaseCount = 20_000
+	// A host scans its instances once per key while it blocks admission, so above maxHostKeyCount it is asked for all.
+	maxHostKeyCount = 100
 )
 
 // listServiceHosts returns the hosts that may have instances of a service.
@@ -82,7 +84,11 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 	}
 	responses, unreachable := queryHosts(ctx, s.Hosts, slices.Collect(maps.Keys(keysByHost)),
 		func(ctx context.Context, host string, client hostpool.Client) (*connect.Response[hostv1.ListInstancesResponse], error) {
-			return client.ListInstances(ctx, connect.NewRequest(&hostv1.ListInstancesRequest{ServiceKeys: keysByHost[host]}))
+			request := &hostv1.ListInstancesRequest{}
+			if len(keysByHost[host]) <= maxHostKeyCount {
+				request.ServiceKeys = keysByHost[host]
+			}
+			return client.ListInstances(ctx, connect.NewRequest(request))
 		})
 	for _, host := range unreachable {
 		for _, key := range keysByHost[host] {

@@ -3,6 +3,7 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -13,6 +14,7 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/pki"
 )
 
@@ -57,7 +59,7 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 		}
 		nodes = append(nodes, &cirrusv1.Node{
 			Name:     record.Name,
-			Role:     strings.ToLower(strings.TrimPrefix(record.Role.String(), "NODE_ROLE_")),
+			Role:     formatRole(record.Role),
 			State:    strings.ToLower(strings.TrimPrefix(record.State.String(), "NODE_STATE_")),
 			Draining: record.Draining,
 			Machine:  record.Machine,
@@ -86,7 +88,11 @@ func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeReque
 	if s.findController(request.Name) != nil {
 		return nil, rpcerror.NewFailedPrecondition("controller %q carries no requests and needs no drain; stop it with SIGTERM", request.Name)
 	}
-	return &cirrusv1.DrainNodeResponse{}, s.Members.DrainNode(ctx, request.Name, !request.Cancel)
+	err := s.Members.DrainNode(ctx, request.Name, !request.Cancel)
+	if request.Cancel {
+		return &cirrusv1.DrainNodeResponse{}, err
+	}
+	return &cirrusv1.DrainNodeResponse{Warning: s.describeOutageWithout(request.Name)}, err
 }
 
 // RemoveNode removes a node of any role.
@@ -94,7 +100,26 @@ func (s *Server) RemoveNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 	if member := s.findController(request.Name); member != nil {
 		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
 	}
-	return &cirrusv1.RemoveNodeResponse{}, s.Members.RemoveNode(ctx, request.Name)
+	warning := s.describeOutageWithout(request.Name)
+	if warning != "" && store.IsInService(s.Store.Nodes.Get(request.Name)) {
+		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", warning, request.Name)
+	}
+	return &cirrusv1.RemoveNodeResponse{Warning: warning}, s.Members.RemoveNode(ctx, request.Name)
+}
+
+func formatRole(role clusterv1.NodeRole) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "NODE_ROLE_"))
+}
+
+// describeOutageWithout returns "" if another node with the role of the named one is in service.
+func (s *Server) describeOutageWithout(name string) string {
+	role := s.Store.Nodes.Get(name).GetRole()
+	for _, other := range s.Store.Nodes.List() {
+		if other.Name != name && other.Role == role && store.IsInService(other) {
+			return ""
+		}
+	}
+	return fmt.Sprintf("no %s other than %q is in service, and no service can answer without one", formatRole(role), name)
 }
 
 // Join issues the credentials of a new node, or of one that replaces a node that is not running.

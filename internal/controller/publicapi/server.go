@@ -55,14 +55,14 @@ func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(minCompressionSize),
 		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}))
 	path, handler := cirrusv1connect.NewCirrusServiceHandler(s, options)
-	mux.Handle(path, s.RequireScope(handler, access.UserScopes...))
+	mux.Handle(path, s.wrapHandler(handler, access.UserScopes...))
 	_, handler = cirrusv1connect.NewCirrusServiceHandler(s, options, connect.WithReadMaxBytes(maxUploadSize))
-	mux.Handle(cirrusv1connect.CirrusServiceUploadBlobProcedure, s.RequireScope(limitUploads(handler), access.UserScopes...))
-	mux.Handle("POST /v1/artifacts", s.RequireScope(limitUploads(http.HandlerFunc(s.uploadArchive)), access.UserScopes...))
+	mux.Handle(cirrusv1connect.CirrusServiceUploadBlobProcedure, s.wrapHandler(limitUploads(handler), access.UserScopes...))
+	mux.Handle("POST /v1/artifacts", s.wrapHandler(limitUploads(http.HandlerFunc(s.uploadArchive)), access.UserScopes...))
 	path, handler = cirrusv1connect.NewAdminServiceHandler(s, options)
-	mux.Handle(path, s.RequireScope(handler, access.ScopeAdmin))
+	mux.Handle(path, s.wrapHandler(handler, access.ScopeAdmin))
 	path, handler = cirrusv1connect.NewJoinServiceHandler(s, options)
-	mux.Handle(path, s.RequireScope(handler, access.JoinScopes...))
+	mux.Handle(path, s.wrapHandler(handler, access.JoinScopes...))
 }
 
 // GetIdentity describes the caller's token and the cluster.

@@ -23,7 +23,8 @@ import (
 
 const (
 	defaultPageSize = 100
-	maxPageSize     = 1000
+	// maxPageSize is large because each page calls up to every host of the cluster.
+	maxPageSize = 50_000
 )
 
 // resolveCount returns value, or defaultValue if it is zero.

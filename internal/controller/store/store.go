@@ -37,16 +37,17 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
-	Cluster   *Table[*clusterv1.ClusterRecord]
-	Witnesses *Table[*clusterv1.WitnessRecord]
-	Nodes     *Table[*clusterv1.NodeRecord]
-	Shards    *Table[*clusterv1.ShardRecord]
-	Services  *Table[*clusterv1.ServiceRecord]
-	Domains   *Table[*clusterv1.DomainRecord]
-	Artifacts *Table[*controllerv1.ArtifactRecord]
-	Projects  *Table[*controllerv1.ProjectRecord]
-	Tokens    *Table[*controllerv1.TokenRecord]
-	Usage     *Table[*controllerv1.UsageRecord]
+	Cluster     *Table[*clusterv1.ClusterRecord]
+	Witnesses   *Table[*clusterv1.WitnessRecord]
+	Nodes       *Table[*clusterv1.NodeRecord]
+	Shards      *Table[*clusterv1.ShardRecord]
+	Services    *Table[*clusterv1.ServiceRecord]
+	Domains     *Table[*clusterv1.DomainRecord]
+	Artifacts   *Table[*controllerv1.ArtifactRecord]
+	Projects    *Table[*controllerv1.ProjectRecord]
+	Tokens      *Table[*controllerv1.TokenRecord]
+	Usage       *Table[*controllerv1.UsageRecord]
+	Controllers *Table[*controllerv1.ControllerRecord]
 
 	Specs        *DiskTable[*controllerv1.RevisionSpec]
 	Operations   *DiskTable[*controllerv1.OperationLog]
@@ -95,6 +96,7 @@ func (s *Store) defineTables() {
 	s.Projects = newTable[*controllerv1.ProjectRecord](s, "projects")
 	s.Tokens = newTable[*controllerv1.TokenRecord](s, "tokens")
 	s.Usage = newTable[*controllerv1.UsageRecord](s, "usage")
+	s.Controllers = newTable[*controllerv1.ControllerRecord](s, "controllers")
 	s.Specs = newDiskTable[*controllerv1.RevisionSpec](s, "specs")
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")
 	s.UsageCursors = newDiskTable[*controllerv1.UsageCursor](s, "usage-cursors")
@@ -178,6 +180,11 @@ func FormatArtifactKey(project, digest string) string {
 // ListShardHosts returns the hosts that may admit requests for the services of shard, which may be nil.
 func ListShardHosts(shard *clusterv1.ShardRecord) []string {
 	return slices.Concat(shard.GetReplicas(), shard.GetHolders())
+}
+
+// IsInService reports whether the node of record, which may be nil, takes new work.
+func IsInService(record *clusterv1.NodeRecord) bool {
+	return record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE && !record.Draining
 }
 
 // FindShard returns the shard of a service, or nil if the shard is not placed.

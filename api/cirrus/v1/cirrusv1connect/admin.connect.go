@@ -69,7 +69,7 @@ type AdminServiceClient interface {
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
-	// Removes a node that is no longer running.
+	// Removes a node for good. The last host or router in service must be drained first.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Creates a project or changes its quota.
 	SetProject(context.Context, *v1.SetProjectRequest) (*v1.Project, error)
@@ -79,7 +79,7 @@ type AdminServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
-	// Streams an archive of the records, the artifacts and the cluster's keys.
+	// Streams an unencrypted archive of the records, the artifacts and the cluster's keys.
 	CreateBackup(context.Context, *v1.CreateBackupRequest) (*connect.ServerStreamForClient[v1.BackupChunk], error)
 }
 
@@ -262,7 +262,7 @@ type AdminServiceHandler interface {
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
-	// Removes a node that is no longer running.
+	// Removes a node for good. The last host or router in service must be drained first.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
 	// Creates a project or changes its quota.
 	SetProject(context.Context, *v1.SetProjectRequest) (*v1.Project, error)
@@ -272,7 +272,7 @@ type AdminServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.CreateTokenResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.RevokeTokenResponse, error)
-	// Streams an archive of the records, the artifacts and the cluster's keys.
+	// Streams an unencrypted archive of the records, the artifacts and the cluster's keys.
 	CreateBackup(context.Context, *v1.CreateBackupRequest, *connect.ServerStream[v1.BackupChunk]) error
 }
 

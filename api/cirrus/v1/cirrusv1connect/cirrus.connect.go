@@ -111,7 +111,8 @@ type CirrusServiceClient interface {
 	// Sends what GetLogs would, then new entries until the caller disconnects.
 	FollowLogs(context.Context, *v1.GetLogsRequest) (*connect.ServerStreamForClient[v1.GetLogsResponse], error)
 	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
-	// Adds a custom domain, or changes its service or certificate.
+	// Adds a custom domain, or changes its service or certificate. A project's token
+	// can add only names within the project's allowed_domains.
 	SetDomain(context.Context, *v1.SetDomainRequest) (*v1.Domain, error)
 	DeleteDomain(context.Context, *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error)
 	ListDomains(context.Context, *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error)
@@ -438,7 +439,8 @@ type CirrusServiceHandler interface {
 	// Sends what GetLogs would, then new entries until the caller disconnects.
 	FollowLogs(context.Context, *v1.GetLogsRequest, *connect.ServerStream[v1.GetLogsResponse]) error
 	GetUsage(context.Context, *v1.GetUsageRequest) (*v1.GetUsageResponse, error)
-	// Adds a custom domain, or changes its service or certificate.
+	// Adds a custom domain, or changes its service or certificate. A project's token
+	// can add only names within the project's allowed_domains.
 	SetDomain(context.Context, *v1.SetDomainRequest) (*v1.Domain, error)
 	DeleteDomain(context.Context, *v1.DeleteDomainRequest) (*v1.DeleteDomainResponse, error)
 	ListDomains(context.Context, *v1.ListDomainsRequest) (*v1.ListDomainsResponse, error)
