@@ -77,6 +77,28 @@ func TestPoolGrowsWithDemandAndShrinksToReserve(t *testing.T) {
 	require.Zero(t, pool.CountIdle())
 }
 
+func TestSurplusOfSteadyTrafficIsKept(t *testing.T) {
+	config := buildConfig(t)
+	config.SurplusTimeout = time.Hour
+	pool, err := NewPool(config)
+	require.NoError(t, err)
+	defer pool.Close()
+	waitForIdleCount(t, pool, 1) // the slot of the feature probe
+	pool.SetReserve(3)
+	sandbox := acquireSandbox(t, pool)
+	waitForIdleCount(t, pool, 3)
+	pool.mutex.Lock()
+	for index := range pool.idle {
+		pool.idle[index].since = time.Now().Add(-2 * config.SurplusTimeout)
+	}
+	pool.mutex.Unlock()
+
+	sandbox.kill()
+	pool.recycleSlot(sandbox)
+	pool.destroyOldestSurplus()
+	require.Equal(t, 4, pool.CountIdle(), "the next wake would have to create a slot again")
+}
+
 func TestReserveYieldsToDescriptorPressure(t *testing.T) {
 	config := buildConfig(t)
 	config.DescriptorLimit, config.SurplusTimeout = 0, time.Hour

@@ -163,16 +163,21 @@ func (p *Pool) takeOldestLocked() *Sandbox {
 	return sandbox
 }
 
+// getSurplusAgeLocked returns for how long the pool has been above its reserve
+// without interruption. idle is a stack, so that is the age of its first entry
+// beyond the reserve.
+func (p *Pool) getSurplusAgeLocked() time.Duration { return time.Since(p.idle[p.reserveCount].since) }
+
 func (p *Pool) scheduleShrinkLocked() {
 	if p.shrinkTimer == nil && len(p.idle) > p.reserveCount {
-		p.shrinkTimer = time.AfterFunc(p.config.SurplusTimeout-time.Since(p.idle[0].since), p.destroyOldestSurplus)
+		p.shrinkTimer = time.AfterFunc(p.config.SurplusTimeout-p.getSurplusAgeLocked(), p.destroyOldestSurplus)
 	}
 }
 
 func (p *Pool) destroyOldestSurplus() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.idle) > p.reserveCount && time.Since(p.idle[0].since) >= p.config.SurplusTimeout {
+	if len(p.idle) > p.reserveCount && p.getSurplusAgeLocked() >= p.config.SurplusTimeout {
 		sandbox := p.takeOldestLocked()
 		p.mutex.Unlock()
 		p.destroySandbox(sandbox)
