@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log"
@@ -16,7 +17,8 @@ import (
 // eventSocketPath names a Unix socket that gets a line "EVENT ID UNIX_NANOS" for
 // each event of a request with an id parameter. Unlike standard output, it does
 // not pass through the platform, so a killed or paused host loses no line.
-var eventSocketPath = os.Getenv("EVENT_SOCKET")
+// DELIVERY_SOCKET gets only the event "begin", so it costs nothing per stream message.
+var eventSocketPath = cmp.Or(os.Getenv("EVENT_SOCKET"), os.Getenv("DELIVERY_SOCKET"))
 
 // getEventSocket connects at the first event, which comes after the restore.
 var getEventSocket = sync.OnceValue(func() net.Conn {

@@ -17,7 +17,7 @@ func newRecordCommand() *cobra.Command {
 	hostname, _ := os.Hostname()
 	machine := command.Flags().String("machine", hostname, "name of this machine")
 	interval := command.Flags().Duration("interval", 5*time.Second, "time between samples of the process table")
-	socketPath := command.Flags().String("event-socket", "", "the test app's EVENT_SOCKET: a path under /usr, which instances see")
+	socketPath := command.Flags().String("event-socket", "", "the test app's EVENT_SOCKET or DELIVERY_SOCKET: a path under /usr, which instances see")
 	samplesOnce := command.Flags().Bool("once", false, "take one sample and exit")
 	command.MarkFlagsMutuallyExclusive("once", "event-socket")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
