@@ -46,6 +46,7 @@ type Pool struct {
 	config     Config
 	supervisor *supervisor
 	access     namespaceAccess
+	permits    *permits
 	// The kernel allocates the lowest free descriptor, so one above
 	// scarceDescriptor shows that the host is near its limit.
 	scarceDescriptor int
@@ -82,6 +83,7 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, addRemedy(err)
 	}
 	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
+	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {
 		p.access = directAccess{}

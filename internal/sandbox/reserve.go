@@ -12,10 +12,6 @@ import (
 // locks serialize much of that work, so more would only add threads.
 const maxConcurrentCreations = 32
 
-// maxRecyclers bounds the sandboxes being prepared in used slots, which compete
-// with wakes for the kernel's machine-wide mount lock.
-const maxRecyclers = 16
-
 // SetReserve sets how many idle sandboxes the pool keeps without demand.
 func (p *Pool) SetReserve(count int) {
 	p.mutex.Lock()
@@ -100,7 +96,9 @@ func (p *Pool) growLocked() {
 func (p *Pool) addSlot(isForReserve bool) {
 	var result acquisition
 	if !isForReserve || p.config.CanGrowReserve() {
+		releasePermit := p.permits.acquire()
 		result.sandbox, result.err = p.createSandbox(useForRestore)
+		releasePermit()
 	} else {
 		p.slots.Done()
 	}
@@ -128,12 +126,14 @@ func (p *Pool) recycleSlot(exited *Sandbox) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.drainedSlots = append(p.drainedSlots, exited.slot)
-	for len(p.drainedSlots) > 0 && p.recyclerCount < maxRecyclers {
+	for len(p.drainedSlots) > 0 && p.recyclerCount < p.permits.count {
 		next := p.drainedSlots[0]
 		p.drainedSlots = p.drainedSlots[1:]
 		p.recyclerCount++
 		p.mutex.Unlock()
+		releasePermit := p.permits.acquire()
 		sandbox, err := p.forkSandbox(p.context, next, useForRestore)
+		releasePermit()
 		if err != nil {
 			p.destroySlot(next)
 		}

@@ -30,11 +30,12 @@ var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memo
 // Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
 // then Release. The other methods are safe for concurrent use at any time.
 type Sandbox struct {
-	pool    *Pool
-	slot    *slot
-	channel *stub.Channel   // to the sandbox's init
-	target  *restore.Target // nil in a boot sandbox
-	output  *os.File
+	pool          *Pool
+	slot          *slot
+	channel       *stub.Channel   // to the sandbox's init
+	target        *restore.Target // nil in a boot sandbox
+	output        *os.File
+	releasePermit func() // of the restore
 
 	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
 	mutex     sync.RWMutex
@@ -62,7 +63,7 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 	if err != nil {
 		return nil, err
 	}
-	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess}
+	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}}
 	program := getInitProgram()
 	if !s.hasSysctls {
 		program, s.hasSysctls = program.Clone(), true // after a failure the slot is destroyed
@@ -131,6 +132,7 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 // StartRestore begins to restore snapshot, with layers, uppermost first, as the
 // app's directory. When it returns, connections to the app queue in its listener.
 func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
+	s.releasePermit = s.pool.permits.acquire()
 	prologue := stub.NewProgram()
 	descriptors, err := s.addMountApp(prologue, layers)
 	if err != nil {
@@ -149,6 +151,7 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 func (s *Sandbox) WaitRestored(timeout time.Duration) error {
 	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
+	defer s.releasePermit()
 	return s.target.Wait(context.Background())
 }
 
@@ -262,6 +265,7 @@ func (s *Sandbox) kill() {
 
 // close frees what does not belong to the slot.
 func (s *Sandbox) close() {
+	s.releasePermit()
 	if s.target != nil {
 		s.target.Close()
 	}
