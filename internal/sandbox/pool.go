@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/sandbox/egress"
 	"cirrus.example/cirrus/internal/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/stub"
 )
 
 // ErrPoolClosed is returned by a pool after Close.
@@ -43,10 +44,11 @@ type Config struct {
 
 // Pool keeps sandboxes that are ready for a restore. While idle it runs no timer.
 type Pool struct {
-	config     Config
-	supervisor *supervisor
-	access     namespaceAccess
-	permits    *permits
+	config         Config
+	supervisor     *supervisor
+	access         namespaceAccess
+	recycleProgram *stub.Program
+	permits        *permits
 	// The kernel allocates the lowest free descriptor, so one above
 	// scarceDescriptor shows that the host is near its limit.
 	scarceDescriptor int
@@ -83,6 +85,7 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, addRemedy(err)
 	}
 	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
+	p.recycleProgram = buildForkProgram(useForRestore, nil)
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {

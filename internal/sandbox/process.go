@@ -66,36 +66,6 @@ func readProcField(path, label string) (int, error) {
 	return 0, fmt.Errorf("%s has no field %q", path, label)
 }
 
-// forkStub makes the stub at parent fork with cloneFlags, and returns the
-// child's channel without waiting. If the fork fails, the parent survives and
-// the child's channel yields stub.ErrClosed. addParentSteps, if not nil, adds
-// what the parent does next.
-func forkStub(parent *stub.Channel, cloneFlags uint64, addParentSteps func(*stub.Program)) (*stub.Channel, error) {
-	channel, childEnd, err := stub.NewChannel()
-	if err != nil {
-		return nil, err
-	}
-	defer childEnd.Close()
-
-	program := stub.NewProgram()
-	child := program.NewLabel()
-	program.JumpIfEqual(program.Try("fork", unix.SYS_CLONE, cloneFlags|uint64(unix.SIGCHLD)), 0, child)
-	addClose(program, stub.Received(0))
-	if addParentSteps != nil {
-		addParentSteps(program)
-	}
-	program.Serve()
-	program.Bind(child)
-	program.Call("replace the control socket", unix.SYS_DUP3, stub.Received(0), stub.Control(), unix.O_CLOEXEC)
-	addClose(program, stub.Received(0))
-	program.Serve()
-	if err := parent.Start(program, int(childEnd.Fd())); err != nil {
-		channel.Close()
-		return nil, err
-	}
-	return channel, nil
-}
-
 func addClose(program *stub.Program, descriptors ...any) {
 	for _, descriptor := range descriptors {
 		program.Call("close a descriptor", unix.SYS_CLOSE, descriptor)
@@ -140,7 +110,7 @@ func IsExhausted(err error) bool {
 
 var errForkFailed = errors.New("fork failed: the machine is out of processes, memory or namespaces")
 
-// explainFirstReply converts the error of the first program of a forkStub child.
+// explainFirstReply converts the error of the first program of a forked stub.
 func explainFirstReply(err error) error {
 	if errors.Is(err, stub.ErrClosed) {
 		return errForkFailed

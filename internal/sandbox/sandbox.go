@@ -32,8 +32,8 @@ var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memo
 type Sandbox struct {
 	pool          *Pool
 	slot          *slot
-	channel       *stub.Channel   // to the sandbox's init
-	target        *restore.Target // nil in a boot sandbox
+	channel       *stub.Channel // to the sandbox's init
+	target        *restore.Target
 	output        *os.File
 	releasePermit func() // of the restore
 
@@ -43,47 +43,7 @@ type Sandbox struct {
 	process   pidfd
 }
 
-type sandboxUse int
-
-const (
-	useForRestore sandboxUse = iota
-	useForBoot
-)
-
-// forkSandbox creates the init process of a new sandbox in s.
-func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandbox, error) {
-	s.oomKillCount = s.countOOMKills()
-	channel, err := forkStub(s.keeper, unix.CLONE_NEWPID|unix.CLONE_NEWNS, func(keeper *stub.Program) {
-		// Sandbox.Wait receives this reply.
-		status := keeper.Buffer(4)
-		keeper.Call("wait for the sandbox", unix.SYS_WAIT4, -1, status, 0, 0)
-		keeper.ReturnBytes(status, 4)
-		keeper.Reply()
-	})
-	if err != nil {
-		return nil, err
-	}
-	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}}
-	program := getInitProgram()
-	if !s.hasSysctls {
-		program, s.hasSysctls = program.Clone(), true // after a failure the slot is destroyed
-		addSysctls(program, p.config.IsPrivileged)
-	}
-	_, err = channel.Run(ctx, program)
-	if err = explainFirstReply(err); err == nil && use == useForRestore {
-		sandbox.target, err = restore.Prepare(ctx, channel)
-	}
-	if err == nil {
-		err = channel.Send(getHandleProgram())
-	}
-	if err != nil {
-		sandbox.close()
-		return nil, err
-	}
-	return sandbox, nil
-}
-
-// receiveHandles completes the program of getHandleProgram. Until then its
+// receiveHandles receives the reply of addHandles. Until then its
 // descriptors wait in the channel, where they do not count against the host's limit.
 func (s *Sandbox) receiveHandles() error {
 	descriptors, err := s.channel.Wait(context.Background())
@@ -96,30 +56,6 @@ func (s *Sandbox) receiveHandles() error {
 	}
 	return nil
 }
-
-var getInitProgram = sync.OnceValue(func() *stub.Program {
-	program := stub.NewProgram()
-	addSetName(program, "cirrus-init")
-	// Not setsid, which allocates a scheduler autogroup on every CPU (journal 023).
-	program.Call("create a process group", unix.SYS_SETPGID, 0, 0)
-	addMountProc(program, "/proc")
-	addMountScratch(program)
-	return program
-})
-
-var getHandleProgram = sync.OnceValue(func() *stub.Program {
-	program := stub.NewProgram()
-	// The sandbox's user must own the pipe to reopen it as /dev/stdout.
-	pipe := program.Buffer(8)
-	readEnd, writeEnd := pipe.Load(), pipe.Add(4).Load()
-	program.Call("create the output pipe", unix.SYS_PIPE2, pipe, 0)
-	program.Call("make the read end non-blocking", unix.SYS_FCNTL, readEnd, unix.F_SETFL, unix.O_NONBLOCK)
-	program.Call("redirect stdout", unix.SYS_DUP2, writeEnd, 1)
-	program.Call("redirect stderr", unix.SYS_DUP2, writeEnd, 2)
-	addClose(program, writeEnd)
-	addTransfer(program, addOpenOwnPidfd(program), readEnd)
-	return program
-})
 
 // activate makes an idle sandbox usable.
 func (s *Sandbox) activate(limits cgroup.Limits) error {
@@ -266,9 +202,6 @@ func (s *Sandbox) kill() {
 // close frees what does not belong to the slot.
 func (s *Sandbox) close() {
 	s.releasePermit()
-	if s.target != nil {
-		s.target.Close()
-	}
 	s.channel.Close()
 	if s.process != noProcess {
 		s.output.Close()

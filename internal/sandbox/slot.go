@@ -40,7 +40,7 @@ type slot struct {
 	keeperPID    int              // in the host's namespace; a pidfd would cost a descriptor
 	group        *cgroup.Group    // nil if the host cannot use cgroups
 	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
-	hasSysctls   bool
+	isUsed       bool             // a sandbox has been created in it; only the first may boot an app
 	guard        io.Closer
 	oomKillCount int64 // before the current sandbox
 }

@@ -101,7 +101,7 @@ func (s *supervisor) initialize(ctx context.Context, supervisorProgram *stub.Pro
 	}
 	s.timerID = binary.NativeEndian.Uint32(s.watchdog.Output())
 
-	s.channel, err = forkStub(s.watchdog, unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWUTS|unix.CLONE_NEWIPC, nil)
+	s.channel, err = s.watchdog.Fork(stub.NewForkProgram(unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWUTS|unix.CLONE_NEWIPC, nil, nil))
 	if err != nil {
 		return err
 	}
@@ -157,7 +157,7 @@ func (s *supervisor) hasExited() bool {
 func (s *supervisor) forkKeeper() (*stub.Channel, error) {
 	s.channelMutex.Lock()
 	defer s.channelMutex.Unlock()
-	keeper, err := forkStub(s.channel, 0, nil)
+	keeper, err := s.channel.Fork(stub.NewForkProgram(0, nil, nil))
 	if errors.Is(err, stub.ErrClosed) {
 		s.killWatchdog() // the supervisor was killed, which hasExited must report
 	}

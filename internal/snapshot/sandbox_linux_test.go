@@ -113,9 +113,6 @@ func startSandbox(tb testing.TB, requestCount int) *sandbox {
 			content, _ := io.ReadAll(io.NewSectionReader(s.output, 0, 1<<16))
 			tb.Logf("sandbox ended with %v and output:\n%s", command.ProcessState, content)
 		}
-		if s.target != nil {
-			s.target.Close()
-		}
 		for _, closer := range []io.Closer{guard, channel, s.output} {
 			closer.Close()
 		}
@@ -179,11 +176,11 @@ func (s *sandbox) prepareRestore(source *image.Image, options restore.Options) f
 	socket := p.CallResult("socket", unix.SYS_SOCKET, source.Summary().Listener.Family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
 	p.Return(socket)
 	p.Call("close", unix.SYS_CLOSE, socket)
+	restore.AddPreparation(p)
 	listener, err := s.channel.Run(s.ctx, p)
 	require.NoError(s.tb, err)
 	options.OpenSocket = func(int) (int, error) { return listener[0], nil }
-	s.target, err = restore.Prepare(s.ctx, s.channel)
-	require.NoError(s.tb, err)
+	s.target = restore.NewTarget(s.channel)
 	return func() error { return s.target.Start(source, options) }
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -30,10 +31,13 @@ var ErrClosed = errors.New("the stub closed its control socket")
 // Channel is the host's end of the control socket of one stub. One goroutine
 // uses it at a time; Close may be called concurrently.
 type Channel struct {
-	file    *os.File
-	socket  syscall.RawConn
-	current *Program // the last program sent, which describes failures
-	output  []byte
+	file   *os.File
+	socket syscall.RawConn
+	// A failure belongs to the first program of Send that has not replied, or
+	// else to the last program sent.
+	unanswered []*Program
+	current    *Program
+	output     []byte
 }
 
 // NewChannel returns a channel and the end to pass to the stub at
@@ -76,12 +80,33 @@ func (c *Channel) Run(ctx context.Context, program *Program, descriptors ...int)
 	return c.Wait(ctx)
 }
 
-// Send is the first half of Run, and Wait is the second.
+// Send is the first half of Run, and Wait is the second. Further programs may be
+// sent between the two; each has its own Wait.
 func (c *Channel) Send(program *Program, descriptors ...int) error {
 	program = program.Clone()
 	program.Reply()
 	program.Serve()
-	return c.Start(program, descriptors...)
+	err := c.Start(program, descriptors...)
+	if err == nil {
+		c.unanswered = append(c.unanswered, program)
+	}
+	return err
+}
+
+// Fork sends a program from NewForkProgram, and returns the child's channel
+// without waiting. If the fork fails, that channel yields ErrClosed.
+func (c *Channel) Fork(program *Program) (*Channel, error) {
+	child, childEnd, err := NewChannel()
+	if err != nil {
+		return nil, err
+	}
+	defer childEnd.Close()
+	child.current = program
+	if err := c.Start(program, int(childEnd.Fd())); err != nil {
+		child.Close()
+		return nil, err
+	}
+	return child, nil
 }
 
 // Output returns what the last Wait received from ReturnBytes, concatenated.
@@ -130,6 +155,9 @@ func (c *Channel) Wait(ctx context.Context) (descriptors []int, err error) {
 			replied, err = c.receiveMessage(&descriptors)
 		}
 	}
+	if len(c.unanswered) > 0 {
+		c.unanswered = slices.Delete(c.unanswered, 0, 1)
+	}
 	if err == nil {
 		return descriptors, nil
 	}
@@ -175,7 +203,9 @@ func (c *Channel) receiveMessage(descriptors *[]int) (replied bool, err error) {
 			Address: binary.LittleEndian.Uint64(message[:]),
 			Result:  int64(binary.LittleEndian.Uint64(message[8:])),
 		}
-		if c.current != nil {
+		if len(c.unanswered) > 0 {
+			c.unanswered[0].DescribeError(failure, commandAddress)
+		} else if c.current != nil {
 			c.current.DescribeError(failure, commandAddress)
 		}
 		return false, failure

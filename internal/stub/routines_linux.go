@@ -49,6 +49,27 @@ func (p *Program) ForkWithFlags(flags uint64, child Value) Value {
 	return pid
 }
 
+// NewForkProgram returns a program for Channel.Fork, which creates another stub
+// with cloneFlags. Parent and child each run their steps, which may be nil, and
+// then wait for the next program. The parent survives a failure of the fork.
+func NewForkProgram(cloneFlags uint64, addParentSteps, addChildSteps func(*Program)) *Program {
+	p := NewProgram()
+	addBranch := func(addSteps func(*Program)) {
+		p.Call("close the received socket", unix.SYS_CLOSE, Received(0))
+		if addSteps != nil {
+			addSteps(p)
+		}
+		p.Serve()
+	}
+	child := p.NewLabel()
+	p.JumpIfEqual(p.Try("fork", unix.SYS_CLONE, cloneFlags|uint64(unix.SIGCHLD)), 0, child)
+	addBranch(addParentSteps)
+	p.Bind(child)
+	p.Call("replace the control socket", unix.SYS_DUP3, Received(0), Control(), unix.O_CLOEXEC)
+	addBranch(addChildSteps)
+	return p
+}
+
 // ReapUntil makes the process behave as the init of a pid namespace, and never
 // continues. It reaps every child and forwards SIGHUP, SIGINT, SIGTERM, SIGUSR1
 // and SIGUSR2 to pid. When pid ends, it exits with pid's exit status, or with

@@ -1,7 +1,7 @@
 // Package restore turns a parked stub into the process tree of an image.
 //
-// Initialize and Prepare do everything that does not depend on the image, so a
-// pool can do it in advance. Target.Start is the only step on the wake path.
+// Initialize and AddPreparation do everything that does not depend on the image,
+// so a pool can do it in advance. Target.Start is the only step on the wake path.
 package restore
 
 import (
@@ -67,16 +67,16 @@ func openForWriting(program *stub.Program, path string, descriptor int) {
 	program.Call("close", unix.SYS_CLOSE, opened)
 }
 
-// Prepare parks a stub for one restore. It creates the time namespace.
+// AddPreparation adds the steps that make a stub ready for NewTarget. They create
+// the time namespace.
 //
 // The stub has been through Initialize, or was forked by one that has. It is pid
 // 1 and the only process of its pid namespace, has /proc mounted and loopback
 // up, and holds CAP_SYS_ADMIN, CAP_SYS_TIME and CAP_CHECKPOINT_RESTORE. Its
 // descriptors are below image.InheritedDescriptorLimit. The restore drops all
 // capabilities; user IDs, the bounding set and seccomp are left to the caller,
-// who may run more programs on channel before Start.
-func Prepare(ctx context.Context, channel *stub.Channel) (*Target, error) {
-	program := stub.NewProgram()
+// who may run more programs before Start.
+func AddPreparation(program *stub.Program) {
 	program.Call("create a time namespace (needs CONFIG_TIME_NS)", unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
 	openForWriting(program, "/proc/self/timens_offsets", timeOffsetsDescriptor)
 	openForWriting(program, "/proc/sys/kernel/ns_last_pid", plan.LastPIDDescriptor)
@@ -88,9 +88,4 @@ func Prepare(ctx context.Context, channel *stub.Channel) (*Target, error) {
 	program.Call("getrlimit", unix.SYS_GETRLIMIT, unix.RLIMIT_NOFILE, limit)
 	program.Copy(limit, limit.Add(8), 8)
 	program.Call("raise RLIMIT_NOFILE", unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, limit)
-
-	if _, err := channel.Run(ctx, program); err != nil {
-		return nil, fmt.Errorf("prepare a stub for a restore: %w", err)
-	}
-	return &Target{channel: channel}, nil
 }

@@ -34,8 +34,8 @@ type Target struct {
 	mode    plan.Mode
 }
 
-// Close closes the target's channel. It does not kill the processes.
-func (t *Target) Close() error { return t.channel.Close() }
+// NewTarget returns the target of a stub that has run the steps of AddPreparation.
+func NewTarget(channel *stub.Channel) *Target { return &Target{channel: channel} }
 
 // Start begins the restore. When it returns, the app's listener accepts
 // connections at source.ListenAddress in the sandbox's network namespace, and
