@@ -75,9 +75,15 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 		return err
 	}
 	defer closeDescriptors(descriptors)
-	err = s.target.Start(snapshot, restore.Options{Mode: mode, Prologue: prologue, Descriptors: descriptors, OpenSocket: s.openSocket})
-	if errors.Is(err, os.ErrNotExist) {
+	if err := s.target.StartPrologue(prologue, descriptors...); err != nil {
+		return fmt.Errorf("mount the app's directory: %w", err)
+	}
+	err = s.target.Start(snapshot, restore.Options{Mode: mode, OpenSocket: s.openSocket})
+	switch {
+	case errors.Is(err, os.ErrNotExist):
 		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)
+	case errors.Is(err, unix.ESRCH): // init has exited, and may have reported why
+		return s.target.Wait(context.Background())
 	}
 	return err
 }

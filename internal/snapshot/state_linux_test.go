@@ -149,11 +149,25 @@ func TestConnectionsQueueDuringTheRestore(t *testing.T) {
 	prologue.Call("wait for the test", unix.SYS_READ, stub.Received(0), prologue.Buffer(1), 1)
 
 	s := startSandbox(t, 1)
-	require.NoError(t, s.prepareRestore(saved, restore.Options{Prologue: prologue, Descriptors: []int{int(reader.Fd())}})())
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue, int(reader.Fd())))
+	require.NoError(t, startRestore())
 	require.Equal(t, "127.0.0.1:8080", saved.ListenAddress().String())
 	connection := s.sendRequest("/")
 	writer.Close()
 	require.Equal(t, bootValue, s.readBody(connection))
+}
+
+func TestFailedPrologueIsNamed(t *testing.T) {
+	t.Parallel()
+	saved := bootApp(t, "/mnt/server", "0").saveImage()
+	prologue := stub.NewProgram()
+	prologue.Fail("mount the layers", unix.ENOMEM)
+	s := startSandbox(t, 1)
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue))
+	require.NoError(t, startRestore())
+	require.ErrorContains(t, s.target.Wait(s.ctx), "mount the layers: cannot allocate memory")
 }
 
 func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
@@ -175,7 +189,9 @@ func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
 	prologue := stub.NewProgram()
 	prologue.Call("replace Python", unix.SYS_MOUNT, "/mnt/server", "/usr/bin/python3", 0, unix.MS_BIND, 0)
 	s := startSandbox(t, 1)
-	require.NoError(t, s.prepareRestore(saved, restore.Options{Prologue: prologue})())
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue))
+	require.NoError(t, startRestore())
 	err := s.target.Wait(s.ctx)
 	require.ErrorIs(t, err, image.ErrIncompatible)
 	require.ErrorContains(t, err, "/usr/bin/python3")

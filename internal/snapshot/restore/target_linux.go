@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -20,29 +19,33 @@ type Options struct {
 	// network namespace, which becomes the app's listener. It is required.
 	OpenSocket func(family int) (int, error)
 	Mode       plan.Mode
-	// Prologue, if set, runs in pid 1 just before the restore, with the stub's
-	// capabilities. It is not modified.
-	Prologue *stub.Program
-	// Descriptors are the prologue's stub.Received values.
-	Descriptors []int
 }
 
 // Target is a stub that is ready for one restore.
 type Target struct {
-	channel *stub.Channel
-	image   *image.Image
-	mode    plan.Mode
+	channel     *stub.Channel
+	image       *image.Image
+	mode        plan.Mode
+	hasPrologue bool
 }
 
 // NewTarget returns the target of a stub that has run the steps of AddPreparation.
 func NewTarget(channel *stub.Channel) *Target { return &Target{channel: channel} }
+
+// StartPrologue makes pid 1 run program, with the stub's capabilities, while the
+// caller goes on to Start. Wait reports its failure. It may be called once.
+func (t *Target) StartPrologue(program *stub.Program, descriptors ...int) error {
+	t.hasPrologue = true
+	return t.channel.Send(program, descriptors...)
+}
 
 // Start begins the restore. When it returns, the app's listener accepts
 // connections at source.ListenAddress in the sandbox's network namespace, and
 // they queue until the app runs. After an error the caller kills pid 1.
 func (t *Target) Start(source *image.Image, options Options) error {
 	t.image, t.mode = source, options.Mode
-	if err := t.sendCommand(options); err != nil {
+	// If the stub has exited, Wait has the reason.
+	if err := t.sendCommand(options); err != nil && !errors.Is(err, stub.ErrClosed) {
 		return fmt.Errorf("restore: %w", err)
 	}
 	return nil
@@ -77,10 +80,7 @@ func (t *Target) sendCommand(options Options) error {
 	}
 
 	command := stub.NewProgram()
-	if options.Prologue != nil {
-		command = options.Prologue.Clone()
-	}
-	descriptors := slices.Clone(options.Descriptors)
+	var descriptors []int
 	attach := func(descriptor int) stub.Value {
 		descriptors = append(descriptors, descriptor)
 		return stub.Received(len(descriptors) - 1)
@@ -101,7 +101,7 @@ func (t *Target) sendCommand(options Options) error {
 	}
 	command.Call("map the restore program", unix.SYS_MMAP, plan.LoadAddress, section.Size(),
 		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_FIXED, programFile, section.Start)
-	for index := len(options.Descriptors); index < len(descriptors); index++ {
+	for index := range descriptors {
 		command.Call("close", unix.SYS_CLOSE, stub.Received(index))
 	}
 	command.Jump(stub.Address(plan.LoadAddress))
@@ -162,6 +162,9 @@ func (t *Target) compileToMemory() (*os.File, uint64, error) {
 // or has changed.
 func (t *Target) Wait(ctx context.Context) error {
 	_, err := t.channel.Wait(ctx)
+	if err == nil && t.hasPrologue {
+		_, err = t.channel.Wait(ctx)
+	}
 	if err == nil {
 		return nil
 	}
