@@ -34,6 +34,8 @@ func TestInstanceIsConfined(t *testing.T) {
 		"ls " + stateDirectory:                                                     "No such file",
 		"ls /etc/shadow":                                                           "No such file",
 		"find /tmp/ /dev/shm/ /app -name neighbor":                                 "^$",
+		"head -qc 1 /dev/zero /dev/urandom /dev/null | wc -c":                      "^2$",
+		"chmod 600 /dev/null":                                                      "Read-only file system",
 		"touch /usr/file":                                                          "Read-only file system",
 		"touch /etc/file":                                                          "Read-only file system",
 		"head -c 300M /dev/zero > /tmp/file; rm /tmp/file":                         "No space left",

@@ -12,6 +12,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // Paths and names inside a sandbox.
@@ -77,7 +79,10 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 		}
 	}
 	for _, path := range devices {
-		root.addFile(path, nil, generatedTime)
+		if !root.copyDevice(path) {
+			root.addFile(path, nil, generatedTime)
+			bindPaths = append(bindPaths, path)
+		}
 	}
 	for _, pattern := range configurationPatterns {
 		paths, _ := filepath.Glob(pattern) // fails only for a malformed pattern
@@ -96,7 +101,7 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	if root.err != nil {
 		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
 	}
-	return append(bindPaths, devices...), nil
+	return bindPaths, nil
 }
 
 // builder creates world-readable entries whatever the umask, and keeps the first error.
@@ -138,6 +143,24 @@ func (b *builder) addFile(path string, contents []byte, modified time.Time) {
 
 func (b *builder) addSymlink(path, target string) {
 	b.recordError(os.Symlink(target, b.prepareEntry(path)))
+}
+
+// copyDevice creates a node for the host's device at path, which saves a mount in
+// every sandbox. It returns false without CAP_MKNOD, or on a nodev filesystem.
+func (b *builder) copyDevice(path string) bool {
+	location := b.prepareEntry(path)
+	var status unix.Stat_t
+	if unix.Stat(path, &status) != nil || unix.Mknod(location, unix.S_IFCHR, int(status.Rdev)) != nil {
+		return false
+	}
+	b.recordError(os.Chmod(location, 0o666))
+	device, err := os.Open(location)
+	if err != nil {
+		b.recordError(os.Remove(location))
+		return false
+	}
+	b.recordError(device.Close())
+	return true
 }
 
 // copyTree copies the entries under source that every user of the host may read.
