@@ -15,11 +15,14 @@ import (
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/internal/gcpacer"
 )
 
 const (
 	defaultTimeout = time.Minute
 	maxSleep       = 100 * time.Millisecond
+	// heapHeadroomPerCPU is large, because the generator's garbage collection is counted as latency.
+	heapHeadroomPerCPU = 64 << 20
 )
 
 // Generator sends one part of a workload.
@@ -46,6 +49,7 @@ type Generator struct {
 // ones are. When the schedule or ctx ends, it aborts open streams, waits for
 // open requests and returns one record per operation.
 func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record {
+	gcpacer.Start(heapHeadroomPerCPU)
 	// Go's timers round up to a millisecond on an idle process, which would be counted as latency.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -15,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/driver/process"
+	"cirrus.example/cirrus/internal/gcpacer"
 	"cirrus.example/cirrus/internal/hostcore"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/seal"
@@ -39,6 +40,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	gcpacer.Start(gcpacer.NodeHeadroomPerCPU)
 	h := &host{
 		config:      config,
 		metrics:     prometheus.NewRegistry(),

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/gcpacer"
 	"cirrus.example/cirrus/internal/membership/agent"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
@@ -61,6 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	gcpacer.Start(gcpacer.NodeHeadroomPerCPU)
 	listeners, err := ingress.Listen(config.Listen, config.TLSListen)
 	if err != nil {
 		return err
