@@ -243,6 +243,23 @@ func TestRestartingHostHandsOverDutiesWithoutCopies(t *testing.T) {
 	}
 }
 
+func TestShardsSpanTwoZonesWhileFailedHostsMayReturn(t *testing.T) {
+	c := newTestCluster(60, 3, 3000)
+	c.runUntilStable(t)
+	c.addedReplicaCount = 0
+	for _, index := range []int{0, 1, 3, 4, 6} { // in two of the zones
+		c.hosts[index].Condition, c.hosts[index].MayReturn = Fenced, true
+	}
+	c.runUntilStable(t)
+	require.Positive(t, c.addedReplicaCount)
+	require.Less(t, c.addedReplicaCount, 100, "a shard with one failed replica must wait for its return")
+	for _, shard := range c.shards {
+		shard.Replicas = slices.DeleteFunc(shard.Replicas, func(name string) bool { return c.getHost(name).MayReturn })
+		_, zoneCount := c.countDomains(shard)
+		require.GreaterOrEqual(t, zoneCount, 2, "%+v", shard)
+	}
+}
+
 func TestClusterRestartKeepsReplicasWhereTheSnapshotsAre(t *testing.T) {
 	c := newTestCluster(20, 1, 200)
 	c.runUntilStable(t)

@@ -16,6 +16,8 @@ type planner struct {
 	candidates  candidateIndex
 	// hasSubstitutes suspends replica moves: temporary replicas distort the loads.
 	hasSubstitutes bool
+	// isMostlyLive is false while so many hosts are down that the whole cluster may be restarting.
+	isMostlyLive bool
 }
 
 type host struct {
@@ -50,10 +52,14 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	p := &planner{hostsByName: make(map[string]*host, len(hosts)), shards: make([]shard, len(shards))}
 	states := make([]host, len(hosts))
 	machines, zones := make(map[string]int, len(hosts)), map[string]int{}
+	var countByCondition [Removed + 1]int
 	for index, input := range hosts {
+		countByCondition[input.Condition]++
 		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition, mayReturn: input.MayReturn}
 		p.hostsByName[input.Name] = &states[index]
 	}
+	const maxFailedPercent = 10
+	p.isMostlyLive = 100*(countByCondition[Fenced]+countByCondition[Dead]) < maxFailedPercent*(len(hosts)-countByCondition[Removed])
 	const capacity = ReplicaCount + 1
 	storage := make([]replica, capacity*len(shards))
 	for index := range shards {

@@ -45,6 +45,9 @@ func (p *planner) repairShard(s *shard) {
 	if !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isLive() && r.host != s.leaving }) {
 		p.addSubstitute(s)
 	}
+	if p.isMostlyLive && s.leaving == nil && len(s.replicas) == ReplicaCount {
+		p.replaceSecondFailure(s)
+	}
 	if s.leaving == nil && s.countStaying() > ReplicaCount {
 		p.markSurplus(s)
 	}
@@ -62,6 +65,22 @@ func (p *planner) addSubstitute(s *shard) {
 		p.setLeaving(s, nil)
 	} else if host, _ := p.candidates.findBest(s, nil); host != nil && host.joiningCount < maxJoiningPerHost {
 		p.addReplica(s, host, true)
+	}
+}
+
+// replaceSecondFailure replaces one of two failed replicas without waiting for
+// its return, because the loss of one zone would now make the shard unavailable.
+func (p *planner) replaceSecondFailure(s *shard) {
+	hasFailure := false
+	for _, r := range s.replicas {
+		if r.condition >= Fenced && hasFailure {
+			if host, _ := p.candidates.findBest(s, r.host); host != nil {
+				p.addReplica(s, host, true)
+				p.setLeaving(s, r.host)
+			}
+			return
+		}
+		hasFailure = hasFailure || r.condition >= Fenced
 	}
 }
 
