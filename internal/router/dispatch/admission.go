@@ -18,6 +18,11 @@ const (
 	// so that request bytes accompany the ACQUIRE and save a round trip. Such a
 	// request cannot fail over. See journal/041-admission-and-failover.md.
 	optimisticPeriod = 100 * time.Millisecond
+	// overdueDelay ends that period early when such a request has had no lease for this long.
+	overdueDelay = 20 * time.Millisecond
+	// probeTimeout is how long a request that has left one silent host stays on
+	// another that answers no ping, if a third one does.
+	probeTimeout = 100 * time.Millisecond
 
 	// A round tries each usable host once. The delay between rounds doubles.
 	minRoundDelay = 20 * time.Millisecond
@@ -115,8 +120,8 @@ func (a *admission) tryNextHost() {
 // selectHost returns the best usable host that this round has not tried, or nil.
 func (a *admission) selectHost() (host *routing.Host, isRedirected bool) {
 	d, service := a.exchange.dispatcher, a.exchange.service
-	if len(a.triedHosts) == 0 {
-		if host = d.selectHolder(service); host != nil {
+	if len(a.triedHosts) == 0 || a.hasLeftSilentHost && len(a.triedHosts) < maxHostsPerRound {
+		if host = a.selectHolder(); host != nil {
 			return host, true
 		}
 	}
@@ -160,6 +165,7 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 	open.addExchange(e)
 	e.stream = open.client.Open(&message, (*streamHandler)(e))
 	if isOptimistic {
+		open.optimisticDeadline = min(open.optimisticDeadline, d.loop.Now()+overdueDelay)
 		a.sendRequest()
 	}
 }
@@ -220,13 +226,39 @@ func (e *Exchange) handleSilence() {
 		return
 	}
 	a := e.admission
+	a.hasLeftSilentHost = true
 	if host, isRedirected := a.selectHost(); host != nil && a.roundDelay == 0 {
-		a.hasLeftSilentHost = true
-		e.closeStream()
-		a.acquire(host, isRedirected)
+		a.failOver(host, isRedirected)
 		return
 	}
 	a.scheduleRound(silenceGracePeriod)
+}
+
+// failOver also pings the replicas, so that a second silent host costs
+// probeTimeout and not a second silence timeout.
+func (a *admission) failOver(host *routing.Host, isRedirected bool) {
+	e, d := a.exchange, a.exchange.dispatcher
+	e.closeStream()
+	a.acquire(host, isRedirected)
+	e.session.sendProbe()
+	for _, replica := range d.config.Table.ListReplicas(e.service) {
+		if a.checkCandidate(replica) {
+			d.ensureSession(replica).sendProbe()
+		}
+	}
+	d.loop.StartTimer(&a.timer, probeTimeout, reactor.TimerFunc(a.handleProbeTimeout))
+}
+
+func (a *admission) handleProbeTimeout() {
+	e := a.exchange
+	if e.isSent || !e.session.isProbed {
+		return
+	}
+	if host, isRedirected := a.selectHost(); host != nil && !e.dispatcher.ensureSession(host).isProbed {
+		a.failOver(host, isRedirected)
+		return
+	}
+	e.dispatcher.loop.StartTimer(&a.timer, probeTimeout, reactor.TimerFunc(a.handleProbeTimeout))
 }
 
 func (a *admission) scheduleRound(minDelay time.Duration) {

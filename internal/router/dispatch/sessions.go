@@ -44,6 +44,8 @@ type hostSession struct {
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
+	// isProbed means that the ping of sendProbe is unanswered.
+	isProbed bool
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -148,6 +150,13 @@ func (s *hostSession) removeExchange(exchange *Exchange) {
 func (s *hostSession) trackReset(service string) {
 	s.unconfirmedResets = append(s.unconfirmedResets, service)
 	s.client.Ping(func() { s.unconfirmedResets = s.unconfirmedResets[1:] })
+}
+
+func (s *hostSession) sendProbe() {
+	if !s.isProbed {
+		s.isProbed = true
+		s.client.Ping(func() { s.isProbed = false })
+	}
 }
 
 func (s *hostSession) OnConnected(session.Hello) {

@@ -20,7 +20,13 @@ type spread struct {
 
 func (d *Dispatcher) updateSpread(service string, holders []string) {
 	if len(holders) == 0 {
-		delete(d.spreads, service)
+		if d.spreads[service] == nil {
+			return
+		}
+		// Only the home can end a spread. A replica that serves for a silent home may not know of it.
+		if replicas := d.config.Table.ListReplicas(service); len(replicas) == 0 || d.checkUsable(replicas[0]) {
+			delete(d.spreads, service)
+		}
 		return
 	}
 	hint := d.spreads[service]
@@ -33,18 +39,18 @@ func (d *Dispatcher) updateSpread(service string, holders []string) {
 
 // selectHolder returns the service's usable holders in round-robin order, or nil.
 // A holder with far more unanswered requests than the next one gives up its turn.
-func (d *Dispatcher) selectHolder(service string) *routing.Host {
-	hint := d.spreads[service]
+func (a *admission) selectHolder() *routing.Host {
+	hint := a.exchange.dispatcher.spreads[a.exchange.service]
 	if hint == nil {
 		return nil
 	}
-	selected := d.advanceHolder(hint)
+	selected := a.advanceHolder(hint)
 	if selected == nil {
 		return nil
 	}
 	if selected.unansweredCount > 1 {
 		index := hint.nextIndex
-		if next := d.advanceHolder(hint); next != nil && selected.unansweredCount > 2*next.unansweredCount+1 {
+		if next := a.advanceHolder(hint); next != nil && selected.unansweredCount > 2*next.unansweredCount+1 {
 			return next.host
 		}
 		hint.nextIndex = index
@@ -53,11 +59,12 @@ func (d *Dispatcher) selectHolder(service string) *routing.Host {
 }
 
 // advanceHolder returns the session to the next usable holder, or nil.
-func (d *Dispatcher) advanceHolder(hint *spread) *hostSession {
+func (a *admission) advanceHolder(hint *spread) *hostSession {
+	d := a.exchange.dispatcher
 	for range hint.holders {
 		hint.nextIndex = (hint.nextIndex + 1) % len(hint.holders)
 		host := d.config.Table.GetHost(hint.holders[hint.nextIndex])
-		if host == nil || !d.checkUsable(host) {
+		if host == nil || !a.checkCandidate(host) {
 			continue
 		}
 		// Other holders serve while the session to a new one connects.

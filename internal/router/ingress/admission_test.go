@@ -111,6 +111,14 @@ func TestSilentHomeFailsOverToTheStandbyAndRecovers(t *testing.T) {
 	require.EqualValues(t, requestCount, f.appCalls.Load())
 }
 
+func TestSilentStandbyIsLeftBeforeItsSilenceTimeout(t *testing.T) {
+	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.SessionTimeouts.Silence, f.dispatch.SessionBudget = time.Second, 6 })
+	defer f.hosts[0].pauseLoop(t)()
+	defer f.hosts[1].pauseLoop(t)()
+	require.Equal(t, "host-2", f.sendRaw(getRequest).readResponse().Header.Get("Cirrus-Instance"))
+	require.EqualValues(t, 1, f.readMetric("session_silences_total"))
+}
+
 func TestRequestWaitsForASlowHomeWhenNoOtherHostAdmits(t *testing.T) {
 	f := startFixture(t, writeOK, useShortSilence)
 	resume := f.hosts[0].pauseLoop(t)
