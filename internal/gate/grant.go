@@ -52,6 +52,14 @@ func (s *Service) GetUsage() Usage {
 	return usage
 }
 
+// CountArrivalsSinceWake returns the requests since the service was last dormant on this host.
+func (s *Service) CountArrivalsSinceWake() int {
+	if s.activity == nil {
+		return 0
+	}
+	return int(s.arrivalCount - s.activity.arrivalsAtWake)
+}
+
 // SetGrant replaces the grant of service and admits the requests that fit.
 func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
 	service.grant = grant

@@ -43,6 +43,8 @@ type activity struct {
 	// slotQueue is empty unless openCount has reached the grant.
 	slotQueue leaseList
 	probe     probeState
+	// arrivalsAtWake is the service's arrivalCount when the activity began.
+	arrivalsAtWake uint64
 }
 
 // SetRecord replaces the record of service, unless it already has a newer one.
@@ -74,7 +76,7 @@ func (g *Gate) RemoveService(service *Service, now time.Duration) {
 
 func (g *Gate) activateService(service *Service) *activity {
 	if service.activity == nil {
-		service.activity = &activity{}
+		service.activity = &activity{arrivalsAtWake: service.arrivalCount}
 		service.activity.timer.Fire = func(now time.Duration) { g.updateService(service, now) }
 	}
 	return service.activity

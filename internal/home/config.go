@@ -13,14 +13,22 @@ type Config struct {
 	// second, and for each InstancesPerHost fully used instances.
 	RequestRatePerHost int
 	InstancesPerHost   int
-	// A service that needs several hosts is spread only after BurstRequestCount
-	// requests or BurstDuration. A shorter burst would end before the instances
-	// that it started on other hosts were of use.
+	// A burst of up to BurstRequestCount requests and BurstDuration that wakes a
+	// service must not start more instances than its cap can use. So until then,
+	// a service spreads only as far as its cap exceeds BurstRequestCount.
 	BurstRequestCount int
 	BurstDuration     time.Duration
 	MaxSpreadHosts    int
 	// ShrinkDelay is how long surplus hosts stay in a spread, and unused holders in a shard.
 	ShrinkDelay time.Duration
+}
+
+// requestRatePerCPU leaves a slow machine room for the traffic of a lost zone.
+const requestRatePerCPU = 300
+
+// ScaleToMachine lowers RequestRatePerHost on a machine with few CPUs.
+func (c *Config) ScaleToMachine(cpuCount int) {
+	c.RequestRatePerHost = min(c.RequestRatePerHost, requestRatePerCPU*cpuCount)
 }
 
 // NewDefaultConfig returns the production parameters.

@@ -168,7 +168,7 @@ func (e *Escrow) Flush(now time.Duration) {
 		link.sendGrants(now)
 	}
 	for _, shard := range e.sendingShards {
-		shard.sendReports(KindReport, shard.pendingReports)
+		shard.sendReports(KindReport, shard.pendingReports, nil)
 		shard.pendingReports = nil
 	}
 	e.dirtyServices, e.sendingLinks, e.sendingShards = e.dirtyServices[:0], e.sendingLinks[:0], e.sendingShards[:0]

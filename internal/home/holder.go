@@ -86,21 +86,26 @@ func (s *shard) sendInventory(now time.Duration) {
 		return
 	}
 	var reports []Report
+	spreads := map[string][]string{}
 	for _, service := range s.services {
-		if report := s.buildReport(service, now); report.Slots+report.OpenCount+report.QueueLength > 0 {
+		spread := service.GetGrant().Spread
+		if len(spread) > 0 {
+			spreads[service.Record.Key] = spread
+		}
+		if report := s.buildReport(service, now); report.Slots+report.OpenCount+report.QueueLength+len(spread) > 0 {
 			reports = append(reports, report)
 		}
 	}
 	s.needsInventory = false
-	s.sendReports(KindInventory, reports)
+	s.sendReports(KindInventory, reports, spreads)
 }
 
-func (s *shard) sendReports(kind Kind, reports []Report) {
+func (s *shard) sendReports(kind Kind, reports []Report, spreads map[string][]string) {
 	escrow := s.escrow
 	escrow.lastSequence++
 	escrow.actions.Messages = append(escrow.actions.Messages, Envelope{To: s.homeName, Message: Message{
 		Kind: kind, Shard: s.record.Index, Ballot: s.promise, HolderIncarnation: escrow.incarnation,
-		ReportSequence: escrow.lastSequence, Reports: reports, IsBusy: escrow.gate.GetLoad() == gate.LoadBusy,
+		ReportSequence: escrow.lastSequence, Reports: reports, Spreads: spreads, IsBusy: escrow.gate.GetLoad() == gate.LoadBusy,
 	}})
 }
 

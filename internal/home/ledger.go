@@ -8,8 +8,9 @@ import (
 	"cirrus.example/cirrus/internal/gate"
 )
 
-// standingGrantDivisor gives the standby floor(cap/4) slots.
-const standingGrantDivisor = 4
+// The standby keeps floor(cap/4) slots and each further replica floor(cap/8), so
+// that any one replica can serve while the others are silent.
+const standbyGrantDivisor, replicaGrantDivisor = 4, 8
 
 // ledger is the home's record of one service's slots. The home's own grant is
 // the budget minus the charges of the accounts.
@@ -76,14 +77,40 @@ func (s *service) sumCharges() (total int) {
 
 // computeReserve returns the slots that the holder of account may retain unused.
 func (s *service) computeReserve(account *account, budget int) int {
-	host := account.link.host
-	switch {
-	case s.ledger.isRecalling() || !host.isAvailable():
+	switch link := account.link; {
+	case !link.host.isAvailable():
 		return 0
-	case host.Name == s.shard.record.Standby:
-		return max(account.spreadReserve, budget/standingGrantDivisor)
+	case !s.ledger.isRecalling():
+		return max(account.spreadReserve, link.computeStandingGrant(budget))
+	case link.host.Name == s.shard.record.Standby && !s.ledger.scaler.recallsStandby:
+		return link.computeStandingGrant(budget)
 	default:
-		return account.spreadReserve
+		return 0
+	}
+}
+
+// needsStandbySlots reports whether some request would lack a slot even after all other reserves have returned.
+func (s *service) needsStandbySlots(budget int, now time.Duration) bool {
+	usage := s.GetUsage()
+	demand := usage.OpenCount + usage.QueueLength
+	for _, account := range s.ledger.accounts {
+		if link := account.link; link.host.isAvailable() && link.canReceiveSlots(now) {
+			demand += account.report.OpenCount + account.report.QueueLength
+		} else {
+			demand += account.computeCharge(s.Record.Key)
+		}
+	}
+	return demand > budget-budget/standbyGrantDivisor
+}
+
+func (l *link) computeStandingGrant(budget int) int {
+	switch record := &l.shard.record; {
+	case l.host.Name == record.Standby:
+		return budget / standbyGrantDivisor
+	case slices.Contains(record.Replicas, l.host.Name):
+		return budget / replicaGrantDivisor
+	default:
+		return 0
 	}
 }
 
@@ -92,8 +119,10 @@ func (s *service) computeReserve(account *account, budget int) int {
 func (s *service) balanceLedger(now time.Duration) {
 	ledger, shard := s.ledger, s.shard
 	budget, isComplete := s.computeBudget()
-	if standby := shard.findLink(shard.record.Standby); standby != nil && standby.isCollected && budget >= standingGrantDivisor {
-		ledger.getOrCreateAccount(standby)
+	for _, link := range shard.links {
+		if link.isCollected && link.computeStandingGrant(budget) > 0 {
+			ledger.getOrCreateAccount(link)
+		}
 	}
 	if ledger.offerVersion != s.Record.CapVersion {
 		ledger.offerVersion = s.Record.CapVersion
@@ -114,7 +143,9 @@ func (s *service) balanceLedger(now time.Duration) {
 	}
 	freeSlots -= usage.QueueLength
 	if isShort || usage.QueueLength > 0 && freeSlots < 0 {
-		s.startScaler(now).recallUntil = now + minimumRecallDuration
+		scaler := s.startScaler(now)
+		scaler.recallUntil = now + minimumRecallDuration
+		scaler.recallsStandby = scaler.recallsStandby || s.needsStandbySlots(budget, now)
 	}
 	for _, account := range ledger.accounts {
 		freeSlots -= s.offerSlots(account, s.computeReserve(account, budget), freeSlots, now)

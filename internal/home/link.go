@@ -159,7 +159,12 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 		if canRecover {
 			service.ledger.recoverSlots(report.Slots, report.CapVersion)
 		}
-		service.acceptReport(service.ledger.getOrCreateAccount(l), report, message.ReportSequence, now)
+		account := service.ledger.getOrCreateAccount(l)
+		if spread := message.Spreads[report.Service]; isInventory && len(spread) > 0 {
+			account.grant.Spread, account.spreadReserve = spread, report.Slots
+			service.inheritSpread(spread, now)
+		}
+		service.acceptReport(account, report, message.ReportSequence, now)
 	}
 	if isInventory {
 		l.shard.fillSpreads(now)

@@ -53,6 +53,8 @@ type Message struct {
 	// ReportSequence orders the messages of a holder.
 	ReportSequence uint64   `json:"report_sequence,omitempty"`
 	Reports        []Report `json:"reports,omitempty"`
+	// Spreads holds, in an inventory, the spreads that an earlier home announced, by service key.
+	Spreads map[string][]string `json:"spreads,omitempty"`
 	// IsBusy means that the holder is short of CPU.
 	IsBusy bool `json:"busy,omitempty"`
 }

@@ -9,6 +9,9 @@ import (
 
 const (
 	scalingInterval = 100 * time.Millisecond
+	// A service that has not spread is measured early, after minimumSampleCount requests and minimumSampleDuration.
+	minimumSampleCount    = 200
+	minimumSampleDuration = 20 * time.Millisecond
 	// rateSmoothing is the weight of the latest interval in the request rate.
 	rateSmoothing = 0.4
 	// minimumSlotsPerHost keeps a service with a small cap on few hosts, where it needs no recalls.
@@ -24,8 +27,10 @@ const (
 type scaler struct {
 	timer timerheap.Timer
 
-	// recallUntil is not zero while all reserves are recalled, and is the earliest end of that state.
+	// recallUntil is not zero while reserves are recalled, and is the earliest end of that state.
 	recallUntil time.Duration
+	// recallsStandby extends the recall to the standby's standing grant.
+	recallsStandby bool
 	// roundDeadline is not zero during a probe round, and roundCap is the cap at its start.
 	roundDeadline time.Duration
 	roundCap      int
@@ -34,9 +39,8 @@ type scaler struct {
 	localArrivals  uint64 // the gate's cumulative count at measuredAt
 	remoteArrivals uint64 // reported since measuredAt
 	requestRate    float64
-	// The service has needed several hosts since burstStartedAt, for burstRequestCount requests.
-	burstStartedAt    time.Duration
-	burstRequestCount int
+	// The service has needed several hosts since burstStartedAt.
+	burstStartedAt time.Duration
 
 	// hostCount is the size of the spread, or zero if the service stays on its home. It shrinks at shrinkAt.
 	hostCount int
@@ -61,6 +65,15 @@ func (s *service) startScaler(now time.Duration) *scaler {
 		s.shard.escrow.timers.ScheduleBy(&started.timer, now+scalingInterval)
 	}
 	return s.ledger.scaler
+}
+
+// advanceScaler runs the scaler at once if the request rate has doubled.
+func (s *service) advanceScaler(now time.Duration) {
+	scaler := s.startScaler(now)
+	requestCount, elapsed := s.GetUsage().ArrivalCount-scaler.localArrivals, now-scaler.measuredAt
+	if len(scaler.spread) == 0 && requestCount >= minimumSampleCount && float64(requestCount) > 2*scaler.requestRate*elapsed.Seconds() {
+		s.shard.escrow.timers.ScheduleBy(&scaler.timer, scaler.measuredAt+minimumSampleDuration)
+	}
 }
 
 func (s *service) stopScaler() {
@@ -105,16 +118,12 @@ func (s *service) runScaler(now time.Duration) {
 
 	s.runShedder(int(requestCount), now)
 	neededCount := s.computeNeededHosts()
-	scaler.burstRequestCount += int(requestCount)
 	if neededCount == 0 {
-		scaler.burstStartedAt, scaler.burstRequestCount = now, 0
+		scaler.burstStartedAt = now
 	}
-	burstDuration := escrow.config.BurstDuration
-	if scaler.recallUntil != 0 {
-		burstDuration *= saturatedBurstFactor
-	}
-	isSustained := scaler.burstRequestCount >= escrow.config.BurstRequestCount || now-scaler.burstStartedAt >= burstDuration
-	if neededCount > scaler.hostCount && isSustained || now >= scaler.shrinkAt && neededCount < scaler.hostCount {
+	if allowedCount := min(neededCount, s.computeHostLimit(now)); allowedCount > max(1, scaler.hostCount) {
+		scaler.hostCount = allowedCount
+	} else if now >= scaler.shrinkAt && neededCount < scaler.hostCount {
 		scaler.hostCount = neededCount
 	}
 	if neededCount >= scaler.hostCount {
@@ -122,8 +131,8 @@ func (s *service) runScaler(now time.Duration) {
 	}
 
 	budget, _ := s.computeBudget()
-	if now >= scaler.recallUntil && scaler.roundDeadline == 0 && s.sumDemand() <= budget-budget/standingGrantDivisor {
-		scaler.recallUntil = 0
+	if now >= scaler.recallUntil && scaler.roundDeadline == 0 && s.sumDemand() <= budget-budget/standbyGrantDivisor {
+		scaler.recallUntil, scaler.recallsStandby = 0, false
 	}
 	s.updateSpread(max(neededCount, scaler.hostCount), now)
 	mayShed := s.shard.findLoad(escrow.name).isBusy && (scaler.shedder.stepStartedAt != now || len(scaler.shedder.busySteps) > 0)
@@ -137,17 +146,35 @@ func (s *service) runScaler(now time.Duration) {
 	}
 }
 
-// computeNeededHosts returns the number of hosts that the load calls for, or zero if one is enough.
-func (s *service) computeNeededHosts() int {
-	escrow := s.shard.escrow
+// computeHostLimit returns the hosts that the service may use while its load may be a short burst.
+func (s *service) computeHostLimit(now time.Duration) int {
+	scaler, config := s.ledger.scaler, &s.shard.escrow.config
+	burstDuration := config.BurstDuration
+	if scaler.recallUntil != 0 {
+		burstDuration *= saturatedBurstFactor
+	}
+	if s.CountArrivalsSinceWake() >= config.BurstRequestCount || now-scaler.burstStartedAt >= burstDuration {
+		return config.MaxSpreadHosts
+	}
+	return (s.Record.Cap - config.BurstRequestCount) / s.getConcurrency()
+}
+
+// getConcurrency returns the highest instance concurrency of the revisions that have traffic.
+func (s *service) getConcurrency() int {
 	concurrency := 1
 	for _, revision := range s.Record.Revisions {
 		if revision.Weight > 0 {
 			concurrency = max(concurrency, int(revision.InstanceConcurrency))
 		}
 	}
+	return concurrency
+}
+
+// computeNeededHosts returns the number of hosts that the load calls for, or zero if one is enough.
+func (s *service) computeNeededHosts() int {
+	escrow := s.shard.escrow
 	rateLoad := s.ledger.scaler.requestRate / float64(escrow.config.RequestRatePerHost)
-	instanceLoad := float64(s.sumDemand()) / float64(concurrency*escrow.config.InstancesPerHost)
+	instanceLoad := float64(s.sumDemand()) / float64(s.getConcurrency()*escrow.config.InstancesPerHost)
 	neededCount := max(int(math.Ceil(max(rateLoad, instanceLoad))), s.ledger.scaler.shedder.computeNeededHosts())
 	neededCount = min(neededCount, escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
 	if neededCount <= 1 {

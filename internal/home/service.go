@@ -35,7 +35,7 @@ func (s *service) NoteUsage() {
 // NoteGrowth makes the home measure the service's load.
 func (s *service) NoteGrowth(now time.Duration) {
 	if s.ledger != nil {
-		s.startScaler(now)
+		s.advanceScaler(now)
 	} else {
 		s.NoteUsage()
 	}

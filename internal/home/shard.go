@@ -92,7 +92,7 @@ func (s *shard) updateRole(now time.Duration) {
 	case s.homeName == escrow.name:
 		isTakeover := !s.isHome
 		if isTakeover {
-			s.takeOver()
+			s.takeOver(now)
 		}
 		s.updateLinks(isTakeover, now)
 	case s.needsInventory:
@@ -110,18 +110,16 @@ func (s *shard) raisePromise(ballot Ballot, homeName string, now time.Duration) 
 	s.needsInventory, s.sequenceFloor = true, 0
 	for _, service := range s.services {
 		service.appliedSequence = 0
-		grant := service.GetGrant()
-		grant.Spread = nil
-		s.escrow.gate.SetGrant(&service.Service, grant, now)
 	}
 }
 
 // takeOver starts a ledger for each service. The host's own grant is the first recovered slots.
-func (s *shard) takeOver() {
+func (s *shard) takeOver(now time.Duration) {
 	s.isHome = true
 	for _, service := range s.services {
 		service.ledger = &ledger{}
 		service.ledger.recoverSlots(service.GetGrant().Slots, service.Record.CapVersion)
+		service.inheritSpread(service.GetGrant().Spread, now)
 		service.NoteUsage()
 	}
 }
@@ -140,8 +138,8 @@ func (s *shard) stepDown(now time.Duration) {
 	for _, service := range s.services {
 		service.stopScaler()
 		service.ledger = nil
-		slots := service.GetGrant().Slots
-		s.escrow.gate.SetGrant(&service.Service, gate.Grant{Slots: slots, Reserve: slots}, now)
+		grant := service.GetGrant()
+		s.escrow.gate.SetGrant(&service.Service, gate.Grant{Slots: grant.Slots, Reserve: grant.Slots, Spread: grant.Spread}, now)
 	}
 }
 

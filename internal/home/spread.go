@@ -42,6 +42,21 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 	s.assignSpread(names[:min(len(names), scaler.hostCount)])
 }
 
+// inheritSpread continues the spread of an earlier home. Without it, a takeover
+// would send all requests of a hot service to one machine.
+func (s *service) inheritSpread(names []string, now time.Duration) {
+	if len(names) == 0 || len(s.ledger.getSpread()) > 0 {
+		return
+	}
+	scaler, escrow, members := s.startScaler(now), s.shard.escrow, s.shard.record.listMembers()
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(members, name) })
+	scaler.selected, scaler.spread = names, names
+	scaler.hostCount, scaler.shrinkAt = len(names), now+escrow.config.ShrinkDelay
+	// The next run drops the hosts that have not been collected.
+	escrow.timers.Cancel(&scaler.timer)
+	escrow.timers.ScheduleBy(&scaler.timer, now+escrow.config.RecallTimeout)
+}
+
 // fillSpreads gives a newly collected holder to the spreads that lack hosts.
 func (s *shard) fillSpreads(now time.Duration) {
 	for _, service := range s.services {
@@ -61,7 +76,7 @@ func (s *service) assignSpread(selected []string) {
 		account.spreadReserve, account.isWarming, account.needsWarmUp = 0, false, false
 	}
 	budget, _ := s.computeBudget()
-	spareSlots := max(0, budget-budget/standingGrantDivisor-s.sumDemand())
+	spareSlots := max(0, budget-budget/standbyGrantDivisor-budget/replicaGrantDivisor-s.sumDemand())
 	var names []string
 	for _, name := range selected {
 		if link := s.shard.findLink(name); link != nil {

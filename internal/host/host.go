@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -100,8 +101,10 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		return err
 	}
 	holders := &holderUpdater{send: h.controllers.UpdateHolders}
+	coreConfig := hostcore.NewDefaultConfig(h.config.Name)
+	coreConfig.Escrow.ScaleToMachine(runtime.NumCPU())
 	h.shell, err = admission.New(admission.Config{
-		Core:          hostcore.NewDefaultConfig(h.config.Name),
+		Core:          coreConfig,
 		Driver:        h.driver,
 		Provisioner:   h.provisioner,
 		Catalog:       h.catalog,

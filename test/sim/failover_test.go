@@ -31,6 +31,18 @@ func TestSilentHome(t *testing.T) {
 	}
 }
 
+func TestLastReplicaServesWithoutHomeStandbyAndControllers(t *testing.T) {
+	s := startScript(t, newSettings(16))
+	s.store.hasPower = false
+	for _, h := range []*host{s.home, s.standby} {
+		s.cutPower(h.machine, h.crash, h.start)
+	}
+	require.Less(t, s.measureOutage(), 500*time.Millisecond)
+	s.runFor(time.Minute)
+	require.Len(t, s.openStreams(16), 2)
+	s.store.hasPower = true
+}
+
 func TestNewHomeUsesOnlyProvablyFreeSlots(t *testing.T) {
 	s := startScript(t, newSettings(16))
 	s.cutPower(s.routers[2].machine, s.routers[2].crash, s.routers[2].start)

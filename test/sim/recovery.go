@@ -84,9 +84,15 @@ func (c *cluster) waitUntilIdle() {
 
 func (c *cluster) checkStandingGrants() {
 	for _, service := range c.services {
-		standby := c.findRegisteredHost(c.store.current.findShard(service.key).Standby)
-		if expected := int(service.getLatestRecord().MaxConcurrency) / 4; standby != nil && standby.grantedSlots[service.index] != expected {
-			c.reportViolation(NoProgress, "the standby %s lacks the standing grant of %d for %s: %s", standby.address, expected, service.key, c.formatSlots(service))
+		shard := c.store.current.findShard(service.key)
+		for _, name := range removeNames(shard.Replicas, shard.Home) {
+			expected := int(service.getLatestRecord().MaxConcurrency) / 4
+			if name != shard.Standby {
+				expected /= 2
+			}
+			if replica := c.findRegisteredHost(name); replica != nil && replica.grantedSlots[service.index] != expected {
+				c.reportViolation(NoProgress, "the replica %s lacks the standing grant of %d for %s: %s", replica.address, expected, service.key, c.formatSlots(service))
+			}
 		}
 	}
 }

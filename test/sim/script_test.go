@@ -28,13 +28,14 @@ func newSettings(maxConcurrency int) settings {
 
 // startScript also checks, when the test ends, that the cluster recovers and that no invariant broke.
 func startScript(t *testing.T, settings settings) *script {
-	return startScriptWithHosts(t, settings, 6, 1)
+	return startScriptWithOptions(t, settings, func(*options) {})
 }
 
-func startScriptWithHosts(t *testing.T, settings settings, hostCount, nodesPerMachine int) *script {
+func startScriptWithOptions(t *testing.T, settings settings, configure func(*options)) *script {
 	options := options{
-		seed: 2, hostCount: hostCount, nodesPerMachine: nodesPerMachine, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig(),
+		seed: 2, hostCount: 6, nodesPerMachine: 1, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig(),
 	}
+	configure(&options)
 	if *isTraced {
 		options.trace = os.Stdout
 	}

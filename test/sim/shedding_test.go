@@ -39,7 +39,7 @@ func (s *script) runOnSmallMachines(rate int, duration time.Duration, hasOtherLo
 }
 
 func startSheddingScript(t *testing.T) *script {
-	s := startScriptWithHosts(t, newSettings(1000), 57, 2)
+	s := startScriptWithOptions(t, newSettings(1000), func(o *options) { o.hostCount, o.nodesPerMachine = 57, 2 })
 	s.isFaultFree = true
 	return s
 }

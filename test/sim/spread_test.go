@@ -41,6 +41,31 @@ func TestHotServiceSpreadsWithinOneSecondAndReturnsHome(t *testing.T) {
 	require.Equal(t, map[string]int{s.home.name: 100}, countByHost(requests[1400:]))
 }
 
+func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
+	s := startScriptWithOptions(t, newSettings(20_000), func(o *options) {
+		o.hostCount = 45
+		o.escrow.ScaleToMachine(1)
+	})
+	s.isFaultFree = true
+	requests := s.runOpenLoop(3000, 100*time.Microsecond, 20*time.Millisecond)
+	s.waitForResults()
+	require.InEpsilon(t, 10_000/s.escrow.RequestRatePerHost, len(countByHost(requests[1500:2000])), 0.1)
+	require.Less(t, countByHost(requests)[s.home.name], 1000)
+}
+
+func TestSpreadOutlivesItsHome(t *testing.T) {
+	s := startSheddingScript(t)
+	s.runOnSmallMachines(2000, 8*time.Second, nil)
+	s.isFaultFree = false
+	s.cutPower(s.home.machine, s.home.crash, s.home.start)
+	for range 15 * time.Second / sampleInterval {
+		for name, rate := range s.runOnSmallMachines(2000, sampleInterval, nil) {
+			require.LessOrEqual(t, rate, 3*busyRate/2, name)
+		}
+	}
+	require.NotSame(t, s.home, s.findHome(s.service))
+}
+
 func TestHostJoinsSpreadOnlyAfterItsDownload(t *testing.T) {
 	s := startScript(t, newSettings(1000))
 	s.isFaultFree = true

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -216,7 +218,10 @@ func (p *Provisioner) listSources(request Request) []*hostv1.Peer {
 	}
 	var sources []*hostv1.Peer
 	_, shard := p.config.Catalog.FindService(request.ServiceKey)
-	for _, names := range [][]string{shard.GetReplicas(), shard.GetHolders()} {
+	// The hosts of a new spread download together, while its home is overloaded.
+	replicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), func(name string) bool { return name == shard.GetHome() })
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	for _, names := range [][]string{replicas, {shard.GetHome()}, shard.GetHolders()} {
 		for _, name := range names {
 			if record := p.config.FindNode(name); record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE {
 				sources = append(sources, &hostv1.Peer{Name: name, ClusterAddress: record.ClusterAddress})
