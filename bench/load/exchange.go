@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -100,6 +101,9 @@ func (e *exchange) connect() error {
 		socket, err := (&net.Dialer{Timeout: connectTimeout}).Dial("tcp", e.record.Router)
 		if err != nil {
 			return err
+		}
+		if e.generator.TLS != nil {
+			socket = tls.Client(socket, e.generator.TLS)
 		}
 		e.connection = &connection{Conn: socket, reader: bufio.NewReader(socket), id: e.record.ID, router: e.record.Router, connectTime: e.record.StartTime}
 	}

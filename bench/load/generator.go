@@ -4,6 +4,7 @@ package load
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"runtime"
 	"strconv"
@@ -30,7 +31,9 @@ type Generator struct {
 	Workload *workload.Workload
 	// Routers holds plain-HTTP addresses. New connections use them in turn.
 	Routers []string
-	Domain  string
+	// TLS, if set, makes Routers the addresses of TLS listeners.
+	TLS    *tls.Config
+	Domain string
 	// Deployer runs the deploy operations. If it is nil, they are skipped.
 	Deployer *Deployer
 	// The generator runs the operations whose index modulo PartCount is PartIndex. Zero means one part.

@@ -4,13 +4,17 @@ import (
 	"bytes"
 	"context"
 	"embed"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"text/template"
+
+	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/internal/dev"
@@ -20,6 +24,8 @@ import (
 // maxBackendCount bounds the app processes behind a peer. Peers cannot put
 // services to sleep, so beyond it services share processes.
 const maxBackendCount = 600
+
+const startConcurrency = 32
 
 //go:embed *.tmpl
 var configTemplates embed.FS
@@ -31,18 +37,29 @@ type Peer struct {
 	WorkerCount int
 	Directory   string
 	TestApp     string
-	Groups      []workload.Group
+	Workload    *workload.Workload
+	// UsesClientTLS makes the first hop a TLS server.
+	UsesClientTLS bool
 }
 
 // hop is the input of a configuration template.
 type hop struct {
 	Listen               string
 	AcceptsTLS, DialsTLS bool
+	VerifiesClient       bool
 	WorkerCount          int
 	Directory            string
 	Backends             []string
 	// Routes maps host names to indexes in Backends. Other names go to the first backend.
 	Routes map[string]int
+}
+
+// GetPoolLimit returns how many idle connections a worker keeps to each backend.
+func (h *hop) GetPoolLimit() int {
+	if h.DialsTLS {
+		return 8192
+	}
+	return 1024
 }
 
 // Start runs the apps and both hops.
@@ -65,22 +82,33 @@ func (p Peer) Start(ctx context.Context) (_ *Target, err error) {
 	if _, err := authority.Provision(p.Directory, pki.Peer{Role: pki.RoleHost, Name: "peer"}); err != nil {
 		return nil, err
 	}
-	second := &hop{AcceptsTLS: usesTLS, WorkerCount: p.WorkerCount, Directory: p.Directory, Routes: map[string]int{}}
+	second := &hop{AcceptsTLS: usesTLS, VerifiesClient: usesTLS, WorkerCount: p.WorkerCount, Directory: p.Directory, Routes: map[string]int{}}
 	if err := p.startBackends(ctx, target, second); err != nil {
 		return nil, err
 	}
 	if err := target.startHop(ctx, program, configTemplate, second); err != nil {
 		return nil, err
 	}
-	first := &hop{DialsTLS: usesTLS, WorkerCount: p.WorkerCount, Directory: p.Directory, Backends: []string{second.Listen}}
-	err = target.startHop(ctx, program, configTemplate, first)
-	target.Routers = []string{first.Listen}
+	first := &hop{AcceptsTLS: p.UsesClientTLS, DialsTLS: usesTLS, WorkerCount: p.WorkerCount, Directory: p.Directory, Backends: []string{second.Listen}}
+	if err := target.startHop(ctx, program, configTemplate, first); err != nil {
+		return nil, err
+	}
+	scheme := "http"
+	if p.UsesClientTLS {
+		scheme, target.TLSRouters = "https", []string{first.Listen}
+	} else {
+		target.Routers = []string{first.Listen}
+	}
+	if usesTLS {
+		err = fillPool(ctx, scheme+"://"+first.Listen, p.Workload.Groups[0].FormatService(0)+"."+Domain, computePoolSize(p.Workload.Traffic))
+	}
 	return target, err
 }
 
 func (p Peer) startBackends(ctx context.Context, target *Target, lastHop *hop) error {
+	var commands []*exec.Cmd
 	var routeMap bytes.Buffer // HAProxy reads its routes from a file of their own.
-	for _, group := range p.Groups {
+	for _, group := range p.Workload.Groups {
 		for index := range group.Count {
 			backendIndex := len(lastHop.Routes) % maxBackendCount
 			lastHop.Routes[group.FormatService(index)+"."+Domain] = backendIndex
@@ -88,7 +116,7 @@ func (p Peer) startBackends(ctx context.Context, target *Target, lastHop *hop) e
 			if backendIndex < len(lastHop.Backends) {
 				continue
 			}
-			port, address, err := findFreeAddress()
+			port, address, err := getBackendAddress(backendIndex)
 			if err != nil {
 				return err
 			}
@@ -96,13 +124,31 @@ func (p Peer) startBackends(ctx context.Context, target *Target, lastHop *hop) e
 			command.Env = []string{"PORT=" + port, "HEAP_MB=" + strconv.Itoa(group.HeapMegabytes)}
 			// The app gets as many threads as it has in a Cirrus instance.
 			command.Env = append(command.Env, "GOMAXPROCS=2")
-			if err := target.startServer(ctx, command, address); err != nil {
-				return err
-			}
+			commands = append(commands, command)
 			lastHop.Backends = append(lastHop.Backends, address)
 		}
 	}
-	return os.WriteFile(filepath.Join(p.Directory, "routes.map"), routeMap.Bytes(), 0o600)
+	// A fork during the search for a port would keep that port's listener open.
+	var starts errgroup.Group
+	starts.SetLimit(startConcurrency)
+	for index, command := range commands {
+		starts.Go(func() error { return target.startServer(ctx, command, lastHop.Backends[index]) })
+	}
+	return errors.Join(starts.Wait(), os.WriteFile(filepath.Join(p.Directory, "routes.map"), routeMap.Bytes(), 0o600))
+}
+
+// backendAddresses serve every peer in turn, since each reserved port holds a descriptor until the process ends.
+var backendAddresses []string
+
+func getBackendAddress(index int) (port, address string, err error) {
+	if index == len(backendAddresses) {
+		if _, address, err = findFreeAddress(); err != nil {
+			return "", "", err
+		}
+		backendAddresses = append(backendAddresses, address)
+	}
+	_, port, err = net.SplitHostPort(backendAddresses[index])
+	return port, backendAddresses[index], err
 }
 
 func findFreeAddress() (port, address string, err error) {

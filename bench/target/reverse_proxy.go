@@ -38,7 +38,7 @@ func ServeReverseProxy(ctx context.Context, configPath string) error {
 	if err := json.Unmarshal(data, &config); err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(config.WorkerCount)
+	runtime.GOMAXPROCS(2 * config.WorkerCount) // it needs about twice the CPU of the other peers
 	identity, err := pki.Load(config.Directory)
 	if err != nil {
 		return err
@@ -48,7 +48,11 @@ func ServeReverseProxy(ctx context.Context, configPath string) error {
 		return err
 	}
 	if config.AcceptsTLS {
-		listener = tls.NewListener(listener, identity.ServerTLS())
+		serverTLS := identity.ServerTLS()
+		if !config.VerifiesClient {
+			serverTLS = &tls.Config{GetCertificate: serverTLS.GetCertificate}
+		}
+		listener = tls.NewListener(listener, serverTLS)
 	}
 	scheme := "http"
 	if config.DialsTLS {
@@ -59,7 +63,7 @@ func ServeReverseProxy(ctx context.Context, configPath string) error {
 			request.Out.URL.Scheme, request.Out.URL.Host = scheme, config.Backends[config.Routes[request.In.Host]]
 			request.SetXForwarded()
 		},
-		Transport:  &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true, TLSClientConfig: identity.ClientTLS(pki.RoleHost, "")},
+		Transport:  &http.Transport{MaxIdleConnsPerHost: config.GetPoolLimit(), DisableCompression: true, TLSClientConfig: identity.ClientTLS(pki.RoleHost, "")},
 		BufferPool: &bufferPool{sync.Pool{New: func() any { return new([copyBufferSize]byte) }}},
 		ErrorLog:   log.New(io.Discard, "", 0),
 	})

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,14 +31,16 @@ const (
 
 // Target is a running system under test.
 type Target struct {
-	// Routers holds the addresses that clients connect to.
-	Routers []string
+	// Routers and TLSRouters hold the addresses that clients connect to.
+	Routers, TLSRouters []string
 	// API is nil for a peer.
 	API *client.Client
 
 	// proxyPIDs are the processes that carry request bytes, without the apps.
 	proxyPIDs []int
-	children  []*exec.Cmd
+
+	mutex    sync.Mutex // lets children start concurrently
+	children []*exec.Cmd
 }
 
 // StartCirrus runs executable as cirrus dev in directory.
@@ -59,6 +62,7 @@ func StartCirrus(ctx context.Context, executable, directory string, arguments []
 	for _, node := range cluster.Nodes {
 		if node.Role == pki.RoleRouter {
 			target.Routers = append(target.Routers, node.Address)
+			target.TLSRouters = append(target.TLSRouters, node.TLSAddress)
 		}
 		if node.Role != pki.RoleController {
 			target.proxyPIDs = append(target.proxyPIDs, node.PID)
@@ -74,7 +78,9 @@ func (t *Target) startChild(ctx context.Context, command *exec.Cmd, checkReady f
 	if err := command.Start(); err != nil {
 		return err
 	}
+	t.mutex.Lock()
 	t.children = append(t.children, command)
+	t.mutex.Unlock()
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(pollInterval) {
 		err := checkReady()
 		if err == nil {
@@ -102,6 +108,8 @@ func (t *Target) startServer(ctx context.Context, command *exec.Cmd, address str
 func (t *Target) Stop() {
 	for _, child := range slices.Backward(t.children) {
 		_ = child.Process.Signal(syscall.SIGTERM)
+	}
+	for _, child := range t.children {
 		_ = child.Wait()
 	}
 }
