@@ -1,10 +1,6 @@
 package reactor
 
 import (
-	"errors"
-	"fmt"
-	"net"
-	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -12,7 +8,7 @@ import (
 
 const connEvents = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP
 
-// Handler receives a connection's events. None follows Close, Abort, Detach or OnError.
+// Handler receives a connection's events. None follows Close, Abort or OnError.
 type Handler interface {
 	// OnData returns how many bytes of data it has consumed. The connection keeps
 	// the rest, and presents it again with the next input or after ResumeRead.
@@ -87,7 +83,7 @@ func (c *Conn) FD() int { return c.fd }
 // SetHandler directs later events to handler.
 func (c *Conn) SetHandler(handler Handler) { c.handler = handler }
 
-// IsClosed reports whether the connection has been closed, detached or moved.
+// IsClosed reports whether the connection has been closed or moved.
 func (c *Conn) IsClosed() bool { return c.has(flagClosed) }
 
 // Abort discards the output and closes the connection with a TCP reset.
@@ -96,24 +92,6 @@ func (c *Conn) Abort() {
 		_ = unix.SetsockoptLinger(c.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
 		c.destroy()
 	}
-}
-
-// Detach converts a connection without TLS and without buffered output into a
-// blocking net.Conn. It discards the retained input: call it from OnData, and
-// copy the data of that call.
-func (c *Conn) Detach() (net.Conn, error) {
-	if c.IsClosed() || c.tls != nil || c.Buffered() > 0 {
-		c.Abort()
-		return nil, errors.New("detach connection: it is closed, uses TLS or has buffered output")
-	}
-	c.loop.unregister(c.fd, c.slot)
-	file := os.NewFile(uintptr(c.takeState().fd), "socket")
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err != nil {
-		return nil, fmt.Errorf("detach connection: %w", err)
-	}
-	return conn, nil
 }
 
 // MoveTo transfers the socket, its TLS state, its buffers and its handler to a

@@ -155,16 +155,15 @@ func TestGroupCloseResetsOpenConnections(t *testing.T) {
 	require.False(t, group.Loops()[0].Post(func() {}))
 }
 
-func TestAcceptedConnectionCanBeDetached(t *testing.T) {
+func TestListenerReportsThePeerAddress(t *testing.T) {
 	loop := startLoops(t, 1)[0]
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	loop.Call(func() {
 		_, err = loop.Listen(listener, func(fd int, peer netip.AddrPort) {
 			conn, _ := loop.Adopt(fd, NopHandler{})
-			detached, _ := conn.Detach()
-			_, _ = io.WriteString(detached, peer.String())
-			_ = detached.Close()
+			conn.Write([]byte(peer.String()))
+			conn.Close()
 		})
 	})
 	require.NoError(t, err)

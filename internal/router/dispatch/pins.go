@@ -1,9 +1,8 @@
 package dispatch
 
 import (
-	"context"
-
 	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/routing"
 )
 
@@ -46,21 +45,6 @@ func (p *Pins) Add(exchange *Exchange) {
 // IsFull reports that the connection must close after its open requests, since a pin is never evicted.
 func (p *Pins) IsFull() bool { return len(p.others) >= maxPinCount }
 
-// WaitInBuffer blocks until done is closed or ctx ends, with request counted in
-// the activator buffer. It returns false at once if the buffer is full. It must
-// not be called on a loop.
-func (d *Dispatcher) WaitInBuffer(ctx context.Context, request *Request, done <-chan struct{}) bool {
-	size := int64(len(request.Head.Target))
-	for _, field := range request.Head.Fields {
-		size += int64(len(field.Name) + len(field.Value))
-	}
-	if !d.config.Buffer.Reserve(request.Route.Service, size) {
-		return false
-	}
-	defer d.config.Buffer.Release(request.Route.Service, size)
-	select {
-	case <-done:
-	case <-ctx.Done():
-	}
-	return true
-}
+// GetBuffer returns the activator buffer, which also counts the requests that wait
+// for a pin. It is safe for concurrent use.
+func (d *Dispatcher) GetBuffer() *activator.Buffer { return d.config.Buffer }

@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"cirrus.example/cirrus/internal/http1"
 	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
@@ -36,7 +34,6 @@ const (
 	stateResponding                    // relaying the response body
 	stateTunnel                        // relaying raw bytes after a 101 response
 	stateDiscardingBody                // the response ended before the request body did
-	stateClosing                       // sending the remaining output and discarding input
 	stateDetached                      // closed, handed over, or moving to another loop
 )
 
@@ -115,17 +112,8 @@ func (c *connection) startIdleTimer() {
 	}
 }
 
-// startLingerTimer counts only once the output has drained, so that it cannot cut a slow download.
 func (c *connection) startLingerTimer() {
-	now := c.worker.loop.Now()
-	if c.conn.Buffered() > 0 {
-		c.startTimer(c.worker.server.config.IdleTimeout)
-		return
-	}
-	if c.lingerDeadline == 0 {
-		c.lingerDeadline = now + maxLingerDuration
-	}
-	c.startTimer(min(lingerTimeout, c.lingerDeadline-now))
+	c.startTimer(c.worker.server.closer.ComputeTimeout(c.conn, &c.lingerDeadline))
 }
 
 func (c *connection) OnTimer() {
@@ -135,8 +123,6 @@ func (c *connection) OnTimer() {
 	case statePartialHead:
 		c.refuseRequest(nil, gateway.NewInvalidRequest(http.StatusRequestTimeout,
 			"the request head was not complete within the header timeout of "+c.worker.server.config.HeaderTimeout.String()))
-	case stateClosing:
-		c.endLinger()
 	case stateAwaitingResponse:
 		c.writeProbe()
 	case stateResponding:
@@ -154,9 +140,7 @@ func (c *connection) OnDrained() {
 		c.conn.ResumeRead()
 	case c.state == stateResponding:
 		c.extendHalfCloseTimer()
-	case c.state == stateClosing && c.isEOF:
-		c.close()
-	case c.state == stateClosing || c.state == stateDiscardingBody:
+	case c.state == stateDiscardingBody:
 		c.startLingerTimer()
 	}
 }
@@ -179,38 +163,12 @@ func (c *connection) OnError(error) { c.abort() }
 // closeGracefully closes the connection after its output. If expectsInput, it
 // also waits for the client's FIN.
 func (c *connection) closeGracefully(expectsInput bool) {
-	c.state, c.isEOF = stateClosing, c.isEOF || !expectsInput
-	if c.conn.Flush(); c.isEOF && c.conn.Buffered() == 0 {
-		c.close()
-		return
+	var onSent func()
+	if c.framing == framingCloseDelimited {
+		onSent = func() { c.setResetOnClose(false) }
 	}
-	if !c.isEOF {
-		c.conn.CloseWrite()
-	}
-	c.conn.ResumeRead()
-	c.startLingerTimer()
-}
-
-// endLinger closes the connection, unless the kernel is still sending to a slow
-// client, whose next input would then cause a reset.
-func (c *connection) endLinger() {
-	unacknowledgedBytes, _ := unix.IoctlGetInt(c.conn.FD(), unix.SIOCOUTQ) // zero on an error
-	if c.conn.Buffered() == 0 && unacknowledgedBytes > 0 && c.worker.loop.Now() < c.lingerDeadline+c.worker.server.config.IdleTimeout {
-		c.startTimer(lingerTimeout)
-	} else {
-		c.close()
-	}
-}
-
-// close ends the connection normally if all its output has been sent, and else resets it.
-func (c *connection) close() {
-	if c.conn.Buffered() == 0 {
-		if c.framing == framingCloseDelimited {
-			c.setResetOnClose(false)
-		}
-		c.conn.Close()
-	}
-	c.abort()
+	c.detach()
+	c.worker.server.closer.Close(c.conn, expectsInput && !c.isEOF, onSent)
 }
 
 // abort resets the connection, unless it is closed already, and releases everything.

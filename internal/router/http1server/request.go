@@ -31,9 +31,6 @@ func (c *connection) consumeInput(data []byte) int {
 	switch {
 	case c.state == stateDetached:
 		return 0
-	case c.state == stateClosing:
-		c.startLingerTimer()
-		return len(data)
 	case !c.body.IsDone():
 		return c.readBody(data)
 	case c.exchange.IsActive() || c.conn.Buffered() > maxPipelinedOutput:
@@ -47,7 +44,7 @@ func (c *connection) consumeInput(data []byte) int {
 
 func (c *connection) readHead(data []byte) int {
 	if !c.hasRequests && !c.peer.IsTLS && bytes.HasPrefix(data, http2Preface) {
-		c.switchToHTTP2(data)
+		c.switchToHTTP2()
 		return 0
 	}
 	request := &c.worker.request
@@ -149,13 +146,12 @@ func (c *connection) moveTo(loop *reactor.Loop) {
 	})
 }
 
-func (c *connection) switchToHTTP2(input []byte) {
-	input = bytes.Clone(input)
-	conn, err := c.conn.Detach()
-	if err != nil {
-		c.abort()
-		return
-	}
-	c.detach()
-	go c.worker.server.config.ServeHTTP2(conn, input, c.peer)
+// switchToHTTP2 hands the connection over after OnData, when it has retained the preface.
+func (c *connection) switchToHTTP2() {
+	c.worker.loop.Defer(func() {
+		if c.state != stateDetached {
+			c.detach()
+			c.worker.server.config.ServeHTTP2(c.conn, c.peer)
+		}
+	})
 }

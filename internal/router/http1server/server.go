@@ -3,7 +3,6 @@
 package http1server
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/linger"
 )
 
 // Config configures a Server. No timeout applies while a request has a lease.
@@ -21,8 +21,7 @@ type Config struct {
 	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
 	// ServeHTTP2 takes over a connection that starts with the HTTP/2 preface.
-	// input holds the bytes already read. It runs on its own goroutine.
-	ServeHTTP2 func(conn net.Conn, input []byte, peer gateway.Peer)
+	ServeHTTP2 func(conn *reactor.Conn, peer gateway.Peer)
 	// OnClosed is called once for each connection that ServeHTTP2 does not take.
 	OnClosed func()
 }
@@ -30,6 +29,7 @@ type Config struct {
 // Server serves connections on every loop of a group. It is safe for concurrent use.
 type Server struct {
 	config     Config
+	closer     linger.Closer
 	workers    []*worker
 	isDraining atomic.Bool
 }
@@ -47,7 +47,9 @@ type worker struct {
 
 // New returns a server for connections on loops.
 func New(loops []*reactor.Loop, config Config) *Server {
-	server := &Server{config: config}
+	server := &Server{config: config, closer: linger.Closer{
+		SilenceTimeout: lingerTimeout, MaxDuration: maxLingerDuration, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
+	}}
 	for _, loop := range loops {
 		server.workers = append(server.workers, &worker{
 			server:      server,
@@ -60,14 +62,11 @@ func New(loops []*reactor.Loop, config Config) *Server {
 	return server
 }
 
-// Serve calls adopt on loop, and serves the connection that it returns. It
-// returns false if the loop has stopped.
-func (s *Server) Serve(loop *reactor.Loop, peer gateway.Peer, adopt func(reactor.Handler) (*reactor.Conn, error)) bool {
-	return loop.Post(func() {
-		served := &connection{peer: peer, state: stateNew}
-		conn, _ := adopt(served) // on an error, adopt has closed the socket
-		served.attach(s.workers[loop.Index()], conn)
-	})
+// Serve takes over conn. It must be called on the loop of conn.
+func (s *Server) Serve(conn *reactor.Conn, peer gateway.Peer) {
+	served := &connection{peer: peer, state: stateNew}
+	conn.SetHandler(served)
+	served.attach(s.workers[conn.Loop().Index()], conn)
 }
 
 // Drain closes each connection once it has no open request. It does not wait.

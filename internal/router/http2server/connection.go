@@ -1,131 +1,152 @@
 package http2server
 
 import (
-	"context"
-	"net/http"
-	"sync"
-	"time"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/router/routing"
 )
 
-// connection is what the streams of one HTTP/2 connection share.
+type connectionState uint8
+
+const (
+	stateAwaitingPreface connectionState = iota
+	stateAwaitingSettings
+	stateOpen
+	stateClosed // no stream remains, and the socket is closed or belongs to package linger
+)
+
+// connection is one client connection. It implements reactor.Handler. Except for
+// mailbox and the constant peer, it belongs to the loop of its worker.
 type connection struct {
-	peer       gateway.Peer
-	dispatcher *dispatch.Dispatcher
+	worker  *worker
+	conn    *reactor.Conn
+	peer    gateway.Peer
+	mailbox mailbox
+	// idleTimer runs while there is no stream, and headTimer while the preface or a field block is incomplete.
+	idleTimer, headTimer reactor.Timer
 
-	mutex        sync.Mutex
-	pins         dispatch.Pins
-	firstStreams map[string]*firstStream // by service, until it is pinned
+	decoder    *hpack.Decoder
+	encoder    *hpack.Encoder // writes to fieldBlock
+	fieldBlock fieldBlock
+
+	streams      map[uint32]*stream
+	lastStreamID uint32
+	resetLimiter *rate.Limiter // nil until the client causes a reset
+
+	pins dispatch.Pins
+	// pinningServices each have a first stream without a lease, for which waitingStreams wait.
+	pinningServices []string
+	waitingStreams  []*stream
+
+	receiveWindow                 receiveWindow
+	sendWindow, initialSendWindow int64
+	// sendQueue holds the streams that wait for sendWindow or for the socket, in round-robin order.
+	sendQueue []*stream
+
+	// The last selectionCount streams all selected selectedLoop.
+	selectedLoop   *reactor.Loop
+	selectionCount int
+
+	state         connectionState
+	hasSentGoAway bool
 }
 
-// firstStream is the stream whose lease pins a service. Its siblings wait for
-// it, since two unpinned requests could get different revisions.
-type firstStream struct {
-	service string
-	done    chan struct{}
-	// refusalCode is set before done is closed. The siblings share a refusal:
-	// trying in turn, each could wait for a whole wake timeout.
-	refusalCode failure.Code
+// getFramer returns a framer that writes to c. Its writes go to memory, and fail only for invalid arguments.
+func (c *connection) getFramer() *http2.Framer {
+	c.worker.output = c.conn
+	return c.worker.framer
 }
 
-func (c *connection) serveStream(w http.ResponseWriter, r *http.Request) {
-	head, err := convertRequest(r)
-	var refusal *gateway.Refusal
-	if err != nil {
-		refusal = new(gateway.DescribeParseError(err))
-	} else {
-		refusal = gateway.CheckMaxForwards(head)
+// attach registers the connection with its worker, and starts its timers there.
+func (c *connection) attach() {
+	c.worker.connections[c] = struct{}{}
+	c.mailbox.setLoop(c.worker.loop)
+	if c.state == stateAwaitingPreface {
+		c.startHeadTimer()
 	}
-	if refusal != nil {
-		refused := newStream(c, c.dispatcher)
-		refused.post(func() { refused.queueRefusal(refusal, new(c.dispatcher.RecordInvalidRequest(head, &c.peer, refusal))) })
-		refused.writeResponse(r.Context(), w)
-		return
-	}
-	request := dispatch.Request{Head: head, Peer: &c.peer, Route: c.dispatcher.Resolve(routing.NormalizeHost(r.Host))}
-	served := newStream(c, c.dispatcher.SelectDispatcher(request.Route.Service, c.peer.PlacementKey))
-	if served.first, err = c.waitForPin(r.Context(), &request); err != nil {
-		return
-	}
-	served.post(func() {
-		served.exchange.Begin(served.dispatcher, request, served)
-		served.exchange.Start()
-	})
-	if !head.HasBody() {
-		served.writeResponse(r.Context(), w)
-		return
-	}
-	upload, endUpload := context.WithCancel(r.Context())
-	go func() {
-		defer endUpload()
-		served.relayRequestBody(r)
-	}()
-	if served.writeResponse(r.Context(), w); served.status >= http.StatusMultipleChoices {
-		waitForUpload(upload, w)
-	}
-}
-
-// waitForUpload lets a client read a refusal before its unfinished upload is
-// reset. curl discards a response body that arrives together with the reset.
-func waitForUpload(upload context.Context, w http.ResponseWriter) {
-	const timeout = 250 * time.Millisecond
-	if upload.Err() == nil && http.NewResponseController(w).Flush() == nil {
-		select {
-		case <-upload.Done():
-		case <-time.After(timeout):
+	for _, open := range c.streams {
+		if open.response == responseSent {
+			open.startDiscardTimer()
 		}
 	}
-}
-
-// waitForPin completes request with the connection's pin. If there is none, it
-// makes the caller the service's first stream, who must call finishFirstStream.
-func (c *connection) waitForPin(ctx context.Context, request *dispatch.Request) (*firstStream, error) {
-	for request.Refusal == failure.None {
-		first := c.findFirstStream(request)
-		if first == nil || request.IsAwaited {
-			return first, nil
-		}
-		switch {
-		case !c.dispatcher.WaitInBuffer(ctx, request, first.done):
-			request.Refusal = failure.QueueFull
-		case ctx.Err() != nil:
-			return nil, ctx.Err()
-		default:
-			request.Refusal = first.refusalCode
-		}
+	if c.worker.server.isDraining.Load() {
+		c.writeGoAway(http2.ErrCodeNo)
 	}
-	return nil, nil
+	c.checkIdle()
 }
 
-// findFirstStream returns nil if the service is pinned.
-func (c *connection) findFirstStream(request *dispatch.Request) *firstStream {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if request.Revision = c.pins.Get(request.Route); request.Revision != 0 {
-		return nil
+func (c *connection) detach() {
+	delete(c.worker.connections, c)
+	c.mailbox.setLoop(nil)
+	c.worker.loop.StopTimer(&c.idleTimer)
+	c.worker.loop.StopTimer(&c.headTimer)
+	for _, open := range c.streams {
+		c.worker.loop.StopTimer(&open.discardTimer)
 	}
-	service := request.Route.Service
-	if request.IsAwaited = c.firstStreams[service] == nil; request.IsAwaited {
-		c.firstStreams[service] = &firstStream{service: service, done: make(chan struct{})}
+}
+
+// startHeadTimer limits the whole connection: no other frame may interrupt a
+// field block, so its stream cannot be refused alone.
+func (c *connection) startHeadTimer() {
+	if !c.headTimer.IsActive() {
+		c.worker.loop.StartTimer(&c.headTimer, c.worker.server.config.HeaderTimeout, reactor.TimerFunc(func() {
+			c.writeGoAway(http2.ErrCodeProtocol)
+			c.close(false)
+		}))
 	}
-	return c.firstStreams[service]
 }
 
-func (c *connection) addPin(exchange *dispatch.Exchange) (isFull bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.pins.Add(exchange)
-	return c.pins.IsFull()
+// checkIdle closes a connection without streams, at once after GOAWAY and else after the idle timeout.
+func (c *connection) checkIdle() {
+	switch {
+	case len(c.streams) > 0 || c.state == stateClosed:
+	case c.hasSentGoAway:
+		c.close(true)
+	default:
+		c.worker.loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
+	}
 }
 
-func (c *connection) finishFirstStream(first *firstStream, refusalCode failure.Code) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.firstStreams, first.service)
-	first.refusalCode = refusalCode
-	close(first.done)
+func (c *connection) OnTimer() { c.goAway() }
+
+// goAway lets the open streams finish. The client may repeat any later one on a new connection.
+func (c *connection) goAway() {
+	c.writeGoAway(http2.ErrCodeNo)
+	c.checkIdle()
+}
+
+func (c *connection) writeGoAway(code http2.ErrCode) {
+	if !c.hasSentGoAway {
+		c.hasSentGoAway = true
+		_ = c.getFramer().WriteGoAway(c.lastStreamID, code, nil)
+	}
+}
+
+func (c *connection) OnDrained() {
+	c.conn.ResumeRead()
+	c.sendQueuedData()
+}
+
+func (c *connection) OnEOF() { c.close(false) }
+
+func (c *connection) OnHangup() { c.close(false) }
+
+func (c *connection) OnError(error) { c.close(false) }
+
+// close cancels the open streams. If expectsInput, the socket stays open until the client's FIN.
+func (c *connection) close(expectsInput bool) {
+	c.detach()
+	c.cancelStreams()
+	c.worker.server.closer.Close(c.conn, expectsInput, nil)
+}
+
+func (c *connection) cancelStreams() {
+	c.state = stateClosed
+	for _, open := range c.streams {
+		open.close()
+	}
 }

@@ -1,61 +1,83 @@
 package http2server
 
 import (
-	"bytes"
 	"net/http"
-	"strconv"
+	"slices"
 	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"cirrus.example/cirrus/internal/http1"
 )
 
-// convertRequest returns r as a parsed HTTP/1.1 head, so that the same checks
-// and rewriting apply to both protocols. net/http has rejected CR and LF in
+// isMalformed applies the rules of RFC 9113, sections 8.2.2 and 8.3.1, that the framer leaves out.
+func isMalformed(frame *http2.MetaHeadersFrame) bool {
+	if frame.PseudoValue("protocol") != "" || slices.ContainsFunc(frame.RegularFields(), isConnectionSpecific) {
+		return true
+	}
+	method, scheme, path := frame.PseudoValue("method"), frame.PseudoValue("scheme"), frame.PseudoValue("path")
+	if method == http.MethodConnect {
+		return false // the parser refuses it with a response
+	}
+	return method == "" || scheme != "http" && scheme != "https" || path != "*" && !strings.HasPrefix(path, "/")
+}
+
+func isConnectionSpecific(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	case "te":
+		return field.Value != "" && !http1.EqualFold(field.Value, "trailers")
+	}
+	return false
+}
+
+// appendRequestHead appends frame as an HTTP/1.1 head, so that the same checks
+// and rewriting apply to both protocols. The framer has rejected CR and LF in
 // every field, and the parser rejects whatever else HTTP/1.1 cannot carry.
-func convertRequest(r *http.Request) (*http1.Request, error) {
-	text := http1.AppendRequestLine(make([]byte, 0, 512), r.Method, r.RequestURI)
-	text = http1.AppendField(text, "Host", r.Host)
-	text = appendHeader(text, r.Header, func(kind http1.FieldKind) bool {
-		return kind != http1.FieldHost && kind != http1.FieldContentLength
-	})
+func appendRequestHead(text []byte, frame *http2.MetaHeadersFrame) (_ []byte, expectsContinue bool) {
+	method, authority := frame.PseudoValue("method"), frame.PseudoValue("authority")
+	text = http1.AppendRequestLine(text, method, frame.PseudoValue("path"))
+	var cookies []string
+	hasLength := false
+	for _, field := range frame.RegularFields() {
+		switch {
+		case field.Name == "cookie":
+			cookies = append(cookies, field.Value)
+		case field.Name == "expect" && http1.EqualFold(field.Value, "100-continue"):
+			expectsContinue = true
+		case field.Name != "host":
+			hasLength = hasLength || field.Name == "content-length"
+			text = appendCanonicalField(text, field)
+		case authority == "":
+			authority = field.Value
+		}
+	}
+	text = http1.AppendField(text, "Host", authority)
+	if len(cookies) > 0 {
+		text = http1.AppendField(text, "Cookie", strings.Join(cookies, "; "))
+	}
 	switch {
-	case r.ContentLength < 0:
+	case hasLength:
+	case !frame.StreamEnded():
 		text = append(text, "Transfer-Encoding: chunked\r\n"...)
-	case r.ContentLength > 0, r.Method == http.MethodPost, r.Method == http.MethodPut, r.Method == http.MethodPatch:
-		text = http1.AppendField(text, "Content-Length", strconv.FormatInt(r.ContentLength, 10))
+	case method == http.MethodPost, method == http.MethodPut, method == http.MethodPatch:
+		text = append(text, "Content-Length: 0\r\n"...)
 	}
-	head := &http1.Request{Head: http1.Head{Fields: make([]http1.Field, 0, len(r.Header)+2)}}
-	if _, err := head.Parse(append(text, "\r\n"...)); err != nil {
-		return nil, err
-	}
-	return head, nil
+	return append(text, "\r\n"...), expectsContinue
 }
 
-func formatTrailers(trailers http.Header) []byte {
-	return appendHeader(nil, trailers, func(kind http1.FieldKind) bool { return kind == http1.FieldOther })
-}
-
-func appendHeader(text []byte, header http.Header, isIncluded func(http1.FieldKind) bool) []byte {
-	for name, values := range header {
-		if isIncluded(http1.ClassifyField(name)) {
-			for _, value := range values {
-				text = http1.AppendField(text, name, value)
-			}
+func formatTrailers(fields []hpack.HeaderField) (text []byte) {
+	for _, field := range fields {
+		if http1.ClassifyField(field.Name) == http1.FieldOther {
+			text = appendCanonicalField(text, field)
 		}
 	}
 	return text
 }
 
-// addFields adds field lines that a host has validated, with prefix before each name.
-func addFields(header http.Header, prefix string, lines []byte) {
-	for line := range strings.Lines(string(lines)) {
-		name, value, _ := strings.Cut(line, ":")
-		name = prefix + http.CanonicalHeaderKey(name)
-		header[name] = append(header[name], strings.Trim(value, " \t\r\n"))
-	}
-}
-
-func cutStatusLine(head []byte) []byte {
-	_, fieldLines, _ := bytes.Cut(head, []byte("\n"))
-	return fieldLines
+// appendCanonicalField capitalizes the name as HTTP/1.1 clients do, for apps that compare it exactly.
+func appendCanonicalField(text []byte, field hpack.HeaderField) []byte {
+	return http1.AppendField(text, http.CanonicalHeaderKey(field.Name), field.Value)
 }

@@ -1,18 +1,28 @@
-// Package http2server serves HTTP/2, with and without TLS, through net/http. Each
-// stream's handler goroutine drives a dispatch.Exchange on an event loop.
+// Package http2server serves HTTP/2 (RFC 9113), with and without TLS, on event loops.
+// golang.org/x/net parses and writes frames and HPACK. This package holds the stream
+// states and flow control, and drives a dispatch.Exchange for each stream.
 package http2server
 
 import (
-	"context"
-	"log/slog"
-	"net"
-	"net/http"
-	"sync"
+	"bytes"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
 	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/linger"
+)
+
+// The protocol's initial values.
+const (
+	maxFrameSize    = 16 << 10
+	headerTableSize = 4 << 10
+	defaultWindow   = 1<<16 - 1
 )
 
 const (
@@ -20,104 +30,103 @@ const (
 	// The connection's window is much larger than a stream's, so that a few
 	// uploads that their app does not read cannot block the other streams.
 	streamWindow     = 256 << 10
-	connectionWindow = 4<<20 - 1
+	connectionWindow = 4 << 20
+	// maxFieldListSize lets a head just above the parser's limit get a 431, not a connection error.
+	maxFieldListSize = 2 * http1.MaxHeadSize
+	// lingerTimeout is how long a client that has received everything may be silent before the close.
+	lingerTimeout = 10 * time.Second
 )
 
 // Config configures a Server.
 type Config struct {
+	Dispatchers *dispatch.Group
 	// HeaderTimeout bounds the connection preface and each request head.
 	HeaderTimeout time.Duration
-	IdleTimeout   time.Duration
+	// IdleTimeout closes a connection that has no stream.
+	IdleTimeout time.Duration
+	// OnClosed is called once for each connection.
+	OnClosed func()
 }
 
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.
 type Server struct {
-	server   http.Server
-	listener channelListener
-	pending  sync.Map // net.Conn to *connection, between Serve and ConnContext
+	config     Config
+	closer     linger.Closer
+	workers    []*worker
+	isDraining atomic.Bool
 }
 
-type connectionKey struct{}
+// worker is the part of a Server that belongs to one loop.
+type worker struct {
+	server      *Server
+	loop        *reactor.Loop
+	dispatcher  *dispatch.Dispatcher
+	connections map[*connection]struct{}
 
-// New starts a server. Drain or Close stops it.
-func New(config Config) *Server {
-	s := &Server{listener: newChannelListener()}
-	protocols := &http.Protocols{}
-	protocols.SetUnencryptedHTTP2(true)
-	s.server = http.Server{
-		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			r.Context().Value(connectionKey{}).(*connection).serveStream(w, r)
-		}),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			served, _ := s.pending.LoadAndDelete(conn)
-			return context.WithValue(ctx, connectionKey{}, served)
-		},
-		Protocols:                    protocols,
-		ReadHeaderTimeout:            config.HeaderTimeout,
-		IdleTimeout:                  config.IdleTimeout,
-		MaxHeaderBytes:               2 * http1.MaxHeadSize, // so that a head just above the limit gets a 431, not a connection error
-		DisableGeneralOptionsHandler: true,
-		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-		HTTP2: &http.HTTP2Config{
-			MaxConcurrentStreams:          maxConcurrentStreams,
-			MaxReadFrameSize:              16 << 10,
-			MaxReceiveBufferPerStream:     streamWindow,
-			MaxReceiveBufferPerConnection: connectionWindow,
-		},
+	// The connections share one framer with its buffers. It reads from input and writes to output.
+	framer *http2.Framer
+	input  bytes.Reader
+	output *reactor.Conn
+	// request and scratch are valid during one callback.
+	request http1.Request
+	scratch []byte
+}
+
+func (w *worker) Write(frame []byte) (int, error) {
+	w.output.Write(frame)
+	return len(frame), nil
+}
+
+func (w *worker) resetFramer() {
+	w.framer = http2.NewFramer(w, &w.input)
+	w.framer.MaxHeaderListSize = maxFieldListSize
+	w.framer.SetReuseFrames()
+}
+
+// New returns a server for connections on loops.
+func New(loops []*reactor.Loop, config Config) *Server {
+	server := &Server{config: config, closer: linger.Closer{
+		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
+	}}
+	for _, loop := range loops {
+		added := &worker{server: server, loop: loop, dispatcher: config.Dispatchers.GetDispatcher(loop), connections: map[*connection]struct{}{}}
+		added.resetFramer()
+		server.workers = append(server.workers, added)
 	}
-	go func() { _ = s.server.Serve(s.listener) }() // the listener fails only after Drain or Close
-	return s
+	return server
 }
 
-// Serve takes ownership of conn: a *tls.Conn that negotiated h2, or a plain
-// connection from which input has already been read.
-func (s *Server) Serve(conn net.Conn, input []byte, peer gateway.Peer, dispatcher *dispatch.Dispatcher) {
-	conn = applyHeadTimeout(conn, input, s.server.ReadHeaderTimeout)
+// Serve takes over conn, whose input starts at the preface. It must be called on the loop of conn.
+func (s *Server) Serve(conn *reactor.Conn, peer gateway.Peer) {
 	peer.IsHTTP2 = true
-	s.pending.Store(conn, &connection{peer: peer, dispatcher: dispatcher, firstStreams: map[string]*firstStream{}})
-	select {
-	case s.listener.conns <- conn:
-	case <-s.listener.closed:
-		s.pending.Delete(conn)
-		conn.Close()
+	served := &connection{
+		peer:              peer,
+		streams:           map[uint32]*stream{},
+		decoder:           hpack.NewDecoder(headerTableSize, nil),
+		receiveWindow:     receiveWindow{available: connectionWindow},
+		sendWindow:        defaultWindow,
+		initialSendWindow: defaultWindow,
 	}
+	served.encoder = hpack.NewEncoder(&served.fieldBlock)
+	conn.SetHandler(served)
+	conn.ResumeRead()
+	served.worker, served.conn = s.workers[conn.Loop().Index()], conn
+	_ = served.getFramer().WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams},
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxFieldListSize})
+	_ = served.getFramer().WriteWindowUpdate(0, connectionWindow-defaultWindow)
+	served.attach()
 }
 
 // Drain sends GOAWAY on every connection, which closes after its last stream. It does not wait.
 func (s *Server) Drain() {
-	s.listener.Close()
-	go func() { _ = s.server.Shutdown(context.Background()) }() // the listener's Close returns no error
-}
-
-// Close aborts every connection.
-func (s *Server) Close() {
-	s.listener.Close()
-	s.server.Close()
-}
-
-type channelListener struct {
-	conns     chan net.Conn
-	closed    chan struct{}
-	closeOnce func()
-}
-
-func newChannelListener() channelListener {
-	closed := make(chan struct{})
-	return channelListener{conns: make(chan net.Conn), closed: closed, closeOnce: sync.OnceFunc(func() { close(closed) })}
-}
-
-func (l channelListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.conns:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
+	s.isDraining.Store(true)
+	for _, worker := range s.workers {
+		worker.loop.Post(func() {
+			for open := range worker.connections {
+				open.goAway()
+			}
+		})
 	}
 }
-
-func (l channelListener) Close() error {
-	l.closeOnce()
-	return nil
-}
-
-func (channelListener) Addr() net.Addr { return &net.TCPAddr{} }

@@ -68,21 +68,21 @@ type Ingress struct {
 	listeners   []*reactor.Listener // belongs to acceptLoop
 }
 
-// Start takes ownership of listeners. When ctx ends, the connections that are
-// not on an event loop are aborted.
+// Start takes ownership of listeners. When ctx ends, TLS handshakes are aborted.
 func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
 	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
-	i.http2Server = http2server.New(http2server.Config{HeaderTimeout: config.HeaderTimeout, IdleTimeout: config.IdleTimeout})
-	context.AfterFunc(ctx, i.http2Server.Close)
+	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
+		Dispatchers:   config.Dispatchers,
+		HeaderTimeout: config.HeaderTimeout,
+		IdleTimeout:   config.IdleTimeout,
+		OnClosed:      config.Connections.remove,
+	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
 		Dispatchers:   config.Dispatchers,
 		HeaderTimeout: config.HeaderTimeout,
 		IdleTimeout:   config.IdleTimeout,
-		ServeHTTP2: func(conn net.Conn, input []byte, peer gateway.Peer) {
-			socket := &lingeringConn{TCPConn: conn.(*net.TCPConn)}
-			i.serveHTTP2(ctx, socket, socket, input, peer)
-		},
-		OnClosed: config.Connections.remove,
+		ServeHTTP2:    i.http2Server.Serve,
+		OnClosed:      config.Connections.remove,
 	})
 	result := make(chan error)
 	i.acceptLoop.Post(func() {
@@ -132,21 +132,31 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 }
 
 func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
-	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
-	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.Adopt(fd, handler) }) {
+	adopt := func(loop *reactor.Loop) (*reactor.Conn, error) { return loop.Adopt(fd, reactor.NopHandler{}) }
+	if !i.serveOnLoop(peer, adopt, i.http1Server.Serve) {
 		unix.Close(fd)
 	}
 }
 
 func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
-	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
-	if !i.http1Server.Serve(loop, peer, func(handler reactor.Handler) (*reactor.Conn, error) { return loop.AdoptTLS(conn, handler) }) {
+	serve := i.http1Server.Serve
+	if conn.ConnectionState().NegotiatedProtocol == "h2" {
+		serve = i.http2Server.Serve
+	}
+	adopt := func(loop *reactor.Loop) (*reactor.Conn, error) { return loop.AdoptTLS(conn, reactor.NopHandler{}) }
+	if !i.serveOnLoop(peer, adopt, serve) {
 		conn.Close()
 	}
 }
 
-// serveHTTP2 serves conn, which is socket or a TLS connection over it.
-func (i *Ingress) serveHTTP2(ctx context.Context, conn net.Conn, socket *lingeringConn, input []byte, peer gateway.Peer) {
-	socket.enableLinger(ctx, i.config.IdleTimeout, i.config.Connections.remove)
-	i.http2Server.Serve(conn, input, peer, i.config.Dispatchers.GetDispatcher(i.config.Dispatchers.SelectLoop(peer.PlacementKey)))
+// serveOnLoop calls adopt and then serve on the loop for peer. It returns false if the loop has stopped.
+func (i *Ingress) serveOnLoop(peer gateway.Peer, adopt func(*reactor.Loop) (*reactor.Conn, error), serve func(*reactor.Conn, gateway.Peer)) bool {
+	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
+	return loop.Post(func() {
+		if conn, err := adopt(loop); err == nil {
+			serve(conn, peer)
+		} else { // adopt has closed the socket
+			i.config.Connections.remove()
+		}
+	})
 }

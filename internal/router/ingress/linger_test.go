@@ -19,7 +19,7 @@ func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
 	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: encodeFieldBlock(t, "GET"), EndStream: true, EndHeaders: true}))
 	f.waitForMetric("responses_total", 1)
 	f.ingress.Drain()
-	time.Sleep(1500 * time.Millisecond) // net/http closes one second after the last stream
+	time.Sleep(1500 * time.Millisecond) // a close without lingering would happen meanwhile
 
 	require.NoError(t, framer.WriteWindowUpdate(0, 1))
 	for received := 0; received < size; {

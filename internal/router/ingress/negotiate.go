@@ -53,12 +53,11 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		}
 		return err
 	}
-	duplicate, err := net.FileConn(socket)
+	conn, err := net.FileConn(socket)
 	if err != nil {
 		return err
 	}
 	socket.Close() // a slow handshake must not hold two descriptors
-	conn := &lingeringConn{TCPConn: duplicate.(*net.TCPConn)}
 	tlsConn := reactor.NewTLSServer(conn, i.config.TLS)
 	if err := errors.Join(conn.SetDeadline(deadline), tlsConn.HandshakeContext(ctx), conn.SetDeadline(time.Time{})); err != nil {
 		conn.Close()
@@ -66,12 +65,10 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 	}
 	// Nothing answers a TLS 1.3 Finished message, so a client with Nagle's algorithm
 	// would hold its request until the delayed acknowledgement, 40 ms later.
-	controlSocket(conn.TCPConn, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
-	if tlsConn.ConnectionState().NegotiatedProtocol == "h2" {
-		i.serveHTTP2(ctx, tlsConn, conn, nil, peer)
-	} else {
-		i.serveTLS(tlsConn, peer)
+	if rawConn, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = rawConn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	}
+	i.serveTLS(tlsConn, peer)
 	return nil
 }
 

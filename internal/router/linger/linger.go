@@ -1,0 +1,110 @@
+// Package linger closes a client connection without losing its last response.
+// Input that reaches a closed socket causes a reset, which discards the output
+// that the client has not read. So the close waits while the client still sends.
+package linger
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/reactor"
+)
+
+// Closer holds the limits for the connections of one protocol.
+type Closer struct {
+	// Once the output is in the kernel, input is discarded until it pauses for
+	// SilenceTimeout, and for at most MaxDuration.
+	SilenceTimeout, MaxDuration time.Duration
+	// OutputTimeout bounds the wait for a client that does not read.
+	OutputTimeout time.Duration
+	// OnClosed is called once for each connection.
+	OnClosed func()
+}
+
+// Close takes over conn, on its loop, and closes it after its output. If
+// expectsInput, it also waits for the client's FIN. onSent, which may be nil, runs
+// just before the close if the kernel has accepted all output.
+func (c *Closer) Close(conn *reactor.Conn, expectsInput bool, onSent func()) {
+	closing := &connection{closer: c, conn: conn, onSent: onSent, expectsInput: expectsInput}
+	conn.SetHandler(closing)
+	if conn.Flush(); expectsInput {
+		conn.CloseWrite()
+	}
+	conn.ResumeRead()
+	closing.closeOrWait()
+}
+
+// ComputeTimeout returns how long to wait for more input on conn. It sets deadline, which
+// starts as zero, only once the output has drained, so that it cannot cut a slow download.
+func (c *Closer) ComputeTimeout(conn *reactor.Conn, deadline *time.Duration) time.Duration {
+	if conn.Buffered() > 0 {
+		return c.OutputTimeout
+	}
+	now := conn.Loop().Now()
+	if *deadline == 0 {
+		*deadline = now + c.MaxDuration
+	}
+	return min(c.SilenceTimeout, *deadline-now)
+}
+
+// connection is the reactor.Handler of a closing connection.
+type connection struct {
+	reactor.NopHandler
+	closer       *Closer
+	conn         *reactor.Conn
+	onSent       func()
+	timer        reactor.Timer
+	deadline     time.Duration
+	expectsInput bool
+}
+
+func (c *connection) closeOrWait() {
+	if !c.expectsInput && c.conn.Buffered() == 0 {
+		c.close()
+		return
+	}
+	c.conn.Loop().StartTimer(&c.timer, c.closer.ComputeTimeout(c.conn, &c.deadline), c)
+}
+
+func (c *connection) OnData(data []byte) int {
+	c.closeOrWait()
+	return len(data)
+}
+
+func (c *connection) OnEOF() {
+	c.expectsInput = false
+	c.closeOrWait()
+}
+
+func (c *connection) OnDrained() { c.closeOrWait() }
+
+func (c *connection) OnError(error) { c.release() }
+
+// OnTimer closes the connection, unless the kernel is still sending to a slow
+// client, whose next input would then cause a reset.
+func (c *connection) OnTimer() {
+	unacknowledgedBytes, _ := unix.IoctlGetInt(c.conn.FD(), unix.SIOCOUTQ) // zero on an error
+	if loop := c.conn.Loop(); c.conn.Buffered() == 0 && unacknowledgedBytes > 0 && loop.Now() < c.deadline+c.closer.OutputTimeout {
+		loop.StartTimer(&c.timer, c.closer.SilenceTimeout, c)
+	} else {
+		c.close()
+	}
+}
+
+// close ends the connection normally if all its output has been sent, and else resets it.
+func (c *connection) close() {
+	if c.conn.Buffered() == 0 {
+		if c.onSent != nil {
+			c.onSent()
+		}
+		c.conn.Close()
+	}
+	c.conn.Abort()
+	c.release()
+}
+
+func (c *connection) release() {
+	c.conn.Loop().StopTimer(&c.timer)
+	c.closer.OnClosed()
+}
