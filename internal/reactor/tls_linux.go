@@ -16,16 +16,31 @@ const maxRecordSize = 16 << 10
 // errNoInput is a temporary net.Error, after which crypto/tls keeps a partial record and can read again.
 var errNoInput error = unix.EAGAIN
 
+// RecordLayer protects the records of a TLS connection after its handshake.
+type RecordLayer interface {
+	// Open appends the content of each complete record to plaintext, and keeps a partial
+	// record. It returns io.EOF from close_notify on. It may append replies to output.
+	Open(plaintext, ciphertext []byte, output *Buffer) ([]byte, error)
+	// Seal appends plaintext to output as records. It fails after SealCloseNotify.
+	Seal(output *Buffer, plaintext []byte) error
+	// SealCloseNotify appends close_notify to output, unless it has done so before.
+	SealCloseNotify(output *Buffer)
+}
+
+type tlsState struct {
+	records      RecordLayer
+	plaintext    Buffer // written and not yet encrypted
+	isPeerClosed bool   // close_notify has arrived
+}
+
 // tlsTransport is the net.Conn under a tls.Conn. It passes through to a blocking
 // connection for the handshake, which crypto/tls cannot suspend. After AdoptTLS
-// it exchanges records with memory, and the loop does the socket I/O.
+// it is a RecordLayer that exchanges records with memory.
 type tlsTransport struct {
 	net.Conn
-	records      *tls.Conn // nil until adopted
-	input        []byte    // ciphertext, during decrypt
-	output       *Buffer   // ciphertext, during encrypt and decrypt
-	plaintext    Buffer    // written and not yet encrypted
-	isPeerClosed bool      // close_notify has arrived
+	records *tls.Conn // nil until adopted
+	input   []byte    // ciphertext, during Open
+	output  *Buffer   // ciphertext, during each method of RecordLayer
 }
 
 // NewTLSServer is tls.Server for a connection that may be passed to AdoptTLS.
@@ -43,17 +58,24 @@ func NewTLSClient(conn net.Conn, config *tls.Config) *tls.Conn {
 // AdoptTLS takes ownership, even on error, of a connection from NewTLSServer or
 // NewTLSClient that has completed its handshake.
 func (l *Loop) AdoptTLS(records *tls.Conn, handler Handler) (*Conn, error) {
-	defer records.NetConn().Close()
 	transport, ok := records.NetConn().(*tlsTransport)
 	if !ok {
+		records.NetConn().Close()
 		return nil, errors.New("adopt TLS connection: it is not from NewTLSServer or NewTLSClient")
 	}
-	fd, err := duplicateSocket(transport.Conn)
+	transport.records = records
+	return l.AdoptRecords(transport.Conn, transport, handler)
+}
+
+// AdoptRecords takes ownership, even on error, of a socket whose TLS handshake has
+// produced records. socket must implement syscall.Conn.
+func (l *Loop) AdoptRecords(socket net.Conn, records RecordLayer, handler Handler) (*Conn, error) {
+	defer socket.Close()
+	fd, err := duplicateSocket(socket)
 	if err != nil {
 		return nil, err
 	}
-	transport.records = records
-	conn, err := l.attach(&Conn{handler: handler, fd: fd, tls: transport})
+	conn, err := l.attach(&Conn{handler: handler, fd: fd, tls: &tlsState{records: records}})
 	if err == nil {
 		conn.queueRead() // crypto/tls may have read past the handshake
 	}
@@ -80,47 +102,57 @@ func (t *tlsTransport) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+func (t *tlsTransport) Open(plaintext, ciphertext []byte, output *Buffer) ([]byte, error) {
+	t.input, t.output = ciphertext, output
+	for {
+		plaintext = slices.Grow(plaintext, maxRecordSize)
+		byteCount, err := t.records.Read(plaintext[len(plaintext):cap(plaintext)])
+		if plaintext = plaintext[:len(plaintext)+byteCount]; errors.Is(err, errNoInput) {
+			return plaintext, nil
+		} else if err != nil {
+			return plaintext, err
+		}
+	}
+}
+
+func (t *tlsTransport) Seal(output *Buffer, plaintext []byte) error {
+	t.output = output
+	_, err := t.records.Write(plaintext)
+	return err
+}
+
+func (t *tlsTransport) SealCloseNotify(output *Buffer) {
+	t.output = output
+	_ = t.records.CloseWrite() // writes to memory
+}
+
 // decrypt returns the plaintext of every complete record, in the loop's buffer.
 func (c *Conn) decrypt(ciphertext []byte) ([]byte, error) {
-	transport, outputLength := c.tls, c.output.Len()
-	transport.input, transport.output = ciphertext, &c.output
-	plaintext := c.loop.plainBuffer[:0]
-	var err error
-	for err == nil {
-		plaintext = slices.Grow(plaintext, maxRecordSize)
-		var byteCount int
-		byteCount, err = transport.records.Read(plaintext[len(plaintext):cap(plaintext)])
-		plaintext = plaintext[:len(plaintext)+byteCount]
+	outputLength := c.output.Len()
+	plaintext, err := c.tls.records.Open(c.loop.plainBuffer[:0], ciphertext, &c.output)
+	if c.tls.isPeerClosed = errors.Is(err, io.EOF); err != nil && !c.tls.isPeerClosed {
+		return nil, fmt.Errorf("read TLS record: %w", err)
 	}
 	c.loop.plainBuffer = plaintext
 	if c.output.Len() > outputLength { // the answer to a key update
 		c.queueFlush()
-	}
-	switch {
-	case errors.Is(err, errNoInput):
-	case errors.Is(err, io.EOF):
-		transport.isPeerClosed = true
-	default:
-		return nil, fmt.Errorf("read TLS record: %w", err)
 	}
 	return plaintext, nil
 }
 
 // encrypt moves the written plaintext to the output, followed by close_notify if isFinal.
 func (c *Conn) encrypt(isFinal bool) {
-	transport := c.tls
-	if transport == nil {
+	if c.tls == nil {
 		return
 	}
-	transport.output = &c.output
-	if transport.plaintext.Len() > 0 {
-		if _, err := transport.records.Write(transport.plaintext.Bytes()); err != nil {
+	if c.tls.plaintext.Len() > 0 {
+		if err := c.tls.records.Seal(&c.output, c.tls.plaintext.Bytes()); err != nil {
 			c.recordError(unix.EPIPE) // a write after CloseWrite
 			c.queueRead()
 		}
-		transport.plaintext.Reset()
+		c.tls.plaintext.Reset()
 	}
 	if isFinal {
-		_ = transport.records.CloseWrite() // writes to memory
+		c.tls.records.SealCloseNotify(&c.output)
 	}
 }

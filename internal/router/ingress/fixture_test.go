@@ -210,6 +210,10 @@ func (f *fixture) startRouter() {
 	require.NoError(f.t, err)
 }
 
+func (f *fixture) setHome(home *scriptedHost) {
+	f.table.Apply(&clusterclient.Update{Shards: []*clusterv1.ShardRecord{{Home: home.record.Name}}})
+}
+
 // waitUntilReleased ends every test: nothing may remain once the clients have closed.
 func (f *fixture) waitUntilReleased() {
 	for _, name := range []string{"connections", "open_requests", "buffer_requests", "buffer_bytes"} {

@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/router/gateway"
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
+	"cirrus.example/cirrus/internal/router/tlsrecord"
 )
 
 // Options are the settings that an operator chooses.
@@ -132,28 +133,26 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 }
 
 func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
-	adopt := func(loop *reactor.Loop) (*reactor.Conn, error) { return loop.Adopt(fd, reactor.NopHandler{}) }
+	adopt := func(loop *reactor.Loop, handler reactor.Handler) (*reactor.Conn, error) {
+		return loop.Adopt(fd, handler)
+	}
 	if !i.serveOnLoop(peer, adopt, i.http1Server.Serve) {
 		unix.Close(fd)
 	}
 }
 
-func (i *Ingress) serveTLS(conn *tls.Conn, peer gateway.Peer) {
-	serve := i.http1Server.Serve
-	if conn.ConnectionState().NegotiatedProtocol == "h2" {
-		serve = i.http2Server.Serve
+func (i *Ingress) serveTLS(handshake *tlsrecord.Handshake, peer gateway.Peer) (isServed bool) {
+	if handshake.Protocol == "h2" {
+		return i.serveOnLoop(peer, handshake.Adopt, i.http2Server.Serve)
 	}
-	adopt := func(loop *reactor.Loop) (*reactor.Conn, error) { return loop.AdoptTLS(conn, reactor.NopHandler{}) }
-	if !i.serveOnLoop(peer, adopt, serve) {
-		conn.Close()
-	}
+	return i.serveOnLoop(peer, handshake.Adopt, i.http1Server.Serve)
 }
 
 // serveOnLoop calls adopt and then serve on the loop for peer. It returns false if the loop has stopped.
-func (i *Ingress) serveOnLoop(peer gateway.Peer, adopt func(*reactor.Loop) (*reactor.Conn, error), serve func(*reactor.Conn, gateway.Peer)) bool {
+func (i *Ingress) serveOnLoop(peer gateway.Peer, adopt func(*reactor.Loop, reactor.Handler) (*reactor.Conn, error), serve func(*reactor.Conn, gateway.Peer)) bool {
 	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
 	return loop.Post(func() {
-		if conn, err := adopt(loop); err == nil {
+		if conn, err := adopt(loop, reactor.NopHandler{}); err == nil {
 			serve(conn, peer)
 		} else { // adopt has closed the socket
 			i.config.Connections.remove()

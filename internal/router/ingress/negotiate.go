@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,8 +16,8 @@ import (
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/tlsrecord"
 )
 
 // negotiate performs the blocking steps that precede HTTP, and hands the connection over.
@@ -53,22 +52,26 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		}
 		return err
 	}
-	conn, err := net.FileConn(socket)
+	duplicate, err := net.FileConn(socket)
 	if err != nil {
 		return err
 	}
 	socket.Close() // a slow handshake must not hold two descriptors
-	tlsConn := reactor.NewTLSServer(conn, i.config.TLS)
-	if err := errors.Join(conn.SetDeadline(deadline), tlsConn.HandshakeContext(ctx), conn.SetDeadline(time.Time{})); err != nil {
+	conn := duplicate.(*net.TCPConn)
+	_ = conn.SetDeadline(deadline) // fails only after Close
+	handshake, err := tlsrecord.Accept(ctx, conn, i.config.TLS)
+	if err != nil {
 		conn.Close()
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
 	// Nothing answers a TLS 1.3 Finished message, so a client with Nagle's algorithm
 	// would hold its request until the delayed acknowledgement, 40 ms later.
-	if rawConn, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+	if rawConn, err := conn.SyscallConn(); err == nil {
 		_ = rawConn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	}
-	i.serveTLS(tlsConn, peer)
+	if !i.serveTLS(handshake, peer) {
+		conn.Close()
+	}
 	return nil
 }
 

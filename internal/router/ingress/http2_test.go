@@ -1,0 +1,219 @@
+package ingress
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// frameClient sends frames that net/http's client would not. A failed write shows as a failed read.
+type frameClient struct {
+	*http2.Framer
+	t *testing.T
+}
+
+func (f *fixture) newFrameClient(t *testing.T) frameClient {
+	_, framer := f.dialHTTP2(t, "h2c")
+	framer.AllowIllegalWrites, framer.ReadMetaHeaders = true, hpack.NewDecoder(4096, nil)
+	return frameClient{framer, t}
+}
+
+// sendFields takes names and values in turn.
+func (c frameClient) sendFields(streamID uint32, endsStream bool, fields ...string) {
+	var block bytes.Buffer
+	for field := range slices.Chunk(fields, 2) {
+		_ = hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: block.Bytes(), EndStream: endsStream, EndHeaders: true})
+}
+
+func (c frameClient) sendHead(streamID uint32, endsStream bool, fields ...string) {
+	c.sendFields(streamID, endsStream, append([]string{":method", "POST", ":scheme", "http", ":authority", "app.localhost", ":path", "/"}, fields...)...)
+}
+
+func (c frameClient) sendData(streamID uint32, endsStream bool, size int) {
+	for ; size > 16<<10; size -= 16 << 10 {
+		_ = c.WriteData(streamID, false, make([]byte, 16<<10))
+	}
+	_ = c.WriteData(streamID, endsStream, make([]byte, size))
+}
+
+// readEvent describes the next frame other than SETTINGS and WINDOW_UPDATE.
+func (c frameClient) readEvent() string {
+	for {
+		frame, err := c.ReadFrame()
+		require.NoError(c.t, err)
+		switch frame := frame.(type) {
+		case *http2.MetaHeadersFrame:
+			return "HEADERS " + frame.PseudoValue("status")
+		case *http2.DataFrame:
+			return "DATA " + string(frame.Data())
+		case *http2.RSTStreamFrame:
+			return "RST_STREAM " + frame.ErrCode.String()
+		case *http2.GoAwayFrame:
+			return "GOAWAY " + frame.ErrCode.String()
+		case *http2.PingFrame:
+			return "PING"
+		}
+	}
+}
+
+func (c frameClient) requireNoEvent() {
+	_ = c.WritePing(false, [8]byte{})
+	require.Equal(c.t, "PING", c.readEvent())
+}
+
+func TestInvalidHTTP2Input(t *testing.T) {
+	const malformed, fatal = "RST_STREAM PROTOCOL_ERROR", "GOAWAY PROTOCOL_ERROR"
+	f := startFixture(t, writeOK)
+	f.hosts[0].queueService("app")
+	for name, test := range map[string]struct {
+		expectedEvent string
+		send          func(frameClient)
+	}{
+		"line break in a value": {malformed, func(c frameClient) { c.sendHead(1, true, "a", "b\r\nc: d") }},
+		"transfer-encoding":     {malformed, func(c frameClient) { c.sendHead(1, false, "transfer-encoding", "chunked") }},
+		"absolute path":         {malformed, func(c frameClient) { c.sendFields(1, true, ":method", "GET", ":scheme", "http", ":path", "http://a/") }},
+		"space in the path":     {"HEADERS 400", func(c frameClient) { c.sendFields(1, true, ":method", "GET", ":scheme", "http", ":path", "/ HTTP/1.1") }},
+		"CONNECT":               {"HEADERS 501", func(c frameClient) { c.sendFields(1, false, ":method", "CONNECT", ":authority", "app.localhost:80") }},
+		"two lengths":           {"HEADERS 400", func(c frameClient) { c.sendHead(1, false, "content-length", "1", "content-length", "2") }},
+		"missing body":          {malformed, func(c frameClient) { c.sendHead(1, true, "content-length", "1") }},
+		"short body":            {malformed, func(c frameClient) { c.sendHead(1, false, "content-length", "2"); c.sendData(1, true, 1) }},
+		"long body":             {malformed, func(c frameClient) { c.sendHead(1, false, "content-length", "0"); c.sendData(1, false, 1) }},
+		"early trailers":        {malformed, func(c frameClient) { c.sendHead(1, false, "content-length", "1"); c.sendFields(1, true, "a", "b") }},
+		"data after the end":    {"RST_STREAM STREAM_CLOSED", func(c frameClient) { c.sendHead(1, true); c.sendData(1, true, 1) }},
+		"data beyond a window":  {"RST_STREAM FLOW_CONTROL_ERROR", func(c frameClient) { c.sendHead(1, false); c.sendData(1, true, 400<<10) }},
+		"window overflow":       {"GOAWAY FLOW_CONTROL_ERROR", func(c frameClient) { _ = c.WriteWindowUpdate(0, math.MaxInt32) }},
+		"oversized frame":       {"GOAWAY FRAME_SIZE_ERROR", func(c frameClient) { _ = c.WriteData(1, true, make([]byte, 17<<10)) }},
+		"data without a stream": {fatal, func(c frameClient) { c.sendData(1, true, 1) }},
+		"even stream ID":        {fatal, func(c frameClient) { c.sendHead(2, true) }},
+		"decreasing stream ID":  {fatal, func(c frameClient) { c.sendHead(3, true); c.sendHead(1, true) }},
+		"too many streams": {"RST_STREAM REFUSED_STREAM", func(c frameClient) {
+			for index := range uint32(251) {
+				c.sendHead(1+2*index, true)
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client := f.newFrameClient(t)
+			test.send(client)
+			require.Equal(t, test.expectedEvent, client.readEvent())
+		})
+	}
+}
+
+func TestHTTP2HeadIsConvertedForTheApp(t *testing.T) {
+	client := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, r.Host, r.Header["Cookie"], r.Header["Content-Length"])
+	}).newFrameClient(t)
+	client.sendHead(1, true, "cookie", "a=1", "host", "other.localhost", "cookie", "b=2")
+	require.Equal(t, "HEADERS 200", client.readEvent())
+	require.Equal(t, "DATA app.localhost[a=1; b=2] [0]", client.readEvent())
+}
+
+func TestHTTP2ResponseFollowsWindowChanges(t *testing.T) {
+	client := startFixture(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "abcdef") }).newFrameClient(t)
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
+	client.sendHead(1, true)
+	require.Equal(t, "HEADERS 200", client.readEvent())
+	require.Equal(t, "DATA ab", client.readEvent())
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	_ = client.WriteWindowUpdate(1, 2)
+	client.requireNoEvent()
+	_ = client.WriteWindowUpdate(1, 1)
+	require.Equal(t, "DATA c", client.readEvent())
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3})
+	require.Equal(t, "DATA def", client.readEvent())
+}
+
+func TestRapidHTTP2ResetsEndTheConnectionButNotItsOpenStream(t *testing.T) {
+	client := startFixture(t, echoBody).newFrameClient(t)
+	client.sendHead(1, false)
+	for streamID := uint32(3); streamID < 20_000; streamID += 2 {
+		client.sendHead(streamID, false)
+		_ = client.WriteRSTStream(streamID, http2.ErrCodeCancel)
+	}
+	require.Equal(t, "GOAWAY NO_ERROR", client.readEvent())
+	client.sendData(1, true, 0)
+	for event := client.readEvent(); event != "HEADERS 200"; event = client.readEvent() {
+		require.Equal(t, "RST_STREAM REFUSED_STREAM", event)
+	}
+}
+
+func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
+	f := startFixture(t, writeOK)
+	f.hosts[0].queueService("app")
+	client := f.newFrameClient(t)
+	for streamID := uint32(1); streamID < 100; streamID += 4 {
+		client.sendHead(streamID, false)
+		client.sendData(streamID, false, 200<<10)
+		_ = client.WriteRSTStream(streamID, http2.ErrCodeCancel)
+		client.sendHead(streamID+2, false, "expect", "invalid")
+		client.sendData(streamID+2, true, 200<<10)
+	}
+	_ = client.WritePing(false, [8]byte{})
+	for event := ""; event != "PING"; event = client.readEvent() {
+		require.NotContains(t, event, "FLOW_CONTROL_ERROR")
+	}
+}
+
+// Each host's session is on another loop, so a change of the home moves the connection.
+func TestHTTP2StreamsSurviveMovesBetweenLoops(t *testing.T) {
+	f := startFixture(t, echoFullDuplex)
+	client := f.newClient("h2")
+	response, upload, exchangeMessage := client.openEcho()
+	var requests sync.WaitGroup
+	for index := range 60 {
+		f.setHome(f.hosts[index/6%2])
+		requests.Go(func() {
+			body := strings.Repeat(fmt.Sprint(index, ","), index*3000)
+			echoed := readResult(client.Do(client.newRequest(http.MethodPut, fmt.Sprint("app-", index%7), strings.NewReader(body))))
+			assert.NoError(t, echoed.err)
+			assert.True(t, body == echoed.body, "body %d differs", index)
+		})
+		exchangeMessage(strings.Repeat(fmt.Sprint(index), 10_000))
+	}
+	requests.Wait()
+	upload.Close()
+	_, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, "42", response.Trailer.Get("Echoed"))
+	require.EqualValues(t, 1, f.readMetric("connections"))
+}
+
+// FuzzHTTP2Frames requires that any input ends with a closed connection and nothing held.
+func FuzzHTTP2Frames(fuzzer *testing.F) {
+	var frames bytes.Buffer
+	client := frameClient{Framer: http2.NewFramer(&frames, nil)}
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	client.sendHead(1, false, "content-length", "2")
+	client.sendHead(3, false)
+	client.sendHead(5, false, "expect", "invalid")
+	client.sendData(1, true, 2)
+	client.sendFields(3, true, "a", "b")
+	_ = client.WriteWindowUpdate(5, 1000)
+	_ = client.WriteRSTStream(1, http2.ErrCodeCancel)
+	_ = client.WriteGoAway(0, http2.ErrCodeNo, nil)
+	fuzzer.Add(frames.Bytes())
+	f := startFixture(fuzzer, writeOK)
+	fuzzer.Fuzz(func(t *testing.T, input []byte) {
+		conn, _ := f.dialHTTP2(t, "h2c")
+		_, _ = conn.Write(input)
+		_ = conn.(*net.TCPConn).CloseWrite()
+		_, err := io.Copy(io.Discard, conn)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
