@@ -47,6 +47,13 @@ func newCompareCommand() *cobra.Command {
 		if c.workload.Duration.Duration = cmp.Or(duration, c.workload.Duration.Duration); c.workload.Duration.Duration < time.Second {
 			return fmt.Errorf("duration %v is below the minimum of 1s", c.workload.Duration)
 		}
+		if hasOnlyIdleStreams(c.workload) && os.Getenv("GOGC") == "" {
+			// A busy node raises GOGC up to a fixed amount of memory per CPU, which would be charged to the streams.
+			c.workload.Description += " GOGC=100."
+			if err := os.Setenv("GOGC", "100"); err != nil {
+				return err
+			}
+		}
 		return c.measureTargets(ctx, targetNames, roundCount)
 	})
 }
@@ -136,6 +143,6 @@ func (c *comparison) runLoad(ctx context.Context, generator *load.Generator, sys
 	summary := report.Summarize(records)
 	summary.Print(os.Stdout)
 	result.addSummary(summary)
-	result.addUsage(samples, c.workload.Warmup.Duration, records)
+	result.addUsage(samples, c.workload, records)
 	return records, nil
 }

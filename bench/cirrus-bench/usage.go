@@ -2,11 +2,14 @@ package main
 
 import (
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/target"
+	"cirrus.example/cirrus/bench/workload"
 )
 
 const usageInterval = 250 * time.Millisecond
@@ -33,10 +36,19 @@ func sampleUsage(ctx context.Context, generator *load.Generator, system *target.
 	return samples, ctx.Err()
 }
 
-// addUsage adds the CPU and memory after warmup, and the cost of what the workload
-// then consists of: requests, or else messages, or else idle streams.
-func (r *runResult) addUsage(samples []usageSample, warmup time.Duration, records []*history.Record) {
-	first, last := samples[(warmup+usageInterval-1)/usageInterval], samples[len(samples)-1]
+// hasOnlyIdleStreams reports whether no operation of description sends a second message.
+func hasOnlyIdleStreams(description *workload.Workload) bool {
+	for operation := range description.GenerateSchedule() {
+		if operation.MessageInterval < description.GetEnd() {
+			return false
+		}
+	}
+	return true
+}
+
+// addUsage adds the CPU and memory after the warm-up, and the cost of an idle stream, a request or a message.
+func (r *runResult) addUsage(samples []usageSample, description *workload.Workload, records []*history.Record) {
+	first, last := samples[(description.Warmup.Duration+usageInterval-1)/usageInterval], samples[len(samples)-1]
 	requestCount := countRecords(records, func(record *history.Record) bool {
 		return record.StartTime >= first.time && record.StartTime < last.time
 	})
@@ -44,18 +56,19 @@ func (r *runResult) addUsage(samples []usageSample, warmup time.Duration, record
 	r.addFigure("cores", "%.2f", cpuMicroseconds*1e3/float64(last.time-first.time))
 	r.addFigure("MB", "%.0f", float64(last.AnonymousBytes)/1e6)
 	switch messageCount := float64(last.messageCount - first.messageCount); {
+	case hasOnlyIdleStreams(description):
+		r.addFigure("KB/idle stream", "%.1f", fitBytesPerStream(samples, records)/1e3)
 	case requestCount > 0:
 		r.addFigure("CPU us/request", "%.0f", cpuMicroseconds/requestCount)
 	case messageCount > 0:
 		r.addFigure("CPU us/message", "%.1f", cpuMicroseconds/messageCount)
-	default:
-		r.addFigure("KB/idle stream", "%.2f", fitBytesPerStream(samples, records)/1e3)
 	}
 }
 
-// fitBytesPerStream returns the least-squares slope of resident memory against open
-// streams while their number rises. It omits the first quarter of the streams, which
-// reuse memory that the processes have freed since their start.
+// fitBytesPerStream returns the slope of resident memory against open streams while
+// their number rises: the median over pairs of samples (Theil-Sen), which a brief
+// allocation does not move. It omits the first quarter of the streams, which reuse
+// memory that the processes have freed since their start.
 func fitBytesPerStream(samples []usageSample, records []*history.Record) float64 {
 	countOpenStreams := func(sample usageSample) float64 {
 		return countRecords(records, func(record *history.Record) bool {
@@ -63,17 +76,22 @@ func fitBytesPerStream(samples []usageSample, records []*history.Record) float64
 		})
 	}
 	finalCount := countOpenStreams(samples[len(samples)-1])
-	var pointCount, sumX, sumY, sumXX, sumXY float64
+	var counts, sizes, slopes []float64
 	for _, sample := range samples {
-		x, y := countOpenStreams(sample), float64(sample.AnonymousBytes)
-		if x >= finalCount/4 {
-			pointCount, sumX, sumY, sumXX, sumXY = pointCount+1, sumX+x, sumY+y, sumXX+x*x, sumXY+x*y
+		count, size := countOpenStreams(sample), float64(sample.AnonymousBytes)
+		if count < finalCount/4 || slices.Contains(counts, count) {
+			continue
 		}
-		if x == finalCount {
-			break
+		for index := range counts {
+			slopes = append(slopes, (size-sizes[index])/(count-counts[index]))
 		}
+		counts, sizes = append(counts, count), append(sizes, size)
 	}
-	return (pointCount*sumXY - sumX*sumY) / (pointCount*sumXX - sumX*sumX)
+	if len(slopes) == 0 {
+		return math.NaN()
+	}
+	slices.Sort(slopes)
+	return slopes[len(slopes)/2]
 }
 
 func countRecords(records []*history.Record, matches func(*history.Record) bool) (count float64) {
