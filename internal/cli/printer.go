@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -35,7 +37,8 @@ func (p printer) printTable(result proto.Message, rows ...row) error {
 		}
 		return json.NewEncoder(p.stdout).Encode(json.RawMessage(data))
 	}
-	table := tabwriter.NewWriter(p.stdout, 0, 0, 2, ' ', 0)
+	buffer := bufio.NewWriter(p.stdout) // The tabwriter writes each cell separately.
+	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
 	for _, cells := range rows {
 		texts := make([]string, len(cells))
 		for index, cell := range cells {
@@ -43,7 +46,7 @@ func (p printer) printTable(result proto.Message, rows ...row) error {
 		}
 		fmt.Fprintln(table, strings.Join(texts, "\t"))
 	}
-	return table.Flush()
+	return errors.Join(table.Flush(), buffer.Flush())
 }
 
 // printLine prints one formatted line, or with --json prints result.

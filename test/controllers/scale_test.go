@@ -73,6 +73,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	b.ReportMetric((r.readControllerCPU()-startCPU).Seconds()*1000/float64(*serviceCount), "controller-cpu-ms/deploy")
 	r.measureOpenLoop()
 	r.measureSearch()
+	r.measureListing()
 	r.measureRestart()
 }
 
@@ -157,6 +158,15 @@ func (r *scaleRun) measureSearch() {
 		latencies[index] = time.Since(startTime)
 	}
 	r.reportPercentiles("search", latencies)
+}
+
+// measureListing times cirrus services, which lists every service with its state.
+func (r *scaleRun) measureListing() {
+	startTime := time.Now()
+	table, err := harness.CaptureOutput(r.site.newCommand("services"))
+	require.NoError(r, err)
+	require.Equal(r, 1+*serviceCount, strings.Count(table, "\n"))
+	r.ReportMetric(time.Since(startTime).Seconds(), "list-all-s")
 }
 
 // measureRestart times the start of every process until every host has a lease and all its records.
