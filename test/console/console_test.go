@@ -100,12 +100,18 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	stream.Close()
 	page.waitForText(".figures", "asleep")
 
+	_, err = chromedp.Run(page.ctx, chromedp.Evaluate[bool]("history.back(), true"))
+	require.NoError(t, err)
+	page.waitForText(".toolbar", "1–1 of 1")
+
 	page.run(chromedp.Click(`//a[text()="Usage"]`))
 	page.waitForText("h1", "Usage")
 	page.waitForText(".figures", "Wakes13")
 	page.run(chromedp.Click(`//a[text()="Nodes"]`))
 	page.waitForText(".figures", "Active hosts3 of 3")
 	page.saveScreenshot("nodes")
+	page.run(chromedp.SendKeys("input[type=search]", "HOST-2"))
+	page.waitForText("tbody tr:only-child", "host-2")
 	page.run(chromedp.Click(`//button[text()="Sign out"]`), chromedp.Reload())
 	page.waitForText("h1", "Sign in")
 }

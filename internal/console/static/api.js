@@ -2,13 +2,13 @@
 
 /**
  * @typedef {{project?: string, scope: string}} Identity
- * @typedef {{project: string, name: string, url: string, revision: string, state: string, deployTime: string, instanceCount?: number, leaseCount?: number}} Service
+ * @typedef {{project: string, name: string, url: string, traffic: {revision: string, percent: number}[], state: string, deployTime: string, instanceCount?: number, leaseCount?: number}} Service
  * @typedef {{id: string, revision: string, host: string, state: string, leaseCount?: number, startTime: string}} Instance
  * @typedef {{id: string, revision: string, instance: string, owner: string, startTime: string, deadline: string}} Lease
  * @typedef {{revision: string, createTime: string, command: string[], trafficPercent?: number, previewUrl: string}} Revision
  * @typedef {{time: string, latencyMillis?: number}} WakeSample
  * @typedef {{requestCount?: string, wakeCount?: string, instanceSeconds?: number, wakeSamples?: WakeSample[]}} Usage
- * @typedef {{name: string, role: string, state: string, draining?: boolean, leader?: boolean, zone?: string, address?: string, homeShardCount?: number, replicaShardCount?: number}} ClusterNode
+ * @typedef {{name: string, role: string, state: string, draining?: boolean, leader?: boolean, zone?: string, version?: string, address?: string, homeShardCount?: number, replicaShardCount?: number}} ClusterNode
  * @typedef {{
  *   "CirrusService/GetIdentity": Identity,
  *   "CirrusService/ListServices": {services?: Service[], nextPageToken?: string, totalCount?: number},
@@ -42,7 +42,8 @@ export async function callAPI(method, request = {}) {
     headers: { "Content-Type": "application/json", Authorization: `Bearer ${getToken()}` },
     body: JSON.stringify(request),
   });
-  const body = await response.json();
+  // A proxy's error page is not JSON.
+  const body = await response.json().catch(() => Promise.reject(new Error(`The API answered with status ${response.status} and no JSON.`)));
   if (!response.ok) {
     throw new (response.status === 401 ? UnauthenticatedError : Error)(body.message);
   }

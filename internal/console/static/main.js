@@ -9,6 +9,8 @@ const REFRESH_INTERVAL_MILLIS = 1000;
 const [navigation, errorMessage, main] = document.querySelectorAll("nav, #error, main");
 /** Counts loads. A response that arrives after a newer load has started is discarded. */
 let generation = 0;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let routeRetryTimer;
 
 /** @param {unknown} error null clears the message */
 function showError(error) {
@@ -22,7 +24,7 @@ function showError(error) {
 function showSignIn() {
   generation++;
   setToken("");
-  const input = /** @type {HTMLInputElement} */ (createElement("input", { type: "password", placeholder: "API token", "aria-label": "API token", required: "", pattern: "[ -~]+" }));
+  const input = /** @type {HTMLInputElement} */ (createElement("input", { type: "password", autocomplete: "current-password", placeholder: "API token", "aria-label": "API token", required: "", pattern: "[ -~]+" }));
   const form = createElement("form", { class: "toolbar" }, input, createElement("button", {}, "Sign in"));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -58,12 +60,16 @@ async function pollView(view, content) {
 }
 
 async function showRoute() {
+  clearTimeout(routeRetryTimer);
   if (!getToken()) {
     showSignIn();
     return;
   }
   const identity = await callAPI("CirrusService/GetIdentity").catch(showError);
   if (!identity) {
+    if (getToken()) {
+      routeRetryTimer = setTimeout(showRoute, REFRESH_INTERVAL_MILLIS);
+    }
     return;
   }
   const isAdmin = identity.scope === "admin";
@@ -74,10 +80,11 @@ async function showRoute() {
   );
   const content = createElement("div");
   const [, section, project, service] = location.hash.split("/");
+  [...navigation.querySelectorAll("a")].find((link) => link.hash === `#/${section || "services"}`)?.setAttribute("aria-current", "page");
   /** @type {import("./views.js").View} */
   let view;
   if (section === "nodes") {
-    view = createNodesView();
+    view = createNodesView(() => pollView(view, content));
   } else if (section === "usage") {
     view = createUsageView(isAdmin);
   } else if (service) {

@@ -10,6 +10,12 @@ import { createWakePlot } from "./wake_plot.js";
 
 const PAGE_SIZE = 50;
 const MAX_LEASE_ROWS = 100;
+const MAX_NODE_ROWS = 100;
+
+const nameCollator = new Intl.Collator("en", { numeric: true });
+
+/** @param {string} label */
+const createSearchInput = (label) => /** @type {HTMLInputElement} */ (createElement("input", { type: "search", placeholder: label, "aria-label": label }));
 
 /** @param {import("./api.js").Usage} usage */
 const describeUsage = (usage) => ({
@@ -24,13 +30,17 @@ const describeUsage = (usage) => ({
  * @returns {View}
  */
 export function createServicesView(allProjects, refresh) {
-  let pageTokens = [""];
+  // The history entry keeps the search and the page for the browser's Back button.
+  /** @type {string[]} */
+  let pageTokens = history.state?.pageTokens ?? [""];
   let nextPageToken = "";
-  const search = /** @type {HTMLInputElement} */ (createElement("input", { type: "search", placeholder: "Search by name", "aria-label": "Search by name" }));
+  const search = createSearchInput("Search by name");
+  search.value = history.state?.query ?? "";
   const position = createElement("span", { class: "muted" });
   /** @param {string[]} tokens */
   const showPage = (tokens) => {
     pageTokens = tokens;
+    history.replaceState({ pageTokens, query: search.value }, "");
     previous.toggleAttribute("disabled", true);
     next.toggleAttribute("disabled", true);
     refresh();
@@ -54,7 +64,7 @@ export function createServicesView(allProjects, refresh) {
             Name: (service) => createElement("a", { href: `#/services/${service.project}/${service.name}` }, service.name),
             Project: (service) => service.project,
             State: (service) => createState(service.state),
-            Revision: (service) => service.revision,
+            Revision: ({ traffic }) => traffic.map(({ revision, percent }) => (percent === 100 ? revision : `${revision} ${percent}%`)).join(", "),
             Instances: (service) => formatNumber(service.instanceCount),
             Leases: (service) => formatNumber(service.leaseCount),
             Deployed: (service) => formatTime(service.deployTime),
@@ -131,12 +141,35 @@ export function createUsageView(allProjects) {
   };
 }
 
-/** @returns {View} */
-export function createNodesView() {
+/** @param {import("./api.js").ClusterNode} node */
+const formatNodeState = (node) => (node.draining ? `${node.state}, draining` : node.state);
+
+/**
+ * Returns the nodes that match query. Those out of service come first, and hosts last.
+ * @param {import("./api.js").ClusterNode[]} nodes
+ * @param {string} query
+ */
+function selectNodes(nodes, query) {
+  /** @param {import("./api.js").ClusterNode} node */
+  const getRank = (node) => (formatNodeState(node) === "active" ? ["controller", "router", "host"].indexOf(node.role) : -1);
+  return nodes
+    .filter((node) => [node.name, node.role, formatNodeState(node), node.zone, node.address, node.version].join(" ").toLowerCase().includes(query))
+    .sort((a, b) => getRank(a) - getRank(b) || nameCollator.compare(a.name, b.name));
+}
+
+/**
+ * @param {() => void} refresh
+ * @returns {View}
+ */
+export function createNodesView(refresh) {
+  const search = createSearchInput("Search by name, state, zone or version");
+  search.addEventListener("input", refresh);
   return {
     title: "Nodes",
+    controls: createElement("div", { class: "toolbar" }, search),
     async load() {
       const { nodes = [], shardCount, unavailableShardCount } = await callAPI("AdminService/ListNodes");
+      const matches = selectNodes(nodes, search.value.trim().toLowerCase());
       /** @param {string} role */
       const countActive = (role) => {
         const members = nodes.filter((node) => node.role === role);
@@ -149,15 +182,16 @@ export function createNodesView() {
           "Active hosts": countActive("host"),
           "Unavailable shards": `${formatNumber(unavailableShardCount)} of ${formatNumber(shardCount)}`,
         }),
-        createHeading("All nodes"),
-        createTable(nodes, "No nodes.", {
+        createHeading(matches.length > MAX_NODE_ROWS ? `Nodes (first ${MAX_NODE_ROWS} of ${formatNumber(matches.length)})` : "Nodes"),
+        createTable(matches.slice(0, MAX_NODE_ROWS), "No node matches.", {
           Name: (node) => node.name,
           Role: (node) => node.role + (node.leader ? " (leader)" : ""),
-          State: (node) => createState(node.draining ? `${node.state}, draining` : node.state),
+          State: (node) => createState(formatNodeState(node)),
           Zone: (node) => node.zone || "–",
           Address: (node) => node.address || "–",
           Homes: (node) => (node.role === "host" ? formatNumber(node.homeShardCount) : "–"),
           Replicas: (node) => (node.role === "host" ? formatNumber(node.replicaShardCount) : "–"),
+          Version: (node) => node.version || "–",
         }),
       ];
     },
