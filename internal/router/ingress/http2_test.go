@@ -2,9 +2,11 @@ package ingress
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -12,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -139,6 +142,34 @@ func TestHTTP2ResponseFollowsWindowChanges(t *testing.T) {
 	require.Equal(t, "DATA def", client.readEvent())
 }
 
+func TestLargeHTTP2ResponseHeadSpansFrames(t *testing.T) {
+	value := strings.Repeat("~", 40_000)
+	f := startFixture(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Large", value) })
+	require.Equal(t, value, f.newClient("h2").fetch(http.MethodGet, "app", nil).Header.Get("Large"))
+}
+
+func TestUnfinishedHTTP2UploadIsResetAndTheIdleConnectionCloses(t *testing.T) {
+	client := startFixture(t, writeOK, func(f *fixture) { f.options.IdleTimeout = time.Second }).newFrameClient(t)
+	client.sendFields(1, false, ":method", "HEAD", ":scheme", "http", ":authority", "unknown", ":path", "/")
+	for _, expectedEvent := range []string{"HEADERS 404", "RST_STREAM NO_ERROR", "GOAWAY NO_ERROR"} {
+		require.Equal(t, expectedEvent, client.readEvent())
+	}
+}
+
+func TestHTTP2ClientThatReadsNothingCannotKeepSending(t *testing.T) {
+	var pings bytes.Buffer
+	for framer := http2.NewFramer(&pings, nil); pings.Len() < 64<<10; {
+		require.NoError(t, framer.WritePing(false, [8]byte{}))
+	}
+	conn, _ := startFixture(t, writeOK).dialHTTP2(t, "h2c")
+	var err error
+	for sentBytes := 0; err == nil && sentBytes < 128<<20; sentBytes += pings.Len() {
+		require.NoError(t, conn.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
+		_, err = conn.Write(pings.Bytes())
+	}
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestRapidHTTP2ResetsEndTheConnectionButNotItsOpenStream(t *testing.T) {
 	client := startFixture(t, echoBody).newFrameClient(t)
 	client.sendHead(1, false)
@@ -171,7 +202,7 @@ func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
 }
 
 // Each host's session is on another loop, so a change of the home moves the connection.
-func TestHTTP2StreamsSurviveMovesBetweenLoops(t *testing.T) {
+func TestHTTP2StreamsSurviveMovesBetweenLoopsAndCanceledSiblings(t *testing.T) {
 	f := startFixture(t, echoFullDuplex)
 	client := f.newClient("h2")
 	response, upload, exchangeMessage := client.openEcho()
@@ -183,6 +214,11 @@ func TestHTTP2StreamsSurviveMovesBetweenLoops(t *testing.T) {
 			echoed := readResult(client.Do(client.newRequest(http.MethodPut, fmt.Sprint("app-", index%7), strings.NewReader(body))))
 			assert.NoError(t, echoed.err)
 			assert.True(t, body == echoed.body, "body %d differs", index)
+		})
+		requests.Go(func() { // The fixture checks that canceled streams leave nothing behind.
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index%10)*200*time.Microsecond)
+			defer cancel()
+			readResult(client.Do(client.newRequest(http.MethodPut, fmt.Sprint("app-", index%7), rand.NewChaCha8([32]byte{})).WithContext(ctx)))
 		})
 		exchangeMessage(strings.Repeat(fmt.Sprint(index), 10_000))
 	}
