@@ -5,8 +5,11 @@ package activator
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/cpu"
 )
 
 // Size is an amount of buffered requests.
@@ -40,19 +43,53 @@ func (l Limits) Validate() error {
 	return nil
 }
 
+// Every request reserves and releases, on every event loop. So the totals are
+// atomic, and services share a mutex only within one of shardCount shards.
+const shardCount = 256
+
+type atomicSize struct{ requests, bytes atomic.Int64 }
+
+func (s *atomicSize) add(change Size) Size {
+	return Size{s.requests.Add(change.Requests), s.bytes.Add(change.Bytes)}
+}
+
+func (s *atomicSize) load() Size { return Size{s.requests.Load(), s.bytes.Load()} }
+
+func storeMax(target *atomic.Int64, value int64) {
+	for current := target.Load(); current < value && !target.CompareAndSwap(current, value); {
+		current = target.Load()
+	}
+}
+
+type shard struct {
+	_        cpu.CacheLinePad
+	mutex    sync.Mutex
+	services map[string]Size // only services with a waiting request
+}
+
 // Buffer accounts for waiting requests. It is safe for concurrent use.
 type Buffer struct {
 	limits Limits
-
-	mutex    sync.Mutex
-	total    Size
-	peak     Size
-	services map[string]Size // only services with a waiting request
+	peak   atomicSize
+	shards [shardCount]shard
+	_      cpu.CacheLinePad
+	// total briefly includes requests that are being refused.
+	total atomicSize
 }
 
 // NewBuffer returns an empty buffer.
 func NewBuffer(limits Limits) *Buffer {
-	return &Buffer{limits: limits, services: map[string]Size{}}
+	buffer := &Buffer{limits: limits}
+	for index := range buffer.shards {
+		buffer.shards[index].services = map[string]Size{}
+	}
+	return buffer
+}
+
+func (b *Buffer) lockShard(service string) *shard {
+	locked := &b.shards[xxhash.Sum64String(service)%shardCount]
+	locked.mutex.Lock()
+	return locked
 }
 
 // Reserve adds one request of byteCount bytes, unless it would exceed a limit.
@@ -61,27 +98,33 @@ func NewBuffer(limits Limits) *Buffer {
 // and the same share stays free for all others.
 func (b *Buffer) Reserve(service string, byteCount int64) bool {
 	request := Size{Requests: 1, Bytes: byteCount}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	held, total := b.services[service], b.total.add(request)
-	if held.add(request).exceeds(b.limits.PerService) || total.add(held).exceeds(b.limits.Total) {
+	locked := b.lockShard(service)
+	defer locked.mutex.Unlock()
+	held := locked.services[service]
+	if held.add(request).exceeds(b.limits.PerService) {
 		return false
 	}
-	b.services[service], b.total = held.add(request), total
-	b.peak = Size{max(b.peak.Requests, total.Requests), max(b.peak.Bytes, total.Bytes)}
+	total := b.total.add(request)
+	if total.add(held).exceeds(b.limits.Total) {
+		b.total.add(Size{Requests: -1, Bytes: -byteCount})
+		return false
+	}
+	locked.services[service] = held.add(request)
+	storeMax(&b.peak.requests, total.Requests)
+	storeMax(&b.peak.bytes, total.Bytes)
 	return true
 }
 
 // Release undoes one successful Reserve with the same arguments.
 func (b *Buffer) Release(service string, byteCount int64) {
 	request := Size{Requests: -1, Bytes: -byteCount}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.total = b.total.add(request)
-	if held := b.services[service].add(request); held.Requests > 0 {
-		b.services[service] = held
+	b.total.add(request)
+	locked := b.lockShard(service)
+	defer locked.mutex.Unlock()
+	if held := locked.services[service].add(request); held.Requests > 0 {
+		locked.services[service] = held
 	} else {
-		delete(b.services, service)
+		delete(locked.services, service)
 	}
 }
 
@@ -92,9 +135,8 @@ func (b *Buffer) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (b *Buffer) Collect(metrics chan<- prometheus.Metric) {
-	b.mutex.Lock()
-	total, peak := b.total, b.peak
-	b.mutex.Unlock()
+	total, peak := b.total.load(), b.peak.load()
+	total = Size{min(total.Requests, peak.Requests), min(total.Bytes, peak.Bytes)} // peak counts no refused request
 	for _, gauge := range []struct {
 		prefix, help string
 		size         Size

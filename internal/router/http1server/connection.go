@@ -135,12 +135,12 @@ func (c *connection) OnDrained() {
 		c.exchange.Consume(int(c.unconsumedBytes))
 		c.unconsumedBytes = 0
 	}
-	switch {
-	case c.state == stateIdle:
+	switch c.state {
+	case stateIdle:
 		c.conn.ResumeRead()
-	case c.state == stateResponding:
+	case stateResponding:
 		c.extendHalfCloseTimer()
-	case c.state == stateDiscardingBody:
+	case stateDiscardingBody:
 		c.startLingerTimer()
 	}
 }
