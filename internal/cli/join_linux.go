@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,10 +19,11 @@ func newJoinCommand() *cobra.Command {
 	var target newNodeFlags
 	var token string
 	command := &cobra.Command{
-		Use:     "join ROLE API_URL --token JOIN_TOKEN",
-		Short:   "Create the data directory of a new controller, router or host",
-		Example: "  cirrus join host https://controller-1.example.com:7400 --token cirrus_...",
-		Args:    cobra.ExactArgs(2),
+		Use:       "join ROLE API_URL --token JOIN_TOKEN",
+		Short:     "Create the data directory of a new controller, router or host",
+		Example:   "  cirrus join host https://controller-1.example.com:7400 --token cirrus_...",
+		ValidArgs: []string{string(pki.RoleController), string(pki.RoleRouter), string(pki.RoleHost)},
+		Args:      cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			role := pki.Role(arguments[0])
 			if _, isRole := defaultPorts[role]; !isRole {
@@ -31,12 +31,11 @@ func newJoinCommand() *cobra.Command {
 			}
 			target.applyDefaults(role)
 			peer := pki.Peer{Role: role, Name: target.name}
-			controllers, err := credentials.Join(command.Context(), target.dataDir, arguments[1], cmp.Or(token, os.Getenv("CIRRUS_JOIN_TOKEN")), peer)
+			err := credentials.Join(command.Context(), target.dataDir, arguments[1], cmp.Or(token, os.Getenv("CIRRUS_JOIN_TOKEN")), peer)
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "Created %s %s. Start it with:\n  cirrus %[1]s --data-dir %[3]s --controllers %s\n",
-				role, target.name, target.dataDir, strings.Join(controllers, ","))
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Created %s %s. Start it with:\n  cirrus %[1]s --data-dir %[3]s\n", role, target.name, target.dataDir)
 			return err
 		},
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/clusterclient"
+	"cirrus.example/cirrus/internal/controllerlist"
 	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/startup"
@@ -34,7 +35,7 @@ func addNodeFlags(command *cobra.Command, config *node.Config, role pki.Role) {
 	flags.StringVar(&config.ClusterListen, "cluster-listen", fmt.Sprintf(":%d", defaultPorts[role].cluster), "address for calls from other nodes")
 	flags.StringVar(&config.AdminListen, "admin-listen", fmt.Sprintf("127.0.0.1:%d", defaultPorts[role].admin), "address for metrics, health and pprof; empty disables them")
 	flags.StringVar(&config.AdvertiseHost, "advertise-host", hostname, "host name or IP address at which other nodes reach this one")
-	flags.StringSliceVar(&config.Controllers, "controllers", nil, "--cluster-listen addresses of the controllers")
+	flags.StringSliceVar(&config.Controllers, "controllers", nil, "--cluster-listen addresses of the controllers (default: those that the node has stored since cirrus join)")
 	flags.String("log-level", "info", "debug, info, warn or error")
 }
 
@@ -48,6 +49,9 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 	}
 	if config.DataDir, err = filepath.Abs(config.DataDir); err != nil {
 		return fmt.Errorf("--data-dir: %w", err)
+	}
+	if len(config.Controllers) == 0 {
+		config.Controllers = controllerlist.Load(config.DataDir, nil)
 	}
 	unlock, err := config.Open(role)
 	if err != nil {

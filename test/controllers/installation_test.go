@@ -172,7 +172,7 @@ func startLogged(t testing.TB, command *exec.Cmd, logPath string) (wait func() e
 func (m *machine) startProcess() {
 	arguments := []string{
 		string(m.role), "--data-dir", m.dataDir, "--machine", m.ip, "--advertise-host", m.ip, "--cluster-listen", m.ip + ":7401",
-		"--admin-listen", m.ip + ":7409", "--controllers", strings.Join(m.site.listAddresses("", "7401"), ","),
+		"--admin-listen", m.ip + ":7409",
 	}
 	switch m.role {
 	case pki.RoleController:

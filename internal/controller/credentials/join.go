@@ -14,6 +14,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
+	"cirrus.example/cirrus/internal/controllerlist"
 	"cirrus.example/cirrus/internal/pki"
 )
 
@@ -22,10 +23,13 @@ const FingerprintSeparator = "."
 
 const joinTimeout = 30 * time.Second
 
-// Join creates the data directory of a new node with a join token, and returns the
-// cluster addresses of the controllers. The node's private key never leaves dataDir.
-func Join(ctx context.Context, dataDir, apiURL, token string, peer pki.Peer) (controllers []string, err error) {
-	err = CreateDataDirectory(dataDir, func() error {
+// Join creates the data directory of a new node with a join token.
+// The node's private key never leaves dataDir.
+func Join(ctx context.Context, dataDir, apiURL, token string, peer pki.Peer) error {
+	if !strings.Contains(apiURL, "://") {
+		return fmt.Errorf("API_URL %q must have the form https://HOST:PORT", apiURL)
+	}
+	return CreateDataDirectory(dataDir, func() error {
 		key, publicKey, err := pki.GenerateKeyPair()
 		if err != nil {
 			return err
@@ -39,11 +43,12 @@ func Join(ctx context.Context, dataDir, apiURL, token string, peer pki.Peer) (co
 				return err
 			}
 		}
-		controllers = response.Controllers
+		if err := controllerlist.Save(dataDir, response.Controllers); err != nil {
+			return err
+		}
 		_, err = pki.Install(dataDir, response.AuthorityCertificatePem, response.CertificatePem, key)
 		return err
 	})
-	return controllers, err
 }
 
 func requestJoin(ctx context.Context, apiURL, token string, request *cirrusv1.JoinRequest) (*cirrusv1.JoinResponse, error) {
