@@ -102,6 +102,9 @@ func (t *failoverTransport) sendAttempt(request *http.Request) (response *http.R
 	case response.Header.Get("Cirrus-Error") != "":
 		_ = response.Body.Close()
 		return nil, false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("API URL %q is the address of a router, expected the API address of a controller", origin))
+	case response.StatusCode == http.StatusBadRequest && !response.ProtoAtLeast(1, 1): // Go's TLS server answers plain HTTP in this way.
+		_ = response.Body.Close()
+		return nil, false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s requires TLS; use the scheme https", origin))
 	case response.Header.Get(apiheader.Delivery) == apiheader.DeliveryNone:
 		_ = response.Body.Close()
 		return nil, true, fmt.Errorf("%s is starting, or reaches no majority of the controllers", origin)

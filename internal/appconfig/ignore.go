@@ -28,8 +28,8 @@ func LoadIgnoreFile(directory string) (artifact.ExcludeFunc, error) {
 		return nil, err
 	}
 	var patterns []gitignore.Pattern
-	for line := range strings.Lines(defaultIgnorePatterns + string(text)) {
-		if line = strings.TrimRight(line, "\r\n"); strings.TrimSpace(line) != "" && !strings.HasPrefix(line, "#") {
+	for line := range strings.FieldsFuncSeq(defaultIgnorePatterns+string(text), func(r rune) bool { return r == '\n' || r == '\r' }) {
+		if strings.TrimSpace(line) != "" && !strings.HasPrefix(line, "#") {
 			patterns = append(patterns, gitignore.ParsePattern(line, nil))
 		}
 	}

@@ -162,6 +162,6 @@ func newRecoverCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&dataDir, "data-dir", "", "data directory of the surviving controller")
-	command.MarkFlagsOneRequired("data-dir")
+	_ = command.MarkFlagRequired("data-dir")
 	return command
 }

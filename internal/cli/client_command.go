@@ -30,12 +30,7 @@ func newAPICommand(use, summary string, checkArguments cobra.PositionalArgs, run
 	command := &cobra.Command{
 		Use:   use,
 		Short: summary,
-		Args: func(command *cobra.Command, arguments []string) error {
-			if err := checkArguments(command, arguments); err != nil {
-				return fmt.Errorf("%w\nusage: %s", err, command.UseLine())
-			}
-			return nil
-		},
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			apiClient, err := login.Connect()
 			if err != nil {
@@ -62,13 +57,14 @@ func addJSONFlag(command *cobra.Command, useJSON *bool) {
 func newProjectCommand(use, summary string, checkArguments cobra.PositionalArgs, run runFunc) *cobra.Command {
 	command := newAPICommand(use, summary, checkArguments, run)
 	command.Flags().String("project", os.Getenv("CIRRUS_PROJECT"), "project to act in (default: $CIRRUS_PROJECT, else the token's project)")
+	_ = command.RegisterFlagCompletionFunc("project", completeFrom(listProjectNames))
 	return command
 }
 
 // newServiceCommand is newProjectCommand for a command whose first argument names a service.
 func newServiceCommand(use, summary string, checkArguments cobra.PositionalArgs, run runFunc) *cobra.Command {
 	command := newProjectCommand(use, summary, checkArguments, run)
-	command.ValidArgsFunction = completeServiceName
+	command.ValidArgsFunction = completeArguments(listServiceNames)
 	return command
 }
 

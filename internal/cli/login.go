@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
@@ -67,5 +68,13 @@ func readToken(command *cobra.Command) (token string, err error) {
 }
 
 func newLogoutCommand() *cobra.Command {
-	return &cobra.Command{Use: "logout", Short: "Delete the saved login", Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) error { return login.Delete() }}
+	var useJSON bool
+	command := &cobra.Command{Use: "logout", Short: "Delete the saved login", Args: cobra.NoArgs, RunE: func(command *cobra.Command, _ []string) error {
+		if err := login.Delete(); err != nil {
+			return err
+		}
+		return printer{stdout: command.OutOrStdout(), useJSON: useJSON}.printLine(&emptypb.Empty{}, "logged out")
+	}}
+	addJSONFlag(command, &useJSON)
+	return command
 }

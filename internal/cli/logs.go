@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,9 @@ func newLogsCommand() *cobra.Command {
 	var tail int32
 	command := newServiceCommand("logs NAME", "Print the output of a service's instances, without waking it", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
 		request := &cirrusv1.GetLogsRequest{Project: call.project, Service: call.arguments[0], Tail: tail}
+		if !follow && tail == 0 {
+			return errors.New("--tail 0 prints nothing without --follow")
+		}
 		if !follow {
 			batch, err := call.GetLogs(ctx, request)
 			if err != nil {
@@ -31,6 +35,9 @@ func newLogsCommand() *cobra.Command {
 			return err
 		}
 		defer batches.Close()
+		if tail == 0 { // The API reads 0 as its default, and sends the earlier lines as the first batch.
+			batches.Receive()
+		}
 		for batches.Receive() {
 			if err := call.printLogs(batches.Msg()); err != nil {
 				return err

@@ -57,5 +57,6 @@ func newNodeCommand() *cobra.Command {
 		call.printWarning(result.GetWarning())
 		return call.printLine(result, "removed %s", call.arguments[0])
 	})
+	drain.ValidArgsFunction, remove.ValidArgsFunction = completeArguments(listNodeNames), completeArguments(listNodeNames)
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)
 }

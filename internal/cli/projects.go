@@ -81,5 +81,6 @@ func newProjectGroupCommand() *cobra.Command {
 		}
 		return call.printLine(result, "deleted %s", call.arguments[0])
 	})
+	set.ValidArgsFunction, remove.ValidArgsFunction = completeArguments(listProjectNames), completeArguments(listProjectNames)
 	return newCommandGroup("project", "Create, change or delete a project", set, remove)
 }

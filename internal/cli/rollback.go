@@ -15,7 +15,7 @@ func init() {
 }
 
 func newRollbackCommand() *cobra.Command {
-	return newServiceCommand("rollback NAME [REVISION]", "Send all traffic to an earlier revision, by default the previous one", cobra.RangeArgs(1, 2), func(ctx context.Context, call *invocation) error {
+	command := newServiceCommand("rollback NAME [REVISION]", "Send all traffic to an earlier revision, by default the previous one", cobra.RangeArgs(1, 2), func(ctx context.Context, call *invocation) error {
 		request := &cirrusv1.RollbackRequest{Project: call.project, Service: call.arguments[0], Revision: strings.Join(call.arguments[1:], ""), IdempotencyKey: rand.Text()}
 		return call.Retry(ctx, func() error {
 			result, err := call.Rollback(ctx, request)
@@ -25,4 +25,6 @@ func newRollbackCommand() *cobra.Command {
 			return call.printLine(result, "%s now serves %s at %s", result.GetService(), result.GetRevision(), result.GetUrl())
 		})
 	})
+	command.ValidArgsFunction = completeArguments(listServiceNames, listRevisionNames)
+	return command
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/version"
 )
 
 // commandConstructors lists the top-level commands. Each command's file appends
@@ -25,12 +26,18 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cirrus",
 		Short:         "Run services that sleep at zero cost and wake from a memory snapshot",
+		Version:       version.Get(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	// Without this flag, the parser would take the COMMAND in "cirrus --json COMMAND" for the flag's value.
+	addJSONFlag(root, new(bool))
+	root.Flag("json").Hidden = true
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	groupCommands(root)
+	addUsageToErrors(root)
 	return root
 }
 

@@ -2,12 +2,12 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/login"
 )
 
 func init() {
@@ -20,6 +20,9 @@ func newServicesCommand() *cobra.Command {
 	var limit int
 	var allProjects bool
 	command := newProjectCommand("services [QUERY]", "List services, or those whose name contains QUERY", cobra.MaximumNArgs(1), func(ctx context.Context, call *invocation) error {
+		if limit < 0 {
+			return fmt.Errorf("--limit %d is negative", limit)
+		}
 		request := &cirrusv1.ListServicesRequest{Project: call.project, Query: strings.Join(call.arguments, ""), AllProjects: allProjects, PageSize: maxPageSize}
 		result := &cirrusv1.ListServicesResponse{}
 		for {
@@ -39,20 +42,18 @@ func newServicesCommand() *cobra.Command {
 		for _, service := range result.GetServices() {
 			rows = append(rows, row{service.GetName(), service.GetState(), formatTraffic(service.GetTraffic()), service.GetInstanceCount(), service.GetLeaseCount(), service.GetUrl()})
 		}
+		if allProjects {
+			rows[0] = append(rows[0], "PROJECT")
+			for index, service := range result.GetServices() {
+				rows[index+1] = append(rows[index+1], service.GetProject())
+			}
+		}
+		if request.PageToken != "" {
+			defer call.printProgress(fmt.Sprintf("listed %d of %d services", len(result.Services), result.TotalCount))
+		}
 		return call.printTable(result, rows...)
 	})
 	command.Flags().IntVar(&limit, "limit", 0, "largest number of services to list (default: all)")
 	command.Flags().BoolVar(&allProjects, "all-projects", false, "list the services of every project; needs an admin token")
 	return command
-}
-
-func completeServiceName(command *cobra.Command, arguments []string, prefix string) (names []string, _ cobra.ShellCompDirective) {
-	if apiClient, err := login.Connect(); err == nil && len(arguments) == 0 {
-		project, _ := command.Flags().GetString("project")
-		page, _ := apiClient.ListServices(command.Context(), &cirrusv1.ListServicesRequest{Project: project, Query: prefix})
-		for _, service := range page.GetServices() {
-			names = append(names, service.GetName())
-		}
-	}
-	return names, cobra.ShellCompDirectiveNoFileComp
 }

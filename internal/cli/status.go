@@ -42,8 +42,18 @@ func newStatusCommand() *cobra.Command {
 			{"CPU cores", fmt.Sprint(float64(settings.GetCpuMillicores()) / 1000)},
 			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
 			{"Protocol", settings.GetProtocol()},
+			{"Boot timeout", settings.GetBootTimeout().AsDuration()},
 			{"Home", result.GetHome()},
 			{"Replicas", strings.Join(result.GetReplicas(), " ")},
+		}
+		if path := settings.GetReadinessPath(); path != "" {
+			rows = append(rows, row{"Readiness path", path})
+		}
+		if path := settings.GetAfterRestorePath(); path != "" {
+			rows = append(rows, row{"After-restore path", path})
+		}
+		for _, request := range settings.GetWarmup().GetRequests() {
+			rows = append(rows, row{"Warm-up", fmt.Sprintf("%s %d", request.GetPath(), request.GetCount())})
 		}
 		for _, key := range slices.Sorted(maps.Keys(revision.GetEnv())) {
 			rows = append(rows, row{"Variable", key + "=" + revision.GetEnv()[key]})

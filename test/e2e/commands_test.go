@@ -85,6 +85,7 @@ func testTrafficCommands(t *testing.T, cluster *harness.Cluster) {
 	cluster.RunCommand(t, "rollback", "shop")
 	require.Equal(t, "old", cluster.GetAppInfo(t, "shop").Version)
 	require.Contains(t, cluster.RunCommand(t, "__complete", "status", "sh"), "shop\n")
+	require.Contains(t, cluster.RunCommand(t, "__complete", "rollback", "shop", ""), "r2\nr1\n")
 	cluster.RunCommand(t, "delete", "shop")
 	require.Equal(t, http.StatusNotFound, cluster.Get(t, "shop", "/").Status)
 	require.NotContains(t, cluster.RunCommand(t, "services"), "shop")
@@ -114,6 +115,7 @@ func testInspectionCommands(t *testing.T, cluster *harness.Cluster) {
 	harness.WaitUntil(t, "usage counts both requests", func() bool {
 		return strings.Contains(cluster.RunCommand(t, "usage", "watched", "--json"), `"request_count":"2"`)
 	})
+	require.True(t, json.Valid([]byte(cluster.RunCommand(t, "--json", "services"))))
 	for _, command := range []string{"services", "status watched", "revisions watched", "leases watched", "nodes", "projects", "tokens", "domains", "version"} {
 		require.True(t, json.Valid([]byte(cluster.RunCommand(t, append(strings.Fields(command), "--json")...))), command)
 	}

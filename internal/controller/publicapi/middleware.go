@@ -20,6 +20,9 @@ func (s *Server) wrapHandler(handler http.Handler, scopes ...access.Scope) http.
 		if len(urls) > 0 {
 			w.Header().Set(apiheader.ControllerURLs, strings.Join(urls, ","))
 		}
+		if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" { // The default of curl -d.
+			r.Header.Set("Content-Type", "application/json")
+		}
 		handler.ServeHTTP(w, r)
 	}), scopes...)
 }
