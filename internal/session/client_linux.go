@@ -66,7 +66,6 @@ func Dial(loop *reactor.Loop, config ClientConfig, handler ClientHandler) *Clien
 }
 
 func connect(ctx context.Context, config ClientConfig, loopIndex int) (*Handshake, error) {
-	// The dialer's default TCP keep-alive removes an idle session to a dead machine.
 	dialer := net.Dialer{Timeout: config.Timeouts.applyDefaults().Unreachable}
 	conn, err := dialer.DialContext(ctx, "tcp", config.Address)
 	if err != nil {

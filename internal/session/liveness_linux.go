@@ -87,13 +87,17 @@ func lacksAcknowledgement(fd int, timeout time.Duration) bool {
 	return err == nil && (info.Retransmits > 1 || info.Probes > 1) && time.Duration(info.Last_ack_recv)*time.Millisecond >= timeout
 }
 
-// configureSocket sets options that only shorten delays, so errors are ignored.
+// configureSocket sets options that only affect performance, so errors are ignored.
 func configureSocket(fd int) {
 	const (
 		tcpRTOMaxMilliseconds = 44 // TCP_RTO_MAX_MS, since Linux 6.15
 		maxUnsentBytes        = 128 << 10
+		keepAliveIdleSeconds  = 120
 	)
 	// Without this bound, back-off turns a 3 s outage into 6 s without a retry.
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMilliseconds, 1000)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+	// Keep-alive, which package net enables, only removes a session without streams whose peer is gone.
+	// A router has one to every host, so the default of 15 s would cost more packets than all pings.
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, keepAliveIdleSeconds)
 }
