@@ -25,11 +25,13 @@ type Instance interface {
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
-	instance      Instance
-	protocol      Protocol
-	reuse         reusePolicy
-	h2c           h2cPool
-	wakeExtension atomic.Int64 // a time.Duration
+	instance Instance
+	protocol Protocol
+	reuse    reusePolicy
+	h2c      h2cPool
+
+	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
+	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
 
 	// Counts of HTTP/1.1 connections, over all loops.
 	openCount      atomic.Int32
@@ -46,9 +48,18 @@ func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
 	return &Endpoint{instance: instance, protocol: protocol}
 }
 
-// ExtendWake records how long the restore continued after the instance's first
-// leases. It is added to each non-zero Leased.WakeDuration.
-func (e *Endpoint) ExtendWake(duration time.Duration) { e.wakeExtension.Store(int64(duration)) }
+// BeginOverlap must precede the first lease on an instance that is still being restored.
+// The time until EndOverlap is added to each non-zero Leased.WakeDuration.
+func (e *Endpoint) BeginOverlap() { e.overlapStartTime = time.Now() }
+
+// EndOverlap records the end of the restore, unless an earlier call has, and returns the
+// time since BeginOverlap. A response also calls it, because it can overtake the driver's report.
+func (e *Endpoint) EndOverlap() time.Duration {
+	if !e.overlapStartTime.IsZero() {
+		e.overlapDuration.CompareAndSwap(0, int64(time.Since(e.overlapStartTime)))
+	}
+	return time.Duration(e.overlapDuration.Load())
+}
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.

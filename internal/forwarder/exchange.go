@@ -229,9 +229,11 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	if !head.IsValid() {
 		return fmt.Errorf("response head with status %d and %d bytes is out of range", head.Status, len(head.Text))
 	}
-	if extension := e.endpoint.wakeExtension.Load(); extension != 0 && e.leased.WakeDuration != 0 && e.headCount == 1 {
-		e.leased.WakeDuration += time.Duration(extension)
-		e.isLeasedDeferred = true // A repeated LEASED shares the write of the head.
+	if e.leased.WakeDuration != 0 && e.headCount == 1 {
+		if overlap := e.endpoint.EndOverlap(); overlap != 0 {
+			e.leased.WakeDuration += overlap
+			e.isLeasedDeferred = true // A repeated LEASED shares the write of the head.
+		}
 	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)

@@ -242,3 +242,13 @@ func TestAMillionLeasesLostWithTheirSessionsLeakNothing(t *testing.T) {
 		return descriptors <= initialDescriptors+2 && heap < initialHeap+2<<20
 	}, testTimeout, 10*time.Millisecond)
 }
+
+func TestWakeDurationIncludesARestoreWhoseReportIsLate(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.serveRaw(respondWith(okResponse, true))
+	f.grant.Leased.WakeDuration = time.Millisecond
+	f.grant.Endpoint.BeginOverlap()
+	time.Sleep(10 * time.Millisecond)
+	leases := f.performCall(getHead).leases
+	require.GreaterOrEqual(t, leases[len(leases)-1].WakeDuration, 11*time.Millisecond)
+}

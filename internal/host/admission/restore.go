@@ -67,8 +67,8 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 		return err
 	}
 	defer s.overlapSlots.Release(1)
+	i.endpoint.BeginOverlap()
 	s.markLeasable(i)
-	leaseTime := time.Now()
 	// After a pause of this process the app may be serving although Restored is not
 	// closed yet, so only the driver can decide whether the timeout ends the instance.
 	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, func() {
@@ -76,7 +76,7 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 		i.process.AbortRestore()
 	}).Stop()
 	err := waitUntilRestored(ctx, i.process)
-	i.endpoint.ExtendWake(time.Since(leaseTime))
+	i.endpoint.EndOverlap()
 	return err
 }
 
