@@ -2,6 +2,7 @@ package main
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"hash/crc32"
 	"io"
@@ -14,6 +15,8 @@ import (
 
 	"cirrus.example/cirrus/bench/payload"
 )
+
+var hashRoundCount, _ = strconv.Atoi(os.Getenv("HASH_ROUNDS"))
 
 func (a *app) buildRoutes() http.Handler {
 	mux := http.NewServeMux()
@@ -64,6 +67,10 @@ func serveWork(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("App-Delay", strconv.FormatInt(int64(time.Since(start)), 10))
+	}
+	var digest [sha256.Size]byte
+	for range hashRoundCount {
+		digest = sha256.Sum256(digest[:])
 	}
 	size := getInteger(r, "size")
 	w.Header().Set("Content-Type", "text/plain")

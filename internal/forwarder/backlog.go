@@ -4,9 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
 	"cirrus.example/cirrus/internal/reactor"
-	"cirrus.example/cirrus/internal/session"
 )
 
 // Starting a request can cost a hundred times as much as reading it, because it
@@ -23,8 +21,8 @@ const (
 
 	// A loop is overloaded when it has had a backlog for burstDuration, and needs
 	// more than maxBacklogDelay to start what is in it.
-	burstDuration   = 3 * time.Second
-	maxBacklogDelay = 500 * time.Millisecond
+	burstDuration   = 500 * time.Millisecond
+	maxBacklogDelay = 250 * time.Millisecond
 	// maxRoundDuration keeps a pause of the process from counting as a long backlog.
 	maxRoundDuration = maxBacklogDelay / 2
 
@@ -137,7 +135,7 @@ func (b *backlog) shedArrival(service string) bool {
 		}
 		last := len(queue.unadmitted) - 1
 		if newest := queue.unadmitted[last]; newest.state == stateAdmitting {
-			newest.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
+			newest.requestLease(newest.postponed, true)
 		}
 		queue.unadmitted = slices.Delete(queue.unadmitted, last, last+1)
 		b.length--

@@ -69,7 +69,7 @@ func TestOverloadRejectsTheNewestRequestsOfTheBackloggedService(t *testing.T) {
 	require.False(t, isOtherServiceShed)
 	rejection := newest.waitForEnd().rejection
 	require.Equal(t, failure.NoCapacity, rejection.Code)
-	require.Equal(t, session.RetryElsewhere, rejection.Retry)
+	require.Equal(t, session.RetryLater, rejection.Retry)
 	completedCount := 0
 	for _, started := range calls {
 		if ended := started.waitForEnd(); ended.rejection.Code == failure.None {
@@ -95,8 +95,8 @@ func TestOverloadDetectorIgnoresBurstsAndPauses(t *testing.T) {
 	require.False(t, detector.isOverloaded(100_000))
 
 	runAtThousandPerSecond(time.Minute)
-	require.False(t, detector.isOverloaded(450))
-	require.True(t, detector.isOverloaded(550))
+	require.False(t, detector.isOverloaded(225))
+	require.True(t, detector.isOverloaded(275))
 
 	detector.recordIdle(now + time.Second)
 	require.False(t, detector.isOverloaded(100_000))

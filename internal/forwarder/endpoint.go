@@ -33,6 +33,11 @@ type Endpoint struct {
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
 
+	// unansweredCount counts the leases that have had no response head.
+	unansweredCount atomic.Int32
+	// minResponseTime is the shortest time from an ACQUIRE to its response head, or zero.
+	minResponseTime atomic.Int64
+
 	// Counts of HTTP/1.1 connections, over all loops.
 	openCount      atomic.Int32
 	keptAliveCount atomic.Int32 // open, and have completed an exchange
@@ -59,6 +64,19 @@ func (e *Endpoint) EndOverlap() time.Duration {
 		e.overlapDuration.CompareAndSwap(0, int64(time.Since(e.overlapStartTime)))
 	}
 	return time.Duration(e.overlapDuration.Load())
+}
+
+// CountUnanswered returns the leases that have had no response head.
+func (e *Endpoint) CountUnanswered() int { return int(e.unansweredCount.Load()) }
+
+// GetMinResponseTime returns the shortest time that a request took until its response head, or zero.
+func (e *Endpoint) GetMinResponseTime() time.Duration { return time.Duration(e.minResponseTime.Load()) }
+
+// recordResponseTime may lose a concurrent update, which a later response repeats.
+func (e *Endpoint) recordResponseTime(duration time.Duration) {
+	if minimum := e.GetMinResponseTime(); minimum == 0 || duration < minimum {
+		e.minResponseTime.Store(max(1, int64(duration)))
+	}
 }
 
 // Close closes the idle connections. Call it when the instance stops or exits.

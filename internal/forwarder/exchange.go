@@ -53,6 +53,7 @@ type exchange struct {
 	headCount        uint8
 	mayDeferLeased   bool
 	isLeasedDeferred bool
+	isUnanswered     bool // counted by the endpoint
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -101,7 +102,11 @@ func (e *exchange) applyDecision(decision *Decision) {
 			e.sendDeferredLeased()
 		}
 		e.startTimer()
-		if e.endpoint = decision.Endpoint; e.endpoint == nil || e.early == nil {
+		if e.endpoint = decision.Endpoint; e.endpoint == nil {
+			return
+		}
+		e.isUnanswered = true
+		if e.endpoint.unansweredCount.Add(1); e.early == nil {
 			return
 		}
 		if e.router.backlog.canStartNow() {
@@ -235,9 +240,20 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 			e.isLeasedDeferred = true // A repeated LEASED shares the write of the head.
 		}
 	}
+	if !head.IsInterim() {
+		e.markAnswered()
+		e.endpoint.recordResponseTime(e.router.loop.Now() - e.startTime)
+	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
 	return nil
+}
+
+func (e *exchange) markAnswered() {
+	if e.isUnanswered {
+		e.isUnanswered = false
+		e.endpoint.unansweredCount.Add(-1)
+	}
 }
 
 // complete ends a whole response, after the upstream has closed or pooled its
@@ -304,6 +320,7 @@ func (e *exchange) reject(outcome Outcome, code failure.Code, retry session.Retr
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
 	e.state = stateFinished
+	e.markAnswered()
 	e.router.loop.StopTimer(&e.timer)
 	if e.upstream != nil {
 		e.upstream.abort()

@@ -83,6 +83,9 @@ type fixture struct {
 }
 
 func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
+	if request.IsOverloaded {
+		return nil, Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater}}
+	}
 	f.leaseCount.Add(1)
 	if request.Service == "queued" {
 		f.waiters <- waiter

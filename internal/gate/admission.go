@@ -26,10 +26,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
-	service.arrivalCount++
-	if service.arrivalCount%growthNoticeInterval == 0 || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval == 0 {
-		service.Observer.NoteGrowth(now)
-	}
+	g.countArrivals(service, &request, now)
 	if request.IsOverloaded {
 		return g.shedLease(lease, now)
 	}
@@ -53,6 +50,17 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	}
 	g.waiterCount++
 	return g.startWaiting(lease, now)
+}
+
+func (g *Gate) countArrivals(service *Service, request *Request, now time.Duration) {
+	count := uint64(1)
+	if request.IsThrottled {
+		count = uint64(request.HeldCount)
+	}
+	service.arrivalCount += count
+	if service.arrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval < count {
+		service.Observer.NoteGrowth(now)
+	}
 }
 
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
@@ -209,18 +217,37 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 }
 
 // shedLease rejects a request that this host has no time for. Unlike a lack of
-// memory, that does not move the service away. Only a few hosts of the spread are
-// named, in rotation, which bounds the retries when all of them are overloaded.
+// memory, that does not move the service away.
 func (g *Gate) shedLease(lease *lease, now time.Duration) Decision {
-	const maxHintCount = 2
 	decision := lease.buildDecision(Rejected, now)
-	decision.Code = failure.NoCapacity
-	if spread := lease.service.grant.Spread; len(spread) > 0 {
-		start := int(lease.service.arrivalCount % uint64(len(spread)))
-		decision.Hosts = spread[start:min(start+maxHintCount, len(spread))]
-	}
+	decision.Code, decision.IsShed, decision.Hosts = failure.NoCapacity, true, lease.service.grant.Spread
 	g.leases.recycle(lease)
 	return decision
+}
+
+// CountInstanceWaiters returns the requests that have a slot and wait for an instance.
+func (s *Service) CountInstanceWaiters() (count int) {
+	if s.activity != nil {
+		for _, pool := range s.activity.pools {
+			count += pool.waiters.length
+		}
+	}
+	return count
+}
+
+// ShedWaiters rejects the newest requests that wait for an instance, at most maxCount.
+func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
+	if service.activity == nil {
+		return
+	}
+	for _, pool := range service.activity.pools {
+		for ; maxCount > 0 && pool.waiters.tail != nil; maxCount-- {
+			lease := pool.waiters.tail
+			g.detachLease(lease)
+			g.output.Decisions = append(g.output.Decisions, g.shedLease(lease, now))
+		}
+	}
+	g.updateService(service, now)
 }
 
 func (l *lease) buildDecision(status Status, now time.Duration) Decision {

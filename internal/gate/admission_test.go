@@ -143,12 +143,13 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 func TestOverloadedRequestCountsAsDemandAndTakesNoSlot(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.service.grant.Spread = []string{"a", "b", "c"}
-	for _, expectedHosts := range [][]string{{"b", "c"}, {"c"}, {"a", "b"}} {
-		decision := f.Acquire(f.service, Request{IsOverloaded: true}, f.now)
+	for _, request := range []Request{{}, {IsThrottled: true}, {IsThrottled: true, HeldCount: 5}} {
+		request.IsOverloaded = true
+		decision := f.Acquire(f.service, request, f.now)
 		require.Equal(t, Rejected, decision.Status)
 		require.Equal(t, failure.NoCapacity, decision.Code)
-		require.Equal(t, expectedHosts, decision.Hosts)
+		require.Equal(t, f.service.grant.Spread, decision.Hosts)
 	}
-	require.EqualValues(t, 3, f.service.GetUsage().ArrivalCount)
+	require.EqualValues(t, 6, f.service.GetUsage().ArrivalCount)
 	f.requireDormant()
 }

@@ -62,6 +62,9 @@ type Request struct {
 	Stream uint64
 	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
 	IsOverloaded bool
+	// IsThrottled makes the request count as HeldCount arrivals, which a router has held back.
+	IsThrottled bool
+	HeldCount   uint32
 }
 
 // Status is the kind of a Decision.
@@ -85,6 +88,8 @@ type Decision struct {
 	Code failure.Code
 	// Superseded means that the client connection must close after this request.
 	Superseded bool
+	// IsShed means that the request was rejected for lack of CPU. Hosts is then the spread.
+	IsShed bool
 	// Woke means that the request waited for a restore.
 	Woke     bool
 	Lease    LeaseID

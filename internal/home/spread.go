@@ -39,6 +39,13 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 		isMachineTaken[machine] = true
 	}
 	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
+	// An evicted host stays until it has a successor, which a small cluster or one without controllers cannot supply.
+	for _, name := range scaler.selected {
+		load, link := shard.findLoad(name), shard.findLink(name)
+		if load != nil && now < load.evictedUntil && now >= load.fullUntil && (link == nil || link.host.isAvailable() && link.canReceiveSlots(now)) {
+			names = append(names, name)
+		}
+	}
 	s.assignSpread(names[:min(len(names), scaler.hostCount)])
 }
 

@@ -125,6 +125,21 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	return decision
 }
 
+// CountInstanceWaiters returns the requests of the service key that have a slot and wait for an instance.
+func (c *Core) CountInstanceWaiters(key string) int {
+	if service := c.escrow.FindService(key); service != nil {
+		return service.CountInstanceWaiters()
+	}
+	return 0
+}
+
+// ShedWaiters rejects at most maxCount of those requests, newest first.
+func (c *Core) ShedWaiters(key string, maxCount int, now time.Duration) {
+	if service := c.escrow.FindService(key); service != nil {
+		c.gate.ShedWaiters(service, maxCount, now)
+	}
+}
+
 // Release ends a lease or cancels a pending request.
 func (c *Core) Release(lease gate.LeaseID, outcome gate.Outcome, now time.Duration) {
 	c.gate.Release(lease, outcome, now)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // TaskStatus describes one process or thread of a sandbox.
@@ -25,14 +26,30 @@ func (s *Sandbox) ListProcesses() map[int]TaskStatus { return s.listTasks("[0-9]
 // ListThreads is ListProcesses for threads.
 func (s *Sandbox) ListThreads() map[int]TaskStatus { return s.listTasks("[0-9]*/task/*") }
 
-func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
+// ReadCPUTimes sums the time that the present threads have spent on a CPU and in a run queue.
+func (s *Sandbox) ReadCPUTimes() (runTime, waitTime time.Duration) {
+	for _, directory := range s.listTaskDirectories("[0-9]*/task/*") {
+		var threadRunTime, threadWaitTime time.Duration
+		contents, _ := os.ReadFile(directory + "/schedstat") // empty if the thread has been reaped
+		if _, err := fmt.Sscan(string(contents), &threadRunTime, &threadWaitTime); err == nil {
+			runTime, waitTime = runTime+threadRunTime, waitTime+threadWaitTime
+		}
+	}
+	return runTime, waitTime
+}
+
+func (s *Sandbox) listTaskDirectories(pattern string) []string {
 	initPID, err := s.ReadInitPID()
 	if err != nil {
 		return nil
 	}
 	directories, _ := filepath.Glob(fmt.Sprintf("/proc/%d/root/proc/%s", initPID, pattern)) // the pattern is well formed
+	return directories
+}
+
+func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
 	tasks := map[int]TaskStatus{}
-	for _, directory := range directories {
+	for _, directory := range s.listTaskDirectories(pattern) {
 		stat, err := readTaskStat(directory)
 		if err != nil {
 			continue // the task has been reaped

@@ -142,17 +142,23 @@ func (r *payloadReader) readFlags(flags ...*bool) {
 }
 
 func (a *Acquire) encode(output []byte) []byte {
-	output = appendFlags(output, a.IsPreview, a.IsFailover, a.IsRedirected, a.MayDeferLeased)
+	output = appendFlags(output, a.IsPreview, a.IsFailover, a.IsRedirected, a.MayDeferLeased, a.IsThrottled)
 	output = append(binary.AppendUvarint(output, uint64(a.Revision)), a.RequestID[:]...)
-	return appendStrings(output, a.Service)
+	if output = appendStrings(output, a.Service); a.IsThrottled {
+		output = binary.AppendUvarint(output, uint64(a.HeldCount))
+	}
+	return output
 }
 
 func (a *Acquire) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&a.IsPreview, &a.IsFailover, &a.IsRedirected, &a.MayDeferLeased)
+	reader.readFlags(&a.IsPreview, &a.IsFailover, &a.IsRedirected, &a.MayDeferLeased, &a.IsThrottled)
 	a.Revision = naming.Revision(reader.readUint())
 	copy(a.RequestID[:], reader.readBytes(uint64(len(a.RequestID))))
 	a.Service = reader.readString(a.Service)
+	if a.HeldCount = 0; a.IsThrottled {
+		a.HeldCount = uint32(reader.readUint())
+	}
 	return !reader.isMalformed
 }
 

@@ -48,6 +48,10 @@ type Acquire struct {
 	// and a wake-up. Set it when nothing in the router waits for the Leased.
 	MayDeferLeased bool
 	RequestID      RequestID
+	// IsThrottled means that the router has held the request after a RetryLater.
+	// The host then counts HeldCount new requests as demand, in place of this one.
+	IsThrottled bool
+	HeldCount   uint32
 }
 
 // MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.
@@ -80,6 +84,9 @@ const (
 	RetryUnpinned
 	// RetryHere tries the same host again, which has other instances or restores one.
 	RetryHere
+	// RetryLater means that the host has more of the service's requests than it
+	// has CPU for. The router holds them, and Holders is the service's spread.
+	RetryLater
 )
 
 // Rejection guarantees that no byte of the request reached an instance.

@@ -20,12 +20,10 @@ const busyLoopsPerCPU = 4
 
 // selectHostCPUs returns up to three of the usable CPUs, and at most half of them.
 func selectHostCPUs(t *testing.T) *unix.CPUSet {
-	var usable, selected unix.CPUSet
-	require.NoError(t, unix.SchedGetaffinity(0, &usable))
-	for index := 0; selected.Count() < min(3, (usable.Count()+1)/2); index++ {
-		if usable.IsSet(index) {
-			selected.Set(index)
-		}
+	var selected unix.CPUSet
+	usable := testbed.ListUsableCPUs(t)
+	for _, index := range usable[:min(3, (len(usable)+1)/2)] {
+		selected.Set(index)
 	}
 	return &selected
 }

@@ -95,6 +95,9 @@ func (i *instance) Restored() <-chan struct{} { return i.restored }
 // AbortRestore implements driver.Instance.
 func (i *instance) AbortRestore() { i.sandbox.AbortRestore() }
 
+// ReadCPUTimes implements driver.Instance.
+func (i *instance) ReadCPUTimes() (runTime, waitTime time.Duration) { return i.sandbox.ReadCPUTimes() }
+
 // Exited implements driver.Instance.
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 

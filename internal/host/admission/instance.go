@@ -34,8 +34,10 @@ type instance struct {
 
 	// Guarded by Shell.mutex.
 	unmeteredRequestCount uint64
-	meteredUntil          time.Duration
-	isLeasable            bool // written only by runInstance
+	// leaseCount is cumulative, and sampledAnswerCount is how many had been answered at the last sample.
+	leaseCount, sampledAnswerCount int
+	meteredUntil                   time.Duration
+	isLeasable                     bool // written only by runInstance
 }
 
 func (s *Shell) formatInstanceName(id gate.InstanceID) string {

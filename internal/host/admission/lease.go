@@ -34,17 +34,19 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		Preview:      request.IsPreview,
 		Session:      gate.SessionID(request.Owner.SessionID),
 		Stream:       routerIndex,
-		IsOverloaded: request.IsOverloaded,
+		IsOverloaded: request.IsOverloaded || s.isAtLimitLocked(request.Service),
+		IsThrottled:  request.IsThrottled,
+		HeldCount:    request.HeldCount,
 	}, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
 	}
 	result := s.convertDecisionLocked(&decision)
+	if len(s.waiters) >= minBacklogLimit || result.Endpoint != nil && result.Endpoint.CountUnanswered() >= minBacklogLimit {
+		s.startSaturationMonitorLocked()
+	}
 	s.unlockCore(now)
 	if decision.Status == gate.Rejected {
-		if request.IsOverloaded && decision.Code == failure.NoCapacity {
-			result.Rejection.Retry = session.RetryElsewhere // The replicas may have time for it.
-		}
 		return nil, result
 	}
 	return &lease{shell: s, id: decision.Lease}, result
@@ -72,6 +74,7 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
+		leased.leaseCount++
 		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased = session.Leased{
 			Revision:     decision.Revision,
@@ -91,6 +94,8 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 
 func selectRetry(decision *gate.Decision) session.Retry {
 	switch {
+	case decision.IsShed:
+		return session.RetryLater
 	case decision.Superseded:
 		return session.RetryUnpinned
 	case decision.Code == failure.Unavailable || len(decision.Hosts) > 0:

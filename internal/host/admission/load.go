@@ -46,7 +46,9 @@ func (s *Shell) monitorLoad() {
 		if isRunning = len(s.instances) > 0 || load == gate.LoadFull; !isRunning {
 			s.isMonitoringLoad, load = false, gate.LoadNormal
 		}
-		s.core.SetLoad(load, now)
+		if s.core.SetLoad(load, now); cpu.isBusy && s.core.GetTotals().LeaseCount >= minBacklogLimit {
+			s.startSaturationMonitorLocked()
+		}
 		s.unlockCore(now)
 	}
 }

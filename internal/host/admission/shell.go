@@ -67,6 +67,8 @@ type Shell struct {
 	// routerIndexes numbers the routers, so that a lease can name its owner in the core.
 	routerIndexes    map[string]uint64
 	isMonitoringLoad bool
+	// limiters is nil unless monitorSaturation runs.
+	limiters map[string]*limiter
 }
 
 // New returns a shell that admits nothing until its core has records and an admission deadline.

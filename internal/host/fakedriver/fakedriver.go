@@ -138,3 +138,6 @@ func (i *Instance) Exit(err error) {
 		close(i.exited)
 	})
 }
+
+// ReadCPUTimes implements driver.Instance.
+func (i *Instance) ReadCPUTimes() (runTime, waitTime time.Duration) { return 0, 0 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"container/list"
 	"slices"
 	"sync"
 	"time"
@@ -62,6 +63,13 @@ type admission struct {
 	refusalCode failure.Code
 	retryDelay  time.Duration
 
+	// queue and queueElement are set while a throttle holds the request, and
+	// window while a request that a throttle has sent is unanswered.
+	queue        *list.List
+	queueElement *list.Element
+	window       *window
+	wasThrottled bool
+
 	reservedSize    int64 // in the activator buffer; zero while the request has a lease
 	isAwaited       bool
 	isClientPaused  bool // WriteBody returned false
@@ -80,6 +88,7 @@ func (a *admission) recycle() {
 	d := a.exchange.dispatcher
 	d.load.unansweredRequests.Add(-1)
 	d.loop.StopTimer(&a.timer)
+	a.leaveQueue()
 	a.releaseBuffer()
 	a.request.reset()
 	*a = admission{request: a.request, triedHosts: a.triedHosts[:0]}
@@ -105,6 +114,10 @@ func (a *admission) tryNextHost() {
 	e := a.exchange
 	if !a.reserveBuffer() {
 		e.refuse(failure.QueueFull, 0)
+		return
+	}
+	if active := e.dispatcher.throttles[e.service]; active != nil && !a.wasThrottled && len(a.triedHosts) == 0 {
+		active.holdArrival(a)
 		return
 	}
 	switch host, isRedirected := a.selectHost(); {
@@ -159,6 +172,9 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 		MayDeferLeased: isOptimistic && isComplete && !a.isAwaited,
 		RequestID:      e.id,
 	}
+	if a.window != nil {
+		message.IsThrottled, message.HeldCount = true, a.window.throttle.takeUnreportedCount()
+	}
 	if message.IsFailover {
 		d.counters.failovers++
 	}
@@ -195,8 +211,14 @@ func (a *admission) handleLease(leased *session.Leased) {
 
 func (a *admission) handleRejection(rejection *session.Rejection) {
 	e := a.exchange
+	host := e.session.host
 	e.isSent = false
 	e.closeStream()
+	if rejection.Retry == session.RetryLater && !a.request.isDropped && a.reserveBuffer() {
+		e.dispatcher.updateSpread(e.service, rejection.Holders)
+		e.dispatcher.ensureThrottle(e.service).holdRejected(a, host)
+		return
+	}
 	if rejection.Code != failure.Unavailable { // which is retried in further rounds
 		a.refusalCode, a.retryDelay = rejection.Code, rejection.RetryAfter
 	}

@@ -55,11 +55,12 @@ func NewGroup(loops []*reactor.Loop, config Config) *Group {
 	group := &Group{config: config}
 	for _, loop := range loops {
 		group.dispatchers = append(group.dispatchers, &Dispatcher{
-			group:    group,
-			config:   &group.config,
-			loop:     loop,
-			sessions: map[*hostSession]struct{}{},
-			spreads:  map[string]*spread{},
+			group:     group,
+			config:    &group.config,
+			loop:      loop,
+			sessions:  map[*hostSession]struct{}{},
+			spreads:   map[string]*spread{},
+			throttles: map[string]*throttle{},
 		})
 	}
 	for _, dispatcher := range group.dispatchers {
@@ -132,6 +133,7 @@ type Dispatcher struct {
 	hostStates []hostState               // by routing.Host.Index
 	sessions   map[*hostSession]struct{} // includes replaced sessions that still carry streams
 	spreads    map[string]*spread        // by service
+	throttles  map[string]*throttle      // by service
 	counters   counters
 	load       loopLoad
 	headBuffer []byte // the response head being relayed

@@ -133,6 +133,7 @@ func (s *hostSession) markAnswered(exchange *Exchange) {
 	if exchange.isUnanswered {
 		exchange.isUnanswered = false
 		s.unansweredCount--
+		exchange.admission.releaseWindow()
 	}
 }
 

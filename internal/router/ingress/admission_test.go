@@ -229,6 +229,55 @@ func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
 	}
 }
 
+func TestRequestsHeldForASaturatedHomeGoToANewHolder(t *testing.T) {
+	const requestCount = 50
+	f := startFixture(t, writeOK)
+	var spread atomic.Pointer[[]string]
+	var demand atomic.Int64
+	spread.Store(&[]string{})
+	for _, host := range f.hosts {
+		host.setDecision(func(host *scriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
+			if demand.Add(int64(request.HeldCount)); !request.IsThrottled {
+				demand.Add(1)
+			}
+			if host == f.hosts[0] {
+				return forwarder.Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, Holders: *spread.Load()}}
+			}
+			decision := host.grantLease(1)
+			decision.Leased.Holders = *spread.Load()
+			return decision
+		})
+	}
+	canceled := f.sendRaw(getRequest)
+	f.waitForMetric("throttled_requests_total", 1)
+	results := f.newClient("http1").startRequests("app", requestCount)
+	f.waitForMetric("throttled_requests_total", requestCount+1)
+	require.NoError(t, canceled.SetLinger(0))
+	canceled.Close()
+	f.waitForMetric("open_requests", requestCount)
+
+	spread.Store(&[]string{"host-0", "host-2"})
+	for range requestCount {
+		require.Equal(t, "host-2", (<-results).Header.Get("Cirrus-Instance"))
+	}
+	require.EqualValues(t, requestCount, f.appCalls.Load())
+	require.EqualValues(t, requestCount+1, demand.Load(), "hosts must count each request once")
+}
+
+func TestLastingSaturationIsRefusedByTheRouter(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, writeOK)
+	f.hosts[0].rejectAll(failure.NoCapacity, session.RetryLater)
+	client := f.newClient("http1")
+	first := client.startRequests("app", 1)
+	for len(first) == 0 || f.readMetric("errors_total") < 300 {
+		client.startRequests("app", 5)
+		time.Sleep(25 * time.Millisecond)
+	}
+	(<-first).requireRefusal(t, failure.NoCapacity)
+	require.Less(t, float64(f.hosts[0].acquireCount.Load()), f.readMetric("errors_total")/2)
+}
+
 func TestConnectionStaysOnItsRevisionAndThenCloses(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, protocol string) {
 		f := startFixture(t, writeOK)

@@ -49,6 +49,10 @@ type Options struct {
 	LosesUnsyncedWrites bool
 	// HostCPUs, if set, confines hosts and their instances.
 	HostCPUs *unix.CPUSet
+	// PinsHosts gives each host one CPU of its own.
+	PinsHosts bool
+	// ZoneCount, unless zero, puts node N of each role in zone N modulo ZoneCount.
+	ZoneCount int
 }
 
 // Cluster is a running cluster. Call its methods from the test's goroutine.
@@ -141,6 +145,9 @@ func (c *Cluster) createMachines() {
 		for index := range nodeCounts[role] {
 			name, networkIndex := fmt.Sprintf("%s-%d", role, index), clientIndex+1+len(c.Machines)
 			spec := dev.NodeSpec{Name: name, Role: role, Machine: name, IP: c.network.formatIP(networkIndex).String(), Port: 7000, SecondaryPort: 7001, ClusterPort: 7002, AdminPort: 7003}
+			if c.options.ZoneCount > 0 {
+				spec.Zone = fmt.Sprint("zone-", index%c.options.ZoneCount)
+			}
 			c.layout.Nodes = append(c.layout.Nodes, spec)
 			c.Machines = append(c.Machines, &Machine{cluster: c, spec: spec, networkIndex: networkIndex})
 		}
@@ -203,6 +210,18 @@ func (c *Cluster) FindHome(service string) *Machine {
 	status, err := c.API.GetService(c.t.Context(), &cirrusv1.GetServiceRequest{Service: service})
 	require.NoError(c.t, err)
 	return c.getHost(status.GetHome())
+}
+
+// ListReplicas returns the machines of the replicas of service, its home first.
+func (c *Cluster) ListReplicas(service string) (machines []*Machine) {
+	status, err := c.API.GetService(c.t.Context(), &cirrusv1.GetServiceRequest{Service: service})
+	require.NoError(c.t, err)
+	for _, name := range append([]string{status.GetHome()}, status.GetReplicas()...) {
+		if !slices.Contains(machines, c.getHost(name)) {
+			machines = append(machines, c.getHost(name))
+		}
+	}
+	return machines
 }
 
 // FindLeaseHost returns the machine that has the oldest lease of service. A busy home may have passed it on.

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
 	"slices"
@@ -26,7 +27,8 @@ const (
 
 func (c *Cluster) deployServices() {
 	for _, group := range c.options.Workload.Groups {
-		group.Settings["env"] = c.getMarker()
+		// A group with a variable of its own is not observed.
+		group.Settings["env"] = cmp.Or(group.Settings["env"], c.getMarker())
 	}
 	digest, err := c.API.UploadDirectory(c.t.Context(), "", harness.BuildTestApp(c.t), nil)
 	require.NoError(c.t, err)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -61,9 +63,26 @@ func (m *Machine) destroyNetwork() {
 	}
 }
 
+// ListUsableCPUs returns the CPUs on which the calling thread may run.
+func ListUsableCPUs(t *testing.T) (indexes []int) {
+	var usable unix.CPUSet
+	require.NoError(t, unix.SchedGetaffinity(0, &usable))
+	for index := 0; len(indexes) < usable.Count(); index++ {
+		if usable.IsSet(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // prepareHostThread sets what the host inherits from the calling thread.
 func (m *Machine) prepareHostThread() error {
-	if cpus := m.cluster.options.HostCPUs; cpus != nil {
+	cpus := m.cluster.options.HostCPUs
+	if m.cluster.options.PinsHosts {
+		cpus = &unix.CPUSet{}
+		cpus.Set(ListUsableCPUs(m.cluster.t)[slices.Index(m.cluster.Hosts, m)])
+	}
+	if cpus != nil {
 		if err := unix.SchedSetaffinity(0, cpus); err != nil {
 			return fmt.Errorf("set the CPU affinity: %w", err)
 		}

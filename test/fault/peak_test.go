@@ -1,0 +1,143 @@
+package fault
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/testbed"
+)
+
+const minPeakCPUCount = 14
+
+var (
+	executable      = flag.String("executable", "", "TestPeak...: the cirrus binary to run in place of the checkout's")
+	hostNamePattern = regexp.MustCompile(`^host-\d+`)
+)
+
+func startPeakCluster(t *testing.T, options testbed.Options) *testbed.Cluster {
+	if !*isFullSize || runtime.NumCPU() < minPeakCPUCount {
+		t.Skipf("needs -full and %d idle CPUs", minPeakCPUCount)
+	}
+	if *executable != "" {
+		options.BuildExecutable = func() string { return *executable }
+	}
+	return testbed.Start(t, options)
+}
+
+// runCPUBoundLoad takes dormant services, whose requests need about 1 ms of CPU, to rate on hosts with one CPU each.
+func runCPUBoundLoad(t *testing.T, hostCount, serviceCount int, rate float64, duration time.Duration) (records []*history.Record, start time.Time) {
+	group := newGroup("hot", serviceCount, "20000", "2s")
+	group.Settings["env"] = "HASH_ROUNDS=12000"
+	cluster := startPeakCluster(t, testbed.Options{HostCount: hostCount, RouterCount: 6, PinsHosts: true, Workload: &workload.Workload{Groups: []workload.Group{group}}})
+	time.Sleep(loadPeriod)
+	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
+	traffic.NewConnectionFraction, traffic.AppDelayMillis = 0, workload.Distribution{Median: 20, Max: 20}
+	traffic.Popularity = workload.Popularity{Type: "zipf", Exponent: 1}
+	start = time.Now()
+	stop := cluster.StartTraffic(cluster.Routers, traffic)
+	time.Sleep(duration)
+	return stop(), start
+}
+
+// logLatency logs and returns the requests that were scheduled in a period. A failure counts as infinite.
+func logLatency(t *testing.T, label string, records []*history.Record, start time.Time, duration time.Duration) []*history.Record {
+	isInPeriod := func(nanoseconds int64) bool {
+		return nanoseconds >= start.UnixNano() && nanoseconds < start.Add(duration).UnixNano()
+	}
+	completedCount := len(selectRecords(records, func(r *history.Record) bool { return !r.HasFailed() && isInPeriod(r.EndTime) }))
+	records = selectRecords(records, func(r *history.Record) bool { return isInPeriod(r.ScheduledTime) })
+	require.NotEmpty(t, records)
+	var all, served, failed []float64
+	hosts, errorCounts := map[string]bool{}, map[string]int{}
+	for _, r := range records {
+		if r.HasFailed() {
+			errorCounts[r.ErrorCode]++
+			all, failed = append(all, math.Inf(1)), append(failed, float64(r.EndTime-r.ScheduledTime)/1e6)
+			continue
+		}
+		hosts[hostNamePattern.FindString(r.Instance)] = true
+		milliseconds := float64(r.FirstByteTime-r.ScheduledTime) / 1e6
+		all, served = append(all, milliseconds), append(served, milliseconds)
+	}
+	t.Logf("figure: %s: %.0f/s completed; served by %d hosts in p50 %.0f and p99 %.0f ms; p99.9 of all %.0f ms; of %d failed %v in p99 %.0f ms",
+		label, float64(completedCount)/duration.Seconds(), len(hosts), computeQuantile(served, 0.5), computeQuantile(served, 0.99),
+		computeQuantile(all, 0.999), len(all), errorCounts, computeQuantile(failed, 0.99))
+	return records
+}
+
+func computeQuantile(values []float64, quantile float64) float64 {
+	if slices.Sort(values); len(values) == 0 {
+		return 0
+	}
+	return values[int(quantile*float64(len(values)))]
+}
+
+func TestPeakSuddenLoad(t *testing.T) {
+	const seconds = 5
+	records, start := runCPUBoundLoad(t, 12, 1, 3600, seconds*time.Second)
+	firstAnswers := map[string]time.Duration{}
+	for _, r := range selectRecords(records, func(r *history.Record) bool { return !r.HasFailed() }) {
+		host, delay := hostNamePattern.FindString(r.Instance), time.Unix(0, r.FirstByteTime).Sub(start).Round(time.Millisecond)
+		firstAnswers[host] = min(cmp.Or(firstAnswers[host], delay), delay)
+	}
+	t.Logf("figure: first answer of each host after %v", slices.Sorted(maps.Values(firstAnswers)))
+	for second := range seconds {
+		logLatency(t, fmt.Sprint("second ", second+1), records, start.Add(time.Duration(second)*time.Second), time.Second)
+	}
+	require.Zero(t, len(selectRecords(records, (*history.Record).HasFailed)), "failed requests")
+}
+
+func TestPeakOverload(t *testing.T) {
+	for name, rate := range map[string]float64{"near-capacity": 1800, "threefold": 5400} {
+		t.Run(name, func(t *testing.T) {
+			records, start := runCPUBoundLoad(t, 3, 4, rate, 15*time.Second)
+			for _, record := range logLatency(t, "after 8 s", records, start.Add(8*time.Second), 6*time.Second) {
+				require.True(t, !record.HasFailed() || record.Delivery == "none", "%+v", record)
+			}
+		})
+	}
+}
+
+// The hottest service loses its home and another replica, and then the zone of the third.
+func TestPeakPowerLossThenZonePartition(t *testing.T) {
+	const zoneCount, powerLossPeriod, partitionPeriod = 3, 16 * time.Second, 12 * time.Second
+	group := newGroup("active", 200, "5000", "2s")
+	group.Images = 2
+	cluster := startPeakCluster(t, testbed.Options{HostCount: 24, RouterCount: 9, ZoneCount: zoneCount, Workload: &workload.Workload{Groups: []workload.Group{group}}})
+	time.Sleep(loadPeriod)
+	replicas := cluster.ListReplicas("active-0")
+	var zone, healthyRouters []*testbed.Machine
+	for _, machines := range [][]*testbed.Machine{cluster.Controllers, cluster.Routers, cluster.Hosts} {
+		for index := slices.Index(cluster.Hosts, replicas[2]) % zoneCount; index < len(machines); index += zoneCount {
+			zone = append(zone, machines[index])
+		}
+	}
+	healthyRouters = testbed.Exclude(cluster.Routers, zone...)
+	traffic := newPoissonTraffic(workload.KindRequest, group.Name, 2000)
+	traffic.NewConnectionFraction, traffic.Popularity = 0, workload.Popularity{Type: "zipf", Exponent: 1}
+	stop := cluster.StartTraffic(healthyRouters[1:], traffic)
+	time.Sleep(loadPeriod)
+
+	outage := cluster.PowerOff(replicas[0], replicas[1], healthyRouters[0], testbed.Exclude(cluster.Controllers, zone...)[0])
+	time.Sleep(powerLossPeriod)
+	partitionStart := time.Now()
+	partition := cluster.Isolate(zone...)
+	time.Sleep(partitionPeriod)
+	repairFaults(cluster, partition, outage)
+	records := stop()
+	logLatency(t, "power loss", records, outage.Start, powerLossPeriod)
+	logLatency(t, "partition", records, partitionStart, partitionPeriod)
+	require.Empty(t, cluster.Finish().ViolationCounts)
+}
