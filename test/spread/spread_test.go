@@ -1,4 +1,4 @@
-// Package spread measures, on real processes, how a hot service spreads over hosts.
+// Package spread measures, on real processes, how a hot service spreads over hosts and what a dormant one costs.
 package spread
 
 import (
