@@ -27,10 +27,10 @@ type account struct {
 
 func (a *account) isAcknowledged() bool { return a.report.GrantSequence >= a.grant.Sequence }
 
-// isSettled reports whether no message from the holder is expected.
+// isSettled reports whether no message from the holder is expected, except for the polls of a spread.
 func (a *account) isSettled() bool {
 	return a.isAcknowledged() && a.report.QueueLength == 0 &&
-		a.report.Slots <= a.grant.Reserve && a.report.OpenCount == 0
+		a.report.Slots <= a.grant.Reserve && (a.report.OpenCount == 0 || a.grant.Spread != nil && a.report.OpenCount <= a.report.Slots)
 }
 
 // getPendingSlots returns the highest grant that the holder may reach without having reported it.

@@ -24,7 +24,7 @@ type Config struct {
 }
 
 // requestRatePerCPU leaves a slow machine room for the traffic of a lost zone.
-const requestRatePerCPU = 300
+const requestRatePerCPU = 200
 
 // ScaleToMachine lowers RequestRatePerHost on a machine with few CPUs.
 func (c *Config) ScaleToMachine(cpuCount int) {

@@ -77,30 +77,39 @@ func (s *service) sumCharges() (total int) {
 
 // computeReserve returns the slots that the holder of account may retain unused.
 func (s *service) computeReserve(account *account, budget int) int {
-	switch link := account.link; {
-	case !link.host.isAvailable():
+	switch {
+	case !account.link.host.isAvailable():
 		return 0
 	case !s.ledger.isRecalling():
-		return max(account.spreadReserve, link.computeStandingGrant(budget))
-	case link.host.Name == s.shard.record.Standby && !s.ledger.scaler.recallsStandby:
-		return link.computeStandingGrant(budget)
-	default:
+		return max(account.spreadReserve, account.link.computeStandingGrant(budget))
+	case s.ledger.scaler.isRecallTotal:
 		return 0
+	default:
+		return account.computeReducedReserve(budget)
 	}
 }
 
-// needsStandbySlots reports whether some request would lack a slot even after all other reserves have returned.
-func (s *service) needsStandbySlots(budget int, now time.Duration) bool {
+// computeReducedReserve applies in a partial recall. A holder without any
+// reserve would need a round trip to the home for each request.
+func (a *account) computeReducedReserve(budget int) int {
+	if a.link.host.Name == a.link.shard.record.Standby {
+		return max(a.spreadReserve/2, a.link.computeStandingGrant(budget))
+	}
+	return a.spreadReserve / 2
+}
+
+// needsTotalRecall reports whether some request would lack a slot even after a partial recall.
+func (s *service) needsTotalRecall(budget int, now time.Duration) bool {
 	usage := s.GetUsage()
-	demand := usage.OpenCount + usage.QueueLength
+	neededSlots := usage.OpenCount + usage.QueueLength
 	for _, account := range s.ledger.accounts {
-		if link := account.link; link.host.isAvailable() && link.canReceiveSlots(now) {
-			demand += account.report.OpenCount + account.report.QueueLength
+		if account.link.isResponsive(now) {
+			neededSlots += max(account.report.OpenCount+account.report.QueueLength, account.computeReducedReserve(budget))
 		} else {
-			demand += account.computeCharge(s.Record.Key)
+			neededSlots += account.computeCharge(s.Record.Key)
 		}
 	}
-	return demand > budget-budget/standbyGrantDivisor
+	return neededSlots > budget
 }
 
 func (l *link) computeStandingGrant(budget int) int {
@@ -145,7 +154,7 @@ func (s *service) balanceLedger(now time.Duration) {
 	if isShort || usage.QueueLength > 0 && freeSlots < 0 {
 		scaler := s.startScaler(now)
 		scaler.recallUntil = now + minimumRecallDuration
-		scaler.recallsStandby = scaler.recallsStandby || s.needsStandbySlots(budget, now)
+		scaler.isRecallTotal = scaler.isRecallTotal || s.needsTotalRecall(budget, now)
 	}
 	for _, account := range ledger.accounts {
 		freeSlots -= s.offerSlots(account, s.computeReserve(account, budget), freeSlots, now)

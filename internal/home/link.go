@@ -136,6 +136,10 @@ func (l *link) canReceiveSlots(now time.Duration) bool {
 	return l.isCollected && l.removalVersion == 0 && !l.isSilent(now)
 }
 
+func (l *link) isResponsive(now time.Duration) bool {
+	return l.host.isAvailable() && l.canReceiveSlots(now)
+}
+
 func (l *link) receiveReports(message Message, now time.Duration) {
 	isInventory := message.Kind == KindInventory && !l.isCollected
 	if l.host.State == Dead || !l.isCollected && !isInventory {

@@ -29,8 +29,8 @@ type scaler struct {
 
 	// recallUntil is not zero while reserves are recalled, and is the earliest end of that state.
 	recallUntil time.Duration
-	// recallsStandby extends the recall to the standby's standing grant.
-	recallsStandby bool
+	// isRecallTotal means that the recall leaves no reserve, not even the standby's.
+	isRecallTotal bool
 	// roundDeadline is not zero during a probe round, and roundCap is the cap at its start.
 	roundDeadline time.Duration
 	roundCap      int
@@ -132,7 +132,7 @@ func (s *service) runScaler(now time.Duration) {
 
 	budget, _ := s.computeBudget()
 	if now >= scaler.recallUntil && scaler.roundDeadline == 0 && s.sumDemand() <= budget-budget/standbyGrantDivisor {
-		scaler.recallUntil, scaler.recallsStandby = 0, false
+		scaler.recallUntil, scaler.isRecallTotal = 0, false
 	}
 	s.updateSpread(max(neededCount, scaler.hostCount), now)
 	mayShed := s.shard.findLoad(escrow.name).isBusy && (scaler.shedder.stepStartedAt != now || len(scaler.shedder.busySteps) > 0)

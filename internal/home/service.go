@@ -36,7 +36,7 @@ func (s *service) NoteUsage() {
 func (s *service) NoteGrowth(now time.Duration) {
 	if s.ledger != nil {
 		s.advanceScaler(now)
-	} else {
+	} else if len(s.GetGrant().Spread) == 0 { // The home polls the hosts of a spread.
 		s.NoteUsage()
 	}
 }

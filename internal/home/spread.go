@@ -42,11 +42,11 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 	// An evicted host stays until it has a successor, which a small cluster or one without controllers cannot supply.
 	for _, name := range scaler.selected {
 		load, link := shard.findLoad(name), shard.findLink(name)
-		if load != nil && now < load.evictedUntil && now >= load.fullUntil && (link == nil || link.host.isAvailable() && link.canReceiveSlots(now)) {
+		if load != nil && now < load.evictedUntil && now >= load.fullUntil && (link == nil || link.isResponsive(now)) {
 			names = append(names, name)
 		}
 	}
-	s.assignSpread(names[:min(len(names), scaler.hostCount)])
+	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
 }
 
 // inheritSpread continues the spread of an earlier home. Without it, a takeover
@@ -76,15 +76,29 @@ func (s *shard) fillSpreads(now time.Duration) {
 // assignSpread divides the spare slots among the selected hosts, and announces
 // those that are warm. A host that must first download the snapshot would
 // otherwise collect waiting requests until they filled the cap.
-func (s *service) assignSpread(selected []string) {
+func (s *service) assignSpread(selected []string, now time.Duration) {
 	scaler := s.ledger.scaler
 	scaler.selected = selected
-	for _, account := range s.ledger.accounts {
-		account.spreadReserve, account.isWarming, account.needsWarmUp = 0, false, false
-	}
 	budget, _ := s.computeBudget()
-	spareSlots := max(0, budget-budget/standbyGrantDivisor-budget/replicaGrantDivisor-s.sumDemand())
-	var names []string
+	spareSlots := budget - s.sumDemand()
+	var names, silentNames []string
+	for _, account := range s.ledger.accounts {
+		account.isWarming, account.needsWarmUp = false, false
+		switch link := account.link; {
+		case scaler.hostCount == 0:
+			account.spreadReserve = 0
+		case link.host.isAvailable() && link.isSilent(now) && slices.Contains(scaler.spread, link.host.Name):
+			// An overloaded home hears nobody in time. Routers detect a host that is really silent.
+			silentNames = append(silentNames, link.host.Name)
+		default:
+			account.spreadReserve /= 2 // Routers leave a former host of the spread only gradually.
+		}
+		if account.link.isResponsive(now) {
+			spareSlots -= account.link.computeStandingGrant(budget)
+		} else {
+			spareSlots -= account.computeCharge(s.Record.Key) - account.report.OpenCount
+		}
+	}
 	for _, name := range selected {
 		if link := s.shard.findLink(name); link != nil {
 			account := s.ledger.getOrCreateAccount(link)
@@ -92,11 +106,13 @@ func (s *service) assignSpread(selected []string) {
 				account.isWarming, account.needsWarmUp = true, true
 				continue
 			}
-			account.spreadReserve = account.report.OpenCount + spareSlots/len(selected)
+			// Half of the spare slots stay free, so that a change of the spread needs no recall.
+			account.spreadReserve = account.report.OpenCount + (max(0, spareSlots)/len(selected)+1)/2
 			account.needsPoll = true
 		}
 		names = append(names, name)
 	}
+	names = append(names, silentNames...)
 	if len(names) == 1 && names[0] == s.shard.escrow.name {
 		names = nil
 	}

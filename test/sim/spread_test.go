@@ -1,10 +1,16 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/home"
 )
 
 // runOpenLoop sends evenly spaced requests and returns them when the last has started.
@@ -43,7 +49,7 @@ func TestHotServiceSpreadsWithinOneSecondAndReturnsHome(t *testing.T) {
 
 func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
 	s := startScriptWithOptions(t, newSettings(20_000), func(o *options) {
-		o.hostCount = 45
+		o.hostCount = 57
 		o.escrow.ScaleToMachine(1)
 	})
 	s.isFaultFree = true
@@ -64,6 +70,54 @@ func TestSpreadOutlivesItsHome(t *testing.T) {
 		}
 	}
 	require.NotSame(t, s.home, s.findHome(s.service))
+}
+
+// startWideSpread returns a service that is spread over ten hosts at one request per 520 µs, and its holders.
+func startWideSpread(t *testing.T) (s *script, holders []*host) {
+	s = startScriptWithOptions(t, newSettings(1000), func(o *options) { o.hostCount, o.escrow.RequestRatePerHost = 12, 200 })
+	for name := range countByHost(s.runOpenLoop(10_000, 520*time.Microsecond, 20*time.Millisecond)[9000:9500]) {
+		if name != s.home.name {
+			holders = append(holders, s.findRegisteredHost(name))
+		}
+	}
+	slices.SortFunc(holders, func(a, b *host) int { return strings.Compare(a.name, b.name) })
+	return s, holders
+}
+
+func TestSpreadOfBusyHostsCostsItsHomeFewMessages(t *testing.T) {
+	s, holders := startWideSpread(t)
+	for _, h := range holders {
+		h.core.SetLoad(gate.LoadBusy, h.readClock())
+	}
+	messageCount, start := s.statistics[MessageCount], s.now
+	s.runOpenLoop(10_000, 520*time.Microsecond, 20*time.Millisecond)
+	rate := float64(s.statistics[MessageCount]-messageCount) / (s.now - start).Seconds() / float64(len(s.hosts)-1)
+	t.Logf("%.1f messages per second and holder", rate)
+	require.Less(t, rate, 6.0)
+}
+
+func TestHoldersKeepTheirSlotsWhileTheHomeIsSlowAndOthersAreSilent(t *testing.T) {
+	for _, delay := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			s, holders := startWideSpread(t)
+			s.store.hasPower = false
+			defer func() { s.store.hasPower = true }()
+			for _, h := range holders[:3] {
+				s.isolateHost(h, []*machine{s.home.machine})
+			}
+			s.interceptMessage = func(envelope home.Envelope, deliver func()) bool {
+				if !slices.ContainsFunc(holders[:3], func(h *host) bool { return h.incarnation == envelope.Message.HolderIncarnation }) {
+					s.schedule(delay-s.now%delay, deliver) // The home stalls, and then handles all messages.
+				}
+				return true
+			}
+			requests := s.runOpenLoop(20_000, 520*time.Microsecond, 20*time.Millisecond)
+			s.waitForResults()
+			require.GreaterOrEqual(t, len(countByHost(requests[19_000:])), 7)
+			delayed := slices.DeleteFunc(requests, func(r *request) bool { return r.code == failure.None && r.latency < delay })
+			require.Zero(t, len(delayed), "requests that waited for the home")
+		})
+	}
 }
 
 func TestHostJoinsSpreadOnlyAfterItsDownload(t *testing.T) {
