@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"math"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -15,8 +16,8 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-// settleDelay lets grants be acknowledged and files be verified.
-const settleDelay = 3 * time.Second
+// The pool of sandboxes has settled when the heap changes by at most maxDriftBytes in settleDelay.
+const settleDelay, maxDriftBytes = 10 * time.Second, 20_000
 
 var heapPattern = regexp.MustCompile(`# HeapAlloc = (\d+)`)
 
@@ -51,6 +52,9 @@ func BenchmarkDormantMemory(b *testing.B) {
 	} {
 		require.NoError(b, deployer.DeployAll(b.Context(), []workload.Group{group}))
 		heapBytes := measureHostHeap(b, cluster)
+		for earlierBytes := 0.0; math.Abs(heapBytes-earlierBytes) > maxDriftBytes; {
+			earlierBytes, heapBytes = heapBytes, measureHostHeap(b, cluster)
+		}
 		if index > 0 {
 			b.ReportMetric((heapBytes-previousBytes)/float64(group.Count), group.Name+"-B/replica")
 		}
