@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -31,39 +32,52 @@ type wakeApp struct {
 	heapMegabytes   int
 }
 
+// wakeBenchmark is one run of the wake command.
+type wakeBenchmark struct {
+	localRun
+	wakeCount, execCount int
+	warmupCount          int32
+	imageStates          []string
+	measuresRouting      bool
+
+	cluster   *target.Target
+	allSeries []*report.Series
+}
+
 func newWakeCommand() *cobra.Command {
-	local := &localRun{}
+	b := &wakeBenchmark{}
 	command := &cobra.Command{Use: "wake", Short: "Compare the wake of each runtime with its cold exec, on an idle local cluster", Args: cobra.NoArgs}
-	runtimes := command.Flags().StringSlice("runtimes", []string{"go", "node", "python", "java"}, "runtimes to measure")
-	heapSizes := command.Flags().IntSlice("heap-mb", []int{0, 200}, "live heap sizes")
-	wakeCount := command.Flags().Int("wakes", 100, "wakes per app")
-	execCount := command.Flags().Int("execs", 20, "cold execs per app")
-	return local.wrap(command, func(ctx context.Context, _ []string) error {
-		cluster, err := local.startCirrus(ctx)
-		if err != nil {
+	flags := command.Flags()
+	runtimes := flags.StringSlice("runtimes", []string{"go", "node", "python", "java"}, "runtimes to measure")
+	heapSizes := flags.IntSlice("heap-mb", []int{0, 200}, "live heap sizes")
+	flags.IntVar(&b.wakeCount, "wakes", 100, "wakes per app and image state")
+	flags.IntVar(&b.execCount, "execs", 20, "cold execs per app")
+	flags.Int32Var(&b.warmupCount, "warmup", 0, "warm-up requests before the snapshot")
+	flags.StringSliceVar(&b.imageStates, "images", []string{"cached"}, "states of the image before each wake: cached, evicted (from the page cache) or absent (from the host)")
+	flags.BoolVar(&b.measuresRouting, "routing", false, "also time an awake app through the router, and directly; the difference is the cost of routing")
+	return b.wrap(command, func(ctx context.Context, _ []string) (err error) {
+		for _, state := range b.imageStates {
+			if imagePreparations[state] == nil {
+				return fmt.Errorf("--images %q must be cached, evicted or absent", state)
+			}
+		}
+		if b.cluster, err = b.startCirrus(ctx); err != nil {
 			return err
 		}
-		defer cluster.Stop()
-		var allSeries []*report.Series
+		defer b.cluster.Stop()
 		for _, runtime := range *runtimes {
-			app, err := local.prepareApp(runtime)
+			app, err := b.prepareApp(runtime)
 			if err != nil {
 				return err
 			}
 			for _, app.heapMegabytes = range *heapSizes {
 				app.name = fmt.Sprintf("%s-%dmb", runtime, app.heapMegabytes)
-				wakes, err := app.measureWakes(ctx, cluster, *wakeCount)
-				if err != nil {
+				if err := b.measureApp(ctx, app); err != nil {
 					return fmt.Errorf("%s: %w", app.name, err)
 				}
-				execs, err := app.measureColdExec(ctx, *execCount)
-				if err != nil {
-					return fmt.Errorf("%s: %w", app.name, err)
-				}
-				allSeries = append(allSeries, wakes, execs)
 			}
 		}
-		report.PrintSeries(os.Stdout, allSeries)
+		report.PrintSeries(os.Stdout, b.allSeries)
 		return nil
 	})
 }
@@ -88,35 +102,118 @@ func (l *localRun) prepareApp(runtime string) (wakeApp, error) {
 	}
 }
 
-func (a wakeApp) measureWakes(ctx context.Context, cluster *target.Target, count int) (*report.Series, error) {
-	_, err := cluster.API.DeployDirectory(ctx, a.directory, &cirrusv1.DeployRequest{
-		Service:  a.name,
-		Command:  a.command,
-		Env:      map[string]string{"HEAP_MB": strconv.Itoa(a.heapMegabytes)},
-		Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(wakeIdleTimeout), MemoryBytes: new(int64(wakeMemoryBytes))},
-	}, nil)
-	if err != nil {
-		return nil, err
+func (a wakeApp) listVariables() []string {
+	return []string{"HEAP_MB=" + strconv.Itoa(a.heapMegabytes)}
+}
+
+func (b *wakeBenchmark) addSeries(app wakeApp, label string) *report.Series {
+	series := &report.Series{Name: app.name + ", " + label}
+	b.allSeries = append(b.allSeries, series)
+	return series
+}
+
+func (b *wakeBenchmark) measureApp(ctx context.Context, app wakeApp) error {
+	if err := b.deployApp(ctx, app, wakeIdleTimeout); err != nil {
+		return err
 	}
-	series := &report.Series{Name: a.name + ", wake"}
-	for len(series.Latencies) < count && ctx.Err() == nil {
-		time.Sleep(wakeInterval)
+	for _, state := range b.imageStates {
+		if err := b.measureWakes(ctx, app, state); err != nil {
+			return err
+		}
+	}
+	execs, err := app.measureColdExec(ctx, b.execCount)
+	if err != nil {
+		return err
+	}
+	b.allSeries = append(b.allSeries, execs)
+	if b.measuresRouting {
+		return b.measureRouting(ctx, app)
+	}
+	return nil
+}
+
+func (b *wakeBenchmark) deployApp(ctx context.Context, app wakeApp, idleTimeout time.Duration) error {
+	settings := &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout), MemoryBytes: new(int64(wakeMemoryBytes))}
+	if b.warmupCount != 0 {
+		settings.Warmup = &cirrusv1.Warmup{Requests: []*cirrusv1.WarmupRequest{{Path: "/", Count: b.warmupCount}}}
+	}
+	_, err := b.cluster.API.DeployDirectory(ctx, app.directory, &cirrusv1.DeployRequest{
+		Service:  app.name,
+		Command:  app.command,
+		Env:      map[string]string{"HEAP_MB": strconv.Itoa(app.heapMegabytes)},
+		Settings: settings,
+	}, nil)
+	return err
+}
+
+// measureWakes adds the latency at the client, and the part of it that the host
+// reports in Server-Timing: from its decision to restore until the app runs.
+func (b *wakeBenchmark) measureWakes(ctx context.Context, app wakeApp, imageState string) error {
+	hostName := app.name + "." + target.Domain
+	header, err := target.FetchHead(b.cluster.Routers[0], hostName)
+	if err != nil {
+		return err
+	}
+	imagePath, err := findNewestImage(b.getClusterDirectory(), header.Get("Cirrus-Instance"))
+	if err != nil {
+		return err
+	}
+	wakes, restores := b.addSeries(app, imageState+", wake"), b.addSeries(app, imageState+", restore alone")
+	for len(wakes.Latencies) < b.wakeCount && ctx.Err() == nil {
+		time.Sleep(wakeInterval / 2)
+		if err := imagePreparations[imageState](imagePath); err != nil {
+			return err
+		}
+		time.Sleep(wakeInterval / 2)
 		start := time.Now()
-		header, err := target.FetchHead(cluster.Routers[0], a.name+"."+target.Domain)
+		header, err := target.FetchHead(b.cluster.Routers[0], hostName)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if header.Get("Cirrus-Wake") == "true" {
-			series.Add(time.Since(start))
+			wakes.Add(time.Since(start))
+			duration, err := time.ParseDuration(strings.TrimPrefix(header.Get("Server-Timing"), "wake;dur=") + "ms")
+			if err != nil {
+				return fmt.Errorf("parse Server-Timing: %w", err)
+			}
+			restores.Add(duration)
 		}
 	}
-	return series, ctx.Err()
+	return ctx.Err()
+}
+
+func (b *wakeBenchmark) measureRouting(ctx context.Context, app wakeApp) error {
+	// The requests are as far apart as the wakes, so they too find sleeping threads and cold caches.
+	timeRequests := func(label, address string) error {
+		series := b.addSeries(app, label)
+		for index := 0; index <= b.wakeCount && ctx.Err() == nil; index++ {
+			time.Sleep(wakeInterval)
+			start := time.Now()
+			if _, err := target.FetchHead(address, app.name+"."+target.Domain); err != nil {
+				return err
+			}
+			if index > 0 { // the first request wakes the service
+				series.Add(time.Since(start))
+			}
+		}
+		return ctx.Err()
+	}
+	if err := b.deployApp(ctx, app, 10*wakeInterval); err != nil {
+		return err
+	}
+	if err := timeRequests("awake, routed", b.cluster.Routers[0]); err != nil {
+		return err
+	}
+	_, err := target.RunPlainApp(ctx, app.directory, app.command, app.listVariables(), func(address string) error {
+		return timeRequests("awake, direct", address)
+	})
+	return err
 }
 
 func (a wakeApp) measureColdExec(ctx context.Context, count int) (*report.Series, error) {
 	series := &report.Series{Name: a.name + ", cold exec"}
 	for range count {
-		latency, err := target.TimeColdExec(ctx, a.directory, a.command, []string{"HEAP_MB=" + strconv.Itoa(a.heapMegabytes)})
+		latency, err := target.TimeColdExec(ctx, a.directory, a.command, a.listVariables())
 		if err != nil {
 			return nil, err
 		}

@@ -17,6 +17,11 @@ const connectRetryInterval = 50 * time.Microsecond
 // TimeColdExec starts an app as a plain process, without sandbox or proxy, and
 // returns the time from before exec to the head of its first response.
 func TimeColdExec(ctx context.Context, directory string, arguments, environment []string) (time.Duration, error) {
+	return RunPlainApp(ctx, directory, arguments, environment, func(string) error { return nil })
+}
+
+// RunPlainApp is TimeColdExec, and calls use with the app's address before it stops the app.
+func RunPlainApp(ctx context.Context, directory string, arguments, environment []string, use func(address string) error) (time.Duration, error) {
 	port, address, err := findFreeAddress()
 	if err != nil {
 		return 0, err
@@ -29,8 +34,10 @@ func TimeColdExec(ctx context.Context, directory string, arguments, environment 
 	}
 	defer (&Target{children: []*exec.Cmd{command}}).Stop()
 	for {
-		if _, err = FetchHead(address, "localhost"); err == nil || ctx.Err() != nil || time.Since(start) > startTimeout {
-			return time.Since(start), err
+		if _, err = FetchHead(address, "localhost"); err == nil {
+			return time.Since(start), use(address)
+		} else if ctx.Err() != nil || time.Since(start) > startTimeout {
+			return 0, err
 		}
 		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(connectRetryInterval))), nil)
 	}
