@@ -54,6 +54,8 @@ var symlinks = map[string]string{
 	"/dev/random": "urandom", // the same generator since Linux 5.6
 	"/dev/shm":    ScratchDirectory,
 	"/var/tmp":    ScratchDirectory,
+	// Without this link ICU opens every file under zoneinfo, which takes 20 ms of Node's first response.
+	"/etc/localtime": "/usr/share/zoneinfo/Etc/UTC",
 }
 
 // generatedTime is the modification time of generated files. It is the same on
