@@ -143,6 +143,17 @@ func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
 	return socket, nil
 }
 
+// DisableEgress resets the sandbox's outbound connections, and makes new ones and
+// DNS queries fail. The slot is not reused.
+func (s *Sandbox) DisableEgress() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.hasExited && s.slot.endpoint != nil {
+		s.slot.endpoint.Close()
+		s.slot.isEgressDisabled = true
+	}
+}
+
 // SendSignal signals the sandbox's init. SIGKILL ends every process; SIGHUP,
 // SIGINT, SIGTERM, SIGUSR1 and SIGUSR2 are forwarded to the app's main process.
 func (s *Sandbox) SendSignal(signal unix.Signal) {

@@ -43,6 +43,8 @@ type slot struct {
 	isUsed       bool             // a sandbox has been created in it; only the first may boot an app
 	guard        io.Closer
 	oomKillCount int64 // before the current sandbox
+
+	isEgressDisabled bool
 }
 
 func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
@@ -203,6 +205,9 @@ func addPrivilegeRestrictions(program *stub.Program) error {
 // initial state. A socket of the last sandbox could otherwise occupy the app's
 // port, or deliver its data or a retransmitted SYN to another tenant.
 func (s *slot) waitUntilDrained(ctx context.Context) bool {
+	if s.isEgressDisabled {
+		return false
+	}
 	expectedCount := 0
 	if s.endpoint != nil {
 		expectedCount = egress.EndpointSocketCount

@@ -38,6 +38,16 @@ func (s *Sandbox) ReadCPUTimes() (runTime, waitTime time.Duration) {
 	return runTime, waitTime
 }
 
+// ListExecutableNames returns the base names of the executables that the sandbox's processes run.
+func (s *Sandbox) ListExecutableNames() (names []string) {
+	for _, directory := range s.listTaskDirectories("[0-9]*") {
+		if path, err := os.Readlink(directory + "/exe"); err == nil {
+			names = append(names, filepath.Base(path))
+		}
+	}
+	return names
+}
+
 func (s *Sandbox) listTaskDirectories(pattern string) []string {
 	initPID, err := s.ReadInitPID()
 	if err != nil {

@@ -67,12 +67,19 @@ func warmUpApp(ctx context.Context, box *sandbox.Sandbox, spec *driver.BuildSpec
 			return lastError
 		}
 	}
+	if !hasConfiguredRequest(spec) {
+		client.warmUpNodeServer(ctx)
+	}
 	for _, path := range spec.WarmupPaths {
 		if err := client.sendRequest(ctx, http.MethodGet, path); err != nil {
 			return fmt.Errorf("warm-up request: %w", err)
 		}
 	}
 	return nil
+}
+
+func hasConfiguredRequest(spec *driver.BuildSpec) bool {
+	return spec.ReadinessPath != "" || len(spec.WarmupPaths) > 0
 }
 
 // pollUntil reports whether condition became true before ctx ended.

@@ -48,6 +48,10 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, pat
 	return b.runTrial(ctx, checkpointPath, plan.Recording, func(trial *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
 		defer cancel()
+		if !hasConfiguredRequest(&b.spec) {
+			// The user did not ask for this request, so it must have no effect outside the trial.
+			trial.sandbox.DisableEgress()
+		}
 		for _, path := range paths {
 			_ = trial.newClient().sendRequest(ctx, http.MethodGet, path) // a failed request touches pages too
 		}
