@@ -50,10 +50,13 @@ func buildForkProgram(use sandboxUse, addSlotSteps func(*stub.Program)) *stub.Pr
 		if addSlotSteps != nil {
 			addSlotSteps(program)
 		}
+		process, output := addOpenHandles(program)
 		if use == useForRestore {
 			restore.AddPreparation(program)
 		}
-		addHandles(program)
+		program.Reply() // to forkSandbox
+		addTransfer(program, process, output)
+		program.Reply() // to Sandbox.receiveHandles
 	})
 }
 
@@ -65,9 +68,8 @@ func addWaitForSandbox(keeper *stub.Program) {
 	keeper.Reply()
 }
 
-// addHandles replies twice: to forkSandbox, and with init's pidfd and the read
-// end of its output to Sandbox.receiveHandles.
-func addHandles(program *stub.Program) {
+// addOpenHandles returns init's pidfd and the read end of its output.
+func addOpenHandles(program *stub.Program) (process, output stub.Value) {
 	// The sandbox's user must own the pipe to reopen it as /dev/stdout.
 	pipe := program.Buffer(8)
 	readEnd, writeEnd := pipe.Load(), pipe.Add(4).Load()
@@ -76,8 +78,5 @@ func addHandles(program *stub.Program) {
 	program.Call("redirect stdout", unix.SYS_DUP2, writeEnd, 1)
 	program.Call("redirect stderr", unix.SYS_DUP2, writeEnd, 2)
 	addClose(program, writeEnd)
-	process := addOpenOwnPidfd(program)
-	program.Reply()
-	addTransfer(program, process, readEnd)
-	program.Reply()
+	return addOpenOwnPidfd(program), readEnd
 }

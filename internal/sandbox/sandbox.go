@@ -43,7 +43,7 @@ type Sandbox struct {
 	process   pidfd
 }
 
-// receiveHandles receives the reply of addHandles. Until then its
+// receiveHandles receives the results of addOpenHandles. Until then those
 // descriptors wait in the channel, where they do not count against the host's limit.
 func (s *Sandbox) receiveHandles() error {
 	descriptors, err := s.channel.Wait(context.Background())

@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/snapshot/image"
 )
 
 // crashReportDuration is how long IsCrashing stays true after it finds that a
@@ -122,7 +123,7 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 }
 
 func (i *instance) hasRootEnded(processes map[int]sandbox.TaskStatus) bool {
-	root, exists := processes[i.snapshot.image.RootPID()]
+	root, exists := processes[image.RootPID]
 	return !exists || root.IsExiting
 }
 

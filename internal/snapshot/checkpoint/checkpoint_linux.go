@@ -39,9 +39,9 @@ func newUnsupportedError(format string, arguments ...any) error {
 // Options selects what Save saves.
 type Options struct {
 	// InitPID is the caller's pid for the stub that is pid 1 of the sandbox. Its
-	// descendants are saved, and its first child is the root of the app. Files
+	// descendants are saved, and pid 2 is the root of the app. Files
 	// that it holds below image.InheritedDescriptorLimit are not saved: a
-	// restore takes them from the same descriptors of the new pid 1.
+	// restore takes them from the same descriptors of the new stub.
 	InitPID int
 	// Port is the TCP port on which the app receives requests.
 	Port int

@@ -144,7 +144,7 @@ func (p *process) prepareInjection(areas []procfs.Area) error {
 }
 
 func (s *saver) saveClocks(p *process) error {
-	if p.PID != s.state.RootPID {
+	if p.PID != image.RootPID {
 		return nil
 	}
 	var monotonic, boottime unix.Timespec

@@ -59,10 +59,9 @@ func (s *saver) stopTree() error {
 	}
 	// The processes that this drops have been reaped by their parents.
 	s.processes = ordered
-	if ordered[0].Zombie {
+	if ordered[0].Zombie || ordered[0].PID != image.RootPID {
 		return errors.New("the app has exited")
 	}
-	s.state.RootPID = ordered[0].PID
 	return nil
 }
 

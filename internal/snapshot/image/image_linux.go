@@ -152,9 +152,6 @@ func (i *Image) Size() int64 { return int64(i.header.FileSize) }
 // Summary returns the summary, which the caller must not modify.
 func (i *Image) Summary() *Summary { return &i.summary }
 
-// RootPID returns the pid of the app's first process in its pid namespace.
-func (i *Image) RootPID() int { return i.summary.RootPID }
-
 // ListenAddress returns the address to connect to in the sandbox's network
 // namespace.
 func (i *Image) ListenAddress() netip.AddrPort { return i.summary.Listener.DialAddress() }

@@ -16,7 +16,7 @@ func writeSampleImage(tb testing.TB, data string) (path string, content []byte) 
 	require.NoError(tb, err)
 	_, err = writer.Write([]byte(data))
 	require.NoError(tb, err)
-	require.NoError(tb, writer.Finish(&State{RootPID: 2, Files: []File{{Kind: FileSocket}}}, []byte("program")))
+	require.NoError(tb, writer.Finish(&State{Files: []File{{Kind: FileSocket}}}, []byte("program")))
 	content, err = os.ReadFile(path)
 	require.NoError(tb, err)
 	return path, content

@@ -9,13 +9,15 @@ const AdviceGuardInstall = 102
 // InitPID is the pid of the stub that is the init of the app's pid namespace.
 const InitPID = 1
 
+// RootPID is the pid of the app's first process, whose exit ends the instance.
+const RootPID = 2
+
 // NoIndex is an absent index into one of the tables of a State.
 const NoIndex = -1
 
 // State describes a stopped process tree. All pids are those of the app's pid
 // namespace, and all paths are those of its root directory.
 type State struct {
-	RootPID   int   // the process whose exit ends the instance
 	Monotonic int64 // CLOCK_MONOTONIC in nanoseconds
 	Boottime  int64 // CLOCK_BOOTTIME in nanoseconds
 

@@ -57,8 +57,8 @@ func (s *State) Validate(dataSize uint64) error {
 			return fmt.Errorf("process %d: %w", process.PID, err)
 		}
 	}
-	if root := live[s.RootPID]; root == nil || root.ParentPID != InitPID {
-		return fmt.Errorf("root pid %d is not a live child of init", s.RootPID)
+	if root := live[RootPID]; root == nil || root.ParentPID != InitPID {
+		return fmt.Errorf("root pid %d is not a live child of init", RootPID)
 	}
 	for _, patch := range s.Patches {
 		target := Range{patch.Address, patch.Address + uint64(max(len(patch.Data), patch.RandomLength))}

@@ -17,9 +17,10 @@ const (
 
 // The int32 variables of the barrier that all threads of all processes pass.
 var (
-	barrierCount    = stub.Address(BarrierAddress) // threads that have yet to arrive
-	barrierComplete = barrierCount.Add(4)          // set by the last one, for init
-	barrierReleased = barrierCount.Add(8)          // set by init, for the app's threads
+	barrierCount     = stub.Address(BarrierAddress) // threads that have yet to arrive
+	barrierComplete  = barrierCount.Add(4)          // set by the last one, for the root process
+	barrierReleased  = barrierCount.Add(8)          // set by the root process, for all other threads
+	initUnprivileged = barrierCount.Add(12)         // set by init, for the root process
 )
 
 func (c *compiler) wakeWaiters(flag stub.Value, scope int) {
@@ -32,36 +33,28 @@ func (c *compiler) setFlag(flag stub.Value, scope int) {
 }
 
 func (c *compiler) waitForFlag(flag stub.Value, scope int) {
-	wait := c.NewLabel()
-	c.Bind(wait)
+	check, done := c.NewLabel(), c.NewLabel()
+	c.Bind(check)
+	c.JumpIfNotEqual(flag.Load(), 0, done)
 	c.CallOptional("wait for a flag", unix.SYS_FUTEX, flag, futexWait|scope, 0, 0)
-	c.JumpIfEqual(flag.Load(), 0, wait)
+	c.JumpIfEqual(flag.Load(), 0, check)
 	c.wakeWaiters(flag, scope)
+	c.Bind(done)
 }
 
 // arriveAtBarrier counts the calling thread, whose remaining steps cannot fail.
 func (c *compiler) arriveAtBarrier() {
-	c.arrivalCount++
 	done := c.NewLabel()
 	c.DecrementAndJump(barrierCount, done)
 	c.setFlag(barrierComplete, futexShared)
 	c.Bind(done)
 }
 
-// superviseBarrier makes init wait for all threads, reply, and release them. The
-// reply is first, so a host that never gets it knows that the app read nothing.
-// It fails if the root process is killed, for example by the memory limit.
-func (c *compiler) superviseBarrier() {
-	const pollNanoseconds, pidOffset = 20_000_000, 16
-	c.arriveAtBarrier()
-	wait, done, info := c.NewLabel(), c.NewLabel(), c.Buffer(128)
-	c.Bind(wait)
-	c.CallOptional("wait at the barrier", unix.SYS_FUTEX, barrierComplete, futexWait|futexShared, 0, c.Words(0, pollNanoseconds))
-	c.JumpIfEqual(barrierComplete.Load(), 1, done)
-	c.Call("poll the root process", unix.SYS_WAITID, unix.P_PID, c.state.RootPID, info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, 0)
-	c.JumpIfEqual(info.Add(pidOffset).Load(), 0, wait)
-	c.Fail("the app exited during the restore (check its memory and process limits)", unix.ESRCH)
-	c.Bind(done)
+// releaseBarrier makes the root process wait for all threads, reply, and release them.
+// The reply is first, so a host that never gets it knows that the app read nothing.
+func (c *compiler) releaseBarrier() {
+	c.waitForFlag(barrierComplete, futexShared)
 	c.Reply()
+	c.closeDescriptor(stub.Control())
 	c.setFlag(barrierReleased, futexShared)
 }

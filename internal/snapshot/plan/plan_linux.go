@@ -1,8 +1,8 @@
 // Package plan compiles the state in an image into the stub program that
 // restores it.
 //
-// The program starts in the init of an empty pid namespace. Init creates files
-// and open file descriptions, and forks the tree. Each process maps its memory,
+// The program starts in the process that AddRootFork created in advance. It creates
+// files and open file descriptions, and forks the tree. Each process maps its memory,
 // builds its descriptor table and creates its threads. Every thread drops its
 // capabilities and waits at a barrier, so that no app code runs in a partly
 // restored or privileged tree, and then loads its registers with rt_sigreturn.
@@ -79,7 +79,7 @@ type compiler struct {
 	watched        map[int]bool // epoll files whose interest list has been compiled
 	unlinkedInodes map[int]int  // inode index -> staging descriptor
 	usedIDs        map[int]bool // of processes, groups, sessions and threads
-	arrivalCount   int          // threads compiled so far that arrive at the barrier
+	threadTrees    map[*image.Process]*threadTree
 }
 
 // Compile returns the program for a valid state. The result depends only on the
@@ -90,6 +90,7 @@ func Compile(state *image.State, mode Mode) *stub.Program {
 		Program: stub.NewProgram(), state: state, mode: mode, descriptors: AssignDescriptors(&summary),
 		children: map[int][]*image.Process{}, entryPoints: map[*image.Process]stub.Value{},
 		watched: map[int]bool{}, unlinkedInodes: map[int]int{}, usedIDs: map[int]bool{},
+		threadTrees: map[*image.Process]*threadTree{},
 	}
 	for index := range state.Processes {
 		process := &state.Processes[index]
@@ -101,14 +102,10 @@ func Compile(state *image.State, mode Mode) *stub.Program {
 		}
 	}
 	c.assignUnlinkedInodes()
-	// Init is compiled last, when the number of threads at the barrier is known.
-	start := c.NewLabel()
-	c.Jump(start)
+	c.compileStart()
 	for index := range state.Processes {
 		c.compileProcess(&state.Processes[index])
 	}
-	c.Bind(start)
-	c.compileInit()
 	return c.Program
 }
 
@@ -127,25 +124,51 @@ func FinishImage(writer *image.Writer, state *image.State) error {
 	return writer.Finish(state, program)
 }
 
-func (c *compiler) compileInit() {
+// AddRootFork makes the init of an empty pid namespace fork the app's root process,
+// in which program continues. Init drops its privileges and only reaps from then on.
+func AddRootFork(program *stub.Program) {
+	c := &compiler{Program: program}
+	c.Call("map the barrier", unix.SYS_MMAP, BarrierAddress, image.PageSize,
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON|unix.MAP_FIXED, -1, 0)
+	root := c.NewLabel()
+	c.cloneTask(image.RootPID, 0, unix.SIGCHLD, root)
+	c.closeDescriptors(unix.Stderr+1, maxDescriptor)
+	// The app has init's uid, and must not reach its memory or descriptors.
+	c.Call("make init non-dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+	c.Call("leave the working directory", unix.SYS_CHDIR, "/")
+	c.setCapabilities(0)
+	c.setFlag(initUnprivileged, futexShared)
+	c.ReapUntil(image.RootPID)
+	c.Bind(root)
+	c.waitForFlag(initUnprivileged, futexShared)
+}
+
+// compileStart adds what the root process does for the whole tree.
+func (c *compiler) compileStart() {
 	// Paths come from the app, so they are opened with no more access than it had.
 	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
-	c.Store(barrierCount, c.arrivalCount+1)
 	// Otherwise a new process would at once get the pid of one that just exited.
 	lastPID := strconv.Itoa(slices.Max(slices.Collect(maps.Keys(c.usedIDs))))
 	c.Call("set ns_last_pid", unix.SYS_WRITE, LastPIDDescriptor, lastPID, len(lastPID))
+	threadCount := 0
+	for index := range c.state.Processes {
+		if process := &c.state.Processes[index]; !process.Zombie {
+			c.threadTrees[process] = c.buildThreadTree(process)
+			threadCount += len(c.threadTrees[process].ids)
+		}
+	}
+	c.Store(barrierCount, threadCount)
 	c.createInodes()
 	c.createFiles()
+	var root *image.Process
 	for _, child := range c.children[image.InitPID] {
-		c.forkProcess(child)
+		if child.PID == image.RootPID {
+			root = child
+		} else if !child.Zombie { // init would reap it at once
+			c.cloneTask(child.PID, unix.CLONE_PARENT, 0, c.entryPoints[child])
+		}
 	}
-	c.closeDescriptors(c.descriptors.Image, maxDescriptor)
-	// The app has init's uid, and must not reach its memory or descriptors.
-	c.Call("make init non-dumpable", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
-	c.setCapabilities(0)
-	c.superviseBarrier()
-	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
-	c.ReapUntil(c.state.RootPID)
+	c.Jump(c.entryPoints[root])
 }
 
 // setCapabilities sets the calling thread's effective and permitted sets, and

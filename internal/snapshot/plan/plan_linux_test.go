@@ -23,7 +23,7 @@ func newSampleState() *image.State {
 			{Range: image.Range{Start: 0xa000, End: 0xb000}, Kind: image.MappingFile},
 		},
 	}
-	state := &image.State{RootPID: 2, Listener: int(image.FileSocket), Patches: []image.Patch{{PID: 2, Address: 0x1000, RandomLength: 8}}}
+	state := &image.State{Listener: int(image.FileSocket), Patches: []image.Patch{{PID: 2, Address: 0x1000, RandomLength: 8}}}
 	for kind := range image.FileConnection + 1 {
 		state.Files = append(state.Files, image.File{Kind: kind, Peer: image.NoIndex})
 		process.Descriptors = append(process.Descriptors, image.Descriptor{Number: int(kind), File: int(kind)})

@@ -13,9 +13,9 @@ const (
 	// faultAroundSize is how much of a file the kernel maps at one read fault.
 	faultAroundSize = 16 * image.PageSize
 
-	// More threads add CPU time and save little: see journal/013-wake-roofline.md.
-	faultsPerThread    = 128
-	maxPrefaultThreads = 4
+	// More threads add CPU time and save little: see journal/151-wake-timeline.md.
+	faultsPerThread    = 200
+	maxPrefaultThreads = 8
 )
 
 // prefaultStep is one madvise call. Each of its pages costs one fault.
@@ -60,14 +60,10 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 	return partitions
 }
 
-// prefaultPages writes before it reads: copying a page that fault-around has
-// already mapped needs a TLB shootdown.
-func (c *compiler) prefaultPages(steps []prefaultStep) {
-	for _, advice := range []int{unix.MADV_POPULATE_WRITE, unix.MADV_POPULATE_READ} {
-		for _, step := range steps {
-			if step.advice == advice {
-				c.CallOptional("pre-fault", unix.SYS_MADVISE, step.Start, step.Size(), advice)
-			}
+func (c *compiler) prefaultPages(steps []prefaultStep, advice int) {
+	for _, step := range steps {
+		if step.advice == advice {
+			c.CallOptional("pre-fault", unix.SYS_MADVISE, step.Start, step.Size(), advice)
 		}
 	}
 }

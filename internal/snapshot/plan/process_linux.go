@@ -63,14 +63,8 @@ func (c *compiler) compileProcess(process *image.Process) {
 	}
 	c.restoreAttributes(process)
 
-	// The leader pre-faults the first partition, and a worker each other one.
-	partitions := [][]prefaultStep{nil}
-	if c.mode == Mapped {
-		partitions = partitionPrefault(process)
-	}
-	threads, memoryMapped := c.buildThreadTree(process, len(partitions)-1), c.Buffer(4)
-
 	// The other threads are created while the leader maps memory.
+	threads, memoryMapped := c.threadTrees[process], c.Buffer(4)
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
@@ -78,27 +72,43 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.restoreDescriptors(process)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
-	c.restoreThread(process, &process.Threads[0])
-	c.Call("close the control descriptor", unix.SYS_CLOSE, stub.Control())
-	c.arriveAtBarrier()
-	c.prefaultPages(partitions[0])
-	c.resumeThread(&process.Threads[0])
+	if process.PID != image.RootPID {
+		c.closeDescriptor(stub.Control())
+	}
+	for index := range threads.ids {
+		if index > 0 {
+			c.startThread(threads, index)
+		}
+		c.finishThread(process, index, memoryMapped)
+	}
+}
 
-	for index := 1; index < len(process.Threads); index++ {
-		c.startThread(threads, index)
-		c.restoreThread(process, &process.Threads[index])
-		c.arriveAtBarrier()
-		c.resumeThread(&process.Threads[index])
-	}
-	// Pre-faulting changes no content, so the app does not wait for the workers.
-	for index, steps := range partitions[1:] {
-		c.startThread(threads, len(process.Threads)+index)
+// finishThread adds the last steps of the thread at index in the process's threadTree.
+func (c *compiler) finishThread(process *image.Process, index int, memoryMapped stub.Value) {
+	isTemporary := index >= len(process.Threads)
+	if isTemporary {
 		c.setCapabilities(0)
-		c.arriveAtBarrier()
-		c.waitForFlag(memoryMapped, futexPrivate)
-		c.prefaultPages(steps)
-		c.Call("exit", unix.SYS_EXIT, 0)
+	} else {
+		c.restoreThread(process, &process.Threads[index])
 	}
+	var steps []prefaultStep
+	if partitions := c.threadTrees[process].partitions; index < len(partitions) {
+		steps = partitions[index]
+		c.waitForFlag(memoryMapped, futexPrivate)
+	}
+	// A read fault maps the neighboring pages too, and copying a mapped page needs
+	// a TLB shootdown. So the writes precede the reads, and the app.
+	c.prefaultPages(steps, unix.MADV_POPULATE_WRITE)
+	c.arriveAtBarrier()
+	c.prefaultPages(steps, unix.MADV_POPULATE_READ)
+	if isTemporary {
+		c.Call("exit", unix.SYS_EXIT, 0)
+		return
+	}
+	if index == 0 && process.PID == image.RootPID {
+		c.releaseBarrier()
+	}
+	c.resumeThread(&process.Threads[index])
 }
 
 func (c *compiler) exitWithStatus(pid int, status unix.WaitStatus) {

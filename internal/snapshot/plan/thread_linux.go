@@ -19,15 +19,20 @@ type threadTree struct {
 	leaderFanOut int
 	ids          []int
 	entries      []stub.Value
+	partitions   [][]prefaultStep // of the first threads
 }
 
-// buildThreadTree lists the app's threads, followed by temporary workers.
-func (c *compiler) buildThreadTree(process *image.Process, workerCount int) *threadTree {
+// buildThreadTree lists the app's threads, followed by temporary ones if they
+// are too few to pre-fault the working set.
+func (c *compiler) buildThreadTree(process *image.Process) *threadTree {
 	tree := &threadTree{leaderFanOut: 1}
+	if c.mode == Mapped {
+		tree.partitions = partitionPrefault(process)
+	}
 	for index := range process.Threads {
 		tree.ids = append(tree.ids, process.Threads[index].ID)
 	}
-	for range workerCount {
+	for len(tree.ids) < len(tree.partitions) {
 		tree.ids = append(tree.ids, c.allocateThreadID())
 	}
 	for range tree.ids {

@@ -18,8 +18,11 @@ import (
 	"cirrus.example/cirrus/internal/stub"
 )
 
-// timeOffsetsDescriptor is the stub's descriptor of /proc/self/timens_offsets.
-const timeOffsetsDescriptor = plan.LastPIDDescriptor + 1
+// The descriptors of the time namespace that a prepared stub has created and not yet entered.
+const (
+	timeOffsetsDescriptor = plan.LastPIDDescriptor + 1 + iota
+	timeNamespaceDescriptor
+)
 
 // Initialize empties the address space of the stub with the given pid, resets
 // its signal dispositions and installs the memory guard. Stubs that it forks
@@ -61,14 +64,14 @@ func resetProcess(ctx context.Context, channel *stub.Channel, pid int) error {
 	return err
 }
 
-func openForWriting(program *stub.Program, path string, descriptor int) {
-	opened := program.CallResult("open "+path, unix.SYS_OPEN, path, unix.O_WRONLY)
+func addOpen(program *stub.Program, path string, flags, descriptor int) {
+	opened := program.CallResult("open "+path, unix.SYS_OPEN, path, flags)
 	program.Call("duplicate a descriptor", unix.SYS_DUP3, opened, descriptor, unix.O_CLOEXEC)
 	program.Call("close", unix.SYS_CLOSE, opened)
 }
 
-// AddPreparation adds the steps that make a stub ready for NewTarget. They create
-// the time namespace.
+// AddPreparation adds the steps that make a stub ready for NewTarget. They fork the
+// app's root process, which runs the rest of program and serves the channel from then on.
 //
 // The stub has been through Initialize, or was forked by one that has. It is pid
 // 1 and the only process of its pid namespace, has /proc mounted and loopback
@@ -77,11 +80,11 @@ func openForWriting(program *stub.Program, path string, descriptor int) {
 // capabilities; user IDs, the bounding set and seccomp are left to the caller,
 // who may run more programs before Start.
 func AddPreparation(program *stub.Program) {
+	plan.AddRootFork(program)
 	program.Call("create a time namespace (needs CONFIG_TIME_NS)", unix.SYS_UNSHARE, unix.CLONE_NEWTIME)
-	openForWriting(program, "/proc/self/timens_offsets", timeOffsetsDescriptor)
-	openForWriting(program, "/proc/sys/kernel/ns_last_pid", plan.LastPIDDescriptor)
-	program.Call("map the barrier", unix.SYS_MMAP, plan.BarrierAddress, image.PageSize,
-		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANON|unix.MAP_FIXED|unix.MAP_POPULATE, -1, 0)
+	addOpen(program, "/proc/self/timens_offsets", unix.O_WRONLY, timeOffsetsDescriptor)
+	addOpen(program, "/proc/self/ns/time_for_children", unix.O_RDONLY, timeNamespaceDescriptor)
+	addOpen(program, "/proc/sys/kernel/ns_last_pid", unix.O_WRONLY, plan.LastPIDDescriptor)
 
 	// The staging descriptors are above the app's highest descriptor.
 	limit := program.Buffer(16)

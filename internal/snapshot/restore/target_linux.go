@@ -32,7 +32,7 @@ type Target struct {
 // NewTarget returns the target of a stub that has run the steps of AddPreparation.
 func NewTarget(channel *stub.Channel) *Target { return &Target{channel: channel} }
 
-// StartPrologue makes pid 1 run program, with the stub's capabilities, while the
+// StartPrologue makes the stub run program, with its capabilities, while the
 // caller goes on to Start. Wait reports its failure. It may be called once.
 func (t *Target) StartPrologue(program *stub.Program, descriptors ...int) error {
 	t.hasPrologue = true
@@ -87,6 +87,7 @@ func (t *Target) sendCommand(options Options) error {
 	}
 	numbers := plan.AssignDescriptors(summary)
 	command.Call("set the time namespace offsets", unix.SYS_WRITE, timeOffsetsDescriptor, offsets, len(offsets))
+	command.Call("enter the time namespace", unix.SYS_SETNS, timeNamespaceDescriptor, unix.CLONE_NEWTIME)
 	command.MoveControl(numbers.Control)
 	programFile, section := attach(int(file.Fd())), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
@@ -167,6 +168,9 @@ func (t *Target) Wait(ctx context.Context) error {
 	}
 	if err == nil {
 		return nil
+	}
+	if errors.Is(err, stub.ErrClosed) {
+		return fmt.Errorf("restore: the app was killed or timed out (check its memory and process limits): %w", err)
 	}
 	if failure, isStep := errors.AsType[*stub.StepError](err); isStep && failure.Address >= plan.LoadAddress {
 		if program, compileErr := t.compileProgram(); compileErr == nil {
