@@ -46,7 +46,7 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 	checkpointPath := fmt.Sprintf("/proc/self/fd/%d", descriptor)
 
 	b := &build{driver: d, spec: spec}
-	if err = b.bootAndCheckpoint(ctx, pool, checkpointPath); err == nil {
+	if err = b.createCheckpoint(ctx, pool, checkpointPath); err == nil {
 		err = b.writeOutput(ctx, checkpointPath)
 	}
 	var appFailure *driver.BuildError
@@ -96,7 +96,18 @@ func (b *build) logChunk(chunk []byte) {
 	}
 }
 
-func (b *build) bootAndCheckpoint(ctx context.Context, pool *sandbox.Pool, path string) error {
+func (b *build) createCheckpoint(ctx context.Context, pool *sandbox.Pool, path string) error {
+	if needsJavaAgent(&b.spec) {
+		err := b.bootAndCheckpoint(ctx, pool, addJavaAgent(b.spec.Command), path)
+		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
+			return err
+		}
+		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
+	}
+	return b.bootAndCheckpoint(ctx, pool, b.spec.Command, path)
+}
+
+func (b *build) bootAndCheckpoint(ctx context.Context, pool *sandbox.Pool, command []string, path string) error {
 	limits := applyDefaultLimits(b.spec.Limits)
 	box, err := pool.CreateBootSandbox(limits)
 	if err != nil {
@@ -121,7 +132,7 @@ func (b *build) bootAndCheckpoint(ctx context.Context, pool *sandbox.Pool, path 
 		return classifyError(err)
 	}
 	defer upper.Close()
-	if err := box.Boot(ctx, b.spec.Command, buildEnvironment(b.spec.Environment, limits)); err != nil {
+	if err := box.Boot(ctx, command, buildEnvironment(b.spec.Environment, limits)); err != nil {
 		return attributeToApp(err)
 	}
 	if err = warmUpApp(running, box, &b.spec); err == nil {

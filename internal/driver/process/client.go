@@ -19,22 +19,10 @@ import (
 )
 
 const (
+	probeUserAgent       = "cirrus-probe"
 	maxProbeHeaderBytes  = 1 << 20
 	maxProbeContentBytes = 64 << 20
 )
-
-// probeHeader resembles the header of a routed request, and does not close the connection,
-// so that the app runs the code that a wake will need.
-var probeHeader = http.Header{
-	"Accept":            {"*/*"},
-	"Cirrus-Request-Id": {"00000000000000000000000000000000"},
-	"Forwarded":         {"for=127.0.0.1;host=localhost;proto=http"},
-	"User-Agent":        {"cirrus-probe"},
-	"Via":               {"1.1 cirrus"},
-	"X-Forwarded-For":   {"127.0.0.1"},
-	"X-Forwarded-Host":  {"localhost"},
-	"X-Forwarded-Proto": {"http"},
-}
 
 var errOnlyGRPC = errors.New("the app accepts only gRPC calls, but readiness_path, warmup and after_restore_path are plain HTTP requests; serve the path over HTTP, or unset the setting")
 
@@ -70,7 +58,8 @@ func (c appClient) sendRequest(ctx context.Context, method, path string) error {
 	if err != nil {
 		return err
 	}
-	request.Header = probeHeader
+	// Like a routed request it has no "Connection: close", so that the app runs the code that a wake needs.
+	request.Header.Set("User-Agent", probeUserAgent)
 	err = c.useConnection(ctx, func(connection *os.File) error {
 		if c.usesH2C {
 			return sendH2CRequest(connection, request)

@@ -144,7 +144,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{"/etc/resolv.conf": d.poolConfig.Proxy.FormatResolverFile()}
+	files := map[string][]byte{"/etc/resolv.conf": d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}

@@ -69,6 +69,7 @@ func warmUpApp(ctx context.Context, box *sandbox.Sandbox, spec *driver.BuildSpec
 	}
 	if !hasConfiguredRequest(spec) {
 		client.warmUpNodeServer(ctx)
+		runJavaAgent(ctx, box)
 	}
 	for _, path := range spec.WarmupPaths {
 		if err := client.sendRequest(ctx, http.MethodGet, path); err != nil {

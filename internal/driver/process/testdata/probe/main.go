@@ -86,6 +86,9 @@ func main() {
 			http.NotFound(w, r)
 			return
 		}
+		if address := os.Getenv("DEPENDENCY_ADDRESS"); address != "" {
+			operations["/dial"](address)
+		}
 		result, err := operation(r.FormValue("argument"))
 		fmt.Fprint(w, result)
 		if err != nil {
