@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/internal/gcpacer"
+	"cirrus.example/cirrus/internal/reactor"
 )
 
 const (
@@ -53,6 +54,7 @@ type Generator struct {
 // open requests and returns one record per operation.
 func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record {
 	gcpacer.Start(heapHeadroomPerCPU)
+	reactor.GrowDescriptorTable()
 	// Go's timers round up to a millisecond on an idle process, which would be counted as latency.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

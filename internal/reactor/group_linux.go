@@ -36,7 +36,7 @@ func NewGroup(loopCount int) (*Group, error) {
 	if loopCount <= 0 {
 		loopCount = usableCPUCount
 	}
-	growDescriptorTable()
+	GrowDescriptorTable()
 	group := &Group{}
 	group.activeCount.Store(1)
 	for index := range loopCount {

@@ -51,9 +51,9 @@ func takeSocketError(fd int) syscall.Errno {
 	return unix.ECONNRESET
 }
 
-// growDescriptorTable sizes the kernel's descriptor table once. Each doubling under
-// load would stall the loop that accepts or dials for an RCU grace period.
-func growDescriptorTable() {
+// GrowDescriptorTable sizes the kernel's descriptor table once. Each doubling under
+// load would stall every thread that accepts or dials for an RCU grace period.
+func GrowDescriptorTable() {
 	const maxTableSize = 1 << 16
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // cannot fail with these arguments
