@@ -7,7 +7,8 @@ import (
 
 // Config holds the escrow's parameters. None of them affects the safety of the cap.
 type Config struct {
-	// RecallTimeout is how long the home waits for a holder before it counts all of the holder's slots as used.
+	// RecallTimeout is how long the home waits for a holder before it takes it for silent.
+	// After three times as long, it counts all of the holder's slots as used.
 	RecallTimeout time.Duration
 	// A service spreads to a further host for each RequestRatePerHost requests per
 	// second, and for each InstancesPerHost fully used instances.

@@ -52,8 +52,13 @@ func (s *service) needsVerdict(now time.Duration) bool {
 	return needsVerdict
 }
 
+// hasFailed is false for a holder that may only have stalled. Requests then wait for its slots.
+func (l *link) hasFailed(now time.Duration) bool {
+	return l.host.State != Active || l.silentAt != 0 && now >= l.silentAt+2*l.shard.escrow.config.RecallTimeout
+}
+
 // finishRound returns false while an answer is still expected. A holder that
-// does not answer is assumed to use all of its slots.
+// has failed is assumed to use all of its slots.
 func (s *service) finishRound(now time.Duration) bool {
 	scaler := s.ledger.scaler
 	demand := s.minimumDemand
@@ -63,7 +68,9 @@ func (s *service) finishRound(now time.Duration) bool {
 		case account.probe == probeSent && account.isAcknowledged():
 			demand += account.report.MinimumDemand
 		case account.link.isSilent(now) || now >= scaler.roundDeadline:
-			demand += account.computeCharge(s.Record.Key)
+			if account.link.hasFailed(now) {
+				demand += account.computeCharge(s.Record.Key)
+			}
 		default:
 			return false
 		}

@@ -43,6 +43,12 @@ func TestLastReplicaServesWithoutHomeStandbyAndControllers(t *testing.T) {
 	s.store.hasPower = true
 }
 
+func TestStalledStandbyCausesNoRefusalBelowTheCap(t *testing.T) {
+	s := startScript(t, newSettings(16))
+	s.standby.pausedUntil = s.now + 1400*time.Millisecond
+	require.Len(t, s.openStreams(16), 16)
+}
+
 func TestNewHomeUsesOnlyProvablyFreeSlots(t *testing.T) {
 	s := startScript(t, newSettings(16))
 	s.cutPower(s.routers[2].machine, s.routers[2].crash, s.routers[2].start)

@@ -18,9 +18,9 @@ const (
 	// optimisticPeriod is how long after its last lease a host counts as alive,
 	// so that request bytes accompany the ACQUIRE and save a round trip. Such a
 	// request cannot fail over. See journal/041-admission-and-failover.md.
-	optimisticPeriod = 100 * time.Millisecond
+	optimisticPeriod = 50 * time.Millisecond
 	// overdueDelay ends that period early when such a request has had no lease for this long.
-	overdueDelay = 20 * time.Millisecond
+	overdueDelay = 10 * time.Millisecond
 	// probeTimeout is how long a request that has left one silent host stays on
 	// another that answers no ping, if a third one does.
 	probeTimeout = 100 * time.Millisecond
