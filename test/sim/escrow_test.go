@@ -92,7 +92,9 @@ func TestRestartedHolderIgnoresOldGrants(t *testing.T) {
 
 func TestOldHomeCannotGrantAfterTakeover(t *testing.T) {
 	s := startScript(t, newSettings(8))
-	s.cycleStandingGrant() // The old home's sequence numbers are now above the new home's.
+	for range 5 {
+		s.cycleStandingGrant() // The old home's sequence numbers must be above the new home's.
+	}
 	replay := s.recordMessages()
 	s.closeStreams(s.openStreams(3, s.replica))
 	s.home.feedStalledUntil = s.now + 20*time.Second
