@@ -25,30 +25,44 @@ const (
 
 	// Each loop feeds one loop of a peer, which may have more work per request.
 	// The peers' utilization also grows the set, and above this limit keeps its size.
-	holdPeerUtilization = 0.65
-	peerReportLifetime  = 3 * BalanceInterval
-	// imbalanceFactor is how far above its group's mean a loop must be for spreading to help.
+	holdPeerPercent    = 65
+	peerReportLifetime = 3 * BalanceInterval
+	// imbalanceFactor is how far above its group's least busy loop a loop must be for spreading to help.
 	imbalanceFactor = 1.5
 
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
 	connectionsPerLoop = 5000
+
+	// Open streams can saturate one active loop while the others have room. A loop that is above
+	// divertPercent, and divertMarginPercent above the least busy one, passes keys on to the others.
+	divertPercent       = 75
+	divertMarginPercent = 20
+	// A loop diverts a multiple of 1/keyShareCount of its keys. That rises by divertStep
+	// in each interval with an imbalance, and falls by one in each other.
+	keyShareCount = 128
+	divertStep    = 8
 )
 
 // loopLoad is written by its loop and read by the balancer.
 type loopLoad struct {
-	busyTime          atomic.Int64
-	iterationCount    atomic.Int64
-	connectionCount   atomic.Int64
-	peerPercent       atomic.Int64
-	peerReportTime    atomic.Int64
-	imbalancedPercent atomic.Int64 // written by the balancer
+	busyTime        atomic.Int64
+	iterationCount  atomic.Int64
+	connectionCount atomic.Int64
+	peerPercent     atomic.Int64
+	peerReportTime  atomic.Int64
+
+	// These are written by the balancer.
+	imbalancedPercent  atomic.Int64
+	divertedShareCount atomic.Int64
+	ownPercent         int
+	pathPercent        int // the higher of the loop's own utilization and its peers'
 }
 
 // loadSample is the load of all loops in one interval.
 type loadSample struct {
 	interval, busyTime              time.Duration
 	iterationCount, connectionCount int
-	peerPercentSum                  int
+	peerPercentSum, maxPeerPercent  int
 }
 
 // balancer computes the number of active loops.
@@ -67,7 +81,7 @@ func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
 		}
-	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization:
+	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && sample.maxPeerPercent < holdPeerPercent:
 		b.overloadedCount = 0
 		b.underloadedTime += sample.interval
 		activeCount -= int(b.underloadedTime / shrinkDelay)
@@ -91,22 +105,54 @@ func (l *Loop) recordIteration() {
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	g.sampleLoops(&sample, endTime)
+	activeCount := min(g.balancer.computeActiveCount(l.CountActiveLoops(), sample), len(g.loops))
+	g.activeCount.Store(int32(activeCount))
+	divertKeys(g.loops[:activeCount])
+}
+
+func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
+	minPercent := 100
 	for _, loop := range g.loops {
-		sample.busyTime += time.Duration(loop.load.busyTime.Load())
+		load := &loop.load
+		// An iteration counts when it ends. The excess of a long one fills the intervals in which none ends.
+		totalTime := time.Duration(load.busyTime.Swap(0))
+		busyTime := min(totalTime, sample.interval)
+		load.busyTime.Add(int64(min(totalTime-busyTime, peerReportLifetime)))
+		peerPercent := 0
+		if now-time.Duration(load.peerReportTime.Load()) < peerReportLifetime {
+			peerPercent = int(load.peerPercent.Load())
+		}
+		load.ownPercent = int(100 * busyTime / sample.interval)
+		load.pathPercent, minPercent = max(load.ownPercent, peerPercent), min(minPercent, load.ownPercent)
+
+		sample.busyTime += busyTime
+		sample.peerPercentSum += peerPercent
+		sample.maxPeerPercent = max(sample.maxPeerPercent, peerPercent)
+		sample.iterationCount += int(load.iterationCount.Swap(0))
+		sample.connectionCount += int(load.connectionCount.Load())
 	}
 	for _, loop := range g.loops {
-		busyTime := loop.load.busyTime.Swap(0)
-		if float64(busyTime)*float64(len(g.loops)) < imbalanceFactor*float64(sample.busyTime) {
-			busyTime = 0
+		percent := loop.load.ownPercent
+		if float64(percent) < imbalanceFactor*float64(minPercent) {
+			percent = 0
 		}
-		loop.load.imbalancedPercent.Store(min(100*busyTime/int64(sample.interval), 100))
-		if endTime-time.Duration(loop.load.peerReportTime.Load()) < peerReportLifetime {
-			sample.peerPercentSum += int(loop.load.peerPercent.Load())
-		}
-		sample.iterationCount += int(loop.load.iterationCount.Swap(0))
-		sample.connectionCount += int(loop.load.connectionCount.Load())
+		loop.load.imbalancedPercent.Store(int64(percent))
 	}
-	g.activeCount.Store(int32(min(g.balancer.computeActiveCount(l.CountActiveLoops(), sample), len(g.loops))))
+}
+
+func divertKeys(activeLoops []*Loop) {
+	minPercent := 100
+	for _, loop := range activeLoops {
+		minPercent = min(minPercent, loop.load.pathPercent)
+	}
+	for _, loop := range activeLoops {
+		step := int64(-1)
+		if loop.load.pathPercent > max(divertPercent, minPercent+divertMarginPercent) {
+			step = divertStep
+		}
+		loop.load.divertedShareCount.Store(min(max(loop.load.divertedShareCount.Load()+step, 0), keyShareCount))
+	}
 }
 
 // GetImbalancedUtilization returns the loop's recent utilization in percent, or
@@ -128,11 +174,16 @@ func (l *Loop) CountActiveLoops() int { return int(l.group.activeCount.Load()) }
 // SelectActiveLoop maps key to an active loop of l's group, by jump consistent
 // hashing: when the active set changes, as few keys as possible change their
 // loop. It is safe for concurrent use.
-func (l *Loop) SelectActiveLoop(key uint64) *Loop {
-	index := 0
-	for next, activeCount := 0, l.CountActiveLoops(); next < activeCount; {
-		index, key = next, key*2862933555777941757+1
-		next = int(uint64(index+1) << 31 / (key>>33 + 1))
+func (l *Loop) SelectActiveLoop(key uint64) (selected *Loop) {
+	const maxAttemptCount = 8
+	for range maxAttemptCount {
+		for next, activeCount, state := 0, l.CountActiveLoops(), key; next < activeCount; {
+			selected, state = l.group.loops[next], state*2862933555777941757+1
+			next = int(uint64(next+1) << 31 / (state>>33 + 1))
+		}
+		if key = key*6364136223846793005 + 1; int64(key>>32%keyShareCount) >= selected.load.divertedShareCount.Load() {
+			break
+		}
 	}
-	return l.group.loops[index]
+	return selected
 }

@@ -29,7 +29,7 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 		activeCount := 4
 		for range 100 {
 			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(BalanceInterval))
-			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, test.peerPercent * activeCount}))
+			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, test.peerPercent * activeCount, test.peerPercent}))
 		}
 		require.Equal(t, test.expected, activeCount, name)
 	}
@@ -48,6 +48,44 @@ func TestActivatingALoopMovesOnlyItsShareOfKeys(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 2500, movedCount, 200)
+}
+
+func TestLoopWithASaturatedPeerTakesNoKeysUntilThatRecovers(t *testing.T) {
+	group, random := &Group{}, rand.New(rand.NewPCG(1, 2))
+	group.loops = []*Loop{{group: group}, {group: group, index: 1}}
+	group.activeCount.Store(2)
+	first := group.loops[0]
+	countKeysAfterReports := func(peerPercent int) (keyCount int) {
+		for range keyShareCount {
+			first.now += BalanceInterval
+			first.ReportPeerUtilization(peerPercent)
+			sample := loadSample{interval: BalanceInterval}
+			group.sampleLoops(&sample, first.now)
+			require.Equal(t, 2, group.balancer.computeActiveCount(2, sample))
+			divertKeys(group.loops)
+		}
+		for range 10_000 {
+			if first.SelectActiveLoop(random.Uint64()) == first {
+				keyCount++
+			}
+		}
+		return keyCount
+	}
+	require.Less(t, countKeysAfterReports(100), 100)
+	require.InDelta(t, 5000, countKeysAfterReports(70), 300)
+}
+
+func TestBusyLoopReportsWhileAnyLoopHasRoom(t *testing.T) {
+	group := &Group{loops: []*Loop{{}, {}, {}, {}}}
+	for busyCount, expectedPercent := range map[int]int{3: 100, 4: 0} {
+		for _, loop := range group.loops[:busyCount] {
+			loop.load.busyTime.Store(int64(2 * BalanceInterval)) // one long iteration
+		}
+		for range 2 {
+			group.sampleLoops(&loadSample{interval: BalanceInterval}, 0)
+			require.Equal(t, expectedPercent, group.loops[0].GetImbalancedUtilization())
+		}
+	}
 }
 
 func TestBusyLoopsLeaveTheRuntimeItsTimersSocketsAndCollector(t *testing.T) {
