@@ -25,8 +25,8 @@ const (
 
 	// Each loop feeds one loop of a peer, which may have more work per request.
 	// The peers' utilization also grows the set, and above this limit keeps its size.
-	holdPeerPercent    = 65
-	peerReportLifetime = 3 * BalanceInterval
+	holdPeerUtilization = 0.65
+	peerReportLifetime  = 3 * BalanceInterval
 	// imbalanceFactor is how far above its group's least busy loop a loop must be for spreading to help.
 	imbalanceFactor = 1.5
 
@@ -81,7 +81,8 @@ func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
 		}
-	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && sample.maxPeerPercent < holdPeerPercent:
+	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization &&
+		sample.maxPeerPercent < 100*growUtilization:
 		b.overloadedCount = 0
 		b.underloadedTime += sample.interval
 		activeCount -= int(b.underloadedTime / shrinkDelay)

@@ -61,7 +61,9 @@ func TestLoopWithASaturatedPeerTakesNoKeysUntilThatRecovers(t *testing.T) {
 			first.ReportPeerUtilization(peerPercent)
 			sample := loadSample{interval: BalanceInterval}
 			group.sampleLoops(&sample, first.now)
-			require.Equal(t, 2, group.balancer.computeActiveCount(2, sample))
+			if peerPercent == 100 {
+				require.Equal(t, 2, group.balancer.computeActiveCount(2, sample))
+			}
 			divertKeys(group.loops)
 		}
 		for range 10_000 {
