@@ -52,16 +52,18 @@ func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 		s.isMonitoringLoad = true
 		s.goroutines.Go(s.monitorLoad)
 	}
-	s.goroutines.Go(func() { s.runInstance(ctx, started) })
+	s.goroutines.Add(1)
+	s.deferWakeUpLocked(func() { go s.runInstance(ctx, started) })
 }
 
 func (s *Shell) stopInstanceLocked(action gate.InstanceAction) {
 	if stopped := s.instances[action.Instance]; stopped != nil {
-		stopped.stop()
+		s.deferWakeUpLocked(stopped.stop)
 	}
 }
 
 func (s *Shell) runInstance(ctx context.Context, i *instance) {
+	defer s.goroutines.Done()
 	defer i.stop()
 	startTime := s.config.ReadClock()
 	i.name = s.formatInstanceName(i.id)

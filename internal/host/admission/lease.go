@@ -62,7 +62,8 @@ func (l *lease) Release(outcome forwarder.Outcome) {
 func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
 	if waiter := s.waiters[decision.Lease]; waiter != nil {
 		delete(s.waiters, decision.Lease)
-		waiter.Deliver(s.convertDecisionLocked(decision))
+		result := s.convertDecisionLocked(decision)
+		s.deferWakeUpLocked(func() { waiter.Deliver(result) })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,11 +58,14 @@ type Shell struct {
 	overlapSlots   *semaphore.Weighted
 	goroutines     sync.WaitGroup
 
+	timerMutex sync.Mutex
+	timer      *time.Timer
+	nextTick   atomic.Int64 // when timer is due; zero after it has fired. Written under mutex.
+
 	mutex     sync.Mutex
 	core      *hostcore.Core
 	output    hostcore.Output
-	timer     *time.Timer
-	nextTick  time.Duration // when timer fires; zero after it has fired
+	wakeUps   []func()
 	waiters   map[gate.LeaseID]forwarder.Waiter
 	instances map[gate.InstanceID]*instance
 	// routerIndexes numbers the routers, so that a lease can name its owner in the core.
@@ -97,8 +101,8 @@ func (s *Shell) Close() {
 	s.mutex.Lock()
 	s.cancel()
 	s.core.SetAdmissionDeadline(0)
-	s.timer.Stop()
 	s.mutex.Unlock()
+	s.resetTimer()
 	s.goroutines.Wait()
 }
 
@@ -127,12 +131,31 @@ func (s *Shell) unlockCore(now time.Duration) {
 	if s.core.HasOutput() {
 		s.executeOutputLocked(now)
 	}
+	wakeUps := s.wakeUps
+	s.wakeUps = nil
 	s.mutex.Unlock()
+	for _, wakeUp := range wakeUps {
+		wakeUp()
+	}
+}
+
+// deferWakeUpLocked runs wakeUp after the mutex is released. The kernel often runs
+// a woken thread in place of its waker, and every event loop would then wait for the mutex.
+func (s *Shell) deferWakeUpLocked(wakeUp func()) { s.wakeUps = append(s.wakeUps, wakeUp) }
+
+func (s *Shell) resetTimer() {
+	s.timerMutex.Lock()
+	defer s.timerMutex.Unlock()
+	if s.ctx.Err() != nil {
+		s.timer.Stop()
+	} else {
+		s.timer.Reset(time.Duration(s.nextTick.Load()) - s.config.ReadClock())
+	}
 }
 
 func (s *Shell) runTick() {
 	s.CallCore(func(core *hostcore.Core, now time.Duration) {
-		s.nextTick = 0
+		s.nextTick.Store(0)
 		core.Tick(now)
 	})
 }
@@ -157,8 +180,7 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 	for _, update := range s.output.HolderUpdates {
 		s.config.UpdateHolders(update)
 	}
-	if s.output.NextTick != s.nextTick {
-		s.nextTick = s.output.NextTick
-		s.timer.Reset(s.nextTick - now)
+	if nextTick := int64(s.output.NextTick); s.nextTick.Swap(nextTick) != nextTick {
+		s.deferWakeUpLocked(s.resetTimer)
 	}
 }
