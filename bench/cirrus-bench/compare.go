@@ -81,7 +81,8 @@ func (c *comparison) measureTarget(ctx context.Context, result *runResult, round
 	case "exec":
 		return c.measureColdExec(ctx, result)
 	case "cirrus":
-		system, err = c.startCirrus(ctx)
+		generator.Deployer = &load.Deployer{}
+		system, err = c.startDeployedCirrus(ctx, generator.Deployer)
 	default:
 		system, err = target.Peer{
 			Name: result.targetName, WorkerCount: c.peerWorkerCount, UsesClientTLS: c.usesClientTLS,
@@ -95,12 +96,6 @@ func (c *comparison) measureTarget(ctx context.Context, result *runResult, round
 	if generator.Routers = system.Routers; c.usesClientTLS {
 		generator.Routers, generator.TLS = system.TLSRouters, target.NewClientTLS()
 	}
-	if system.API != nil {
-		generator.Deployer = &load.Deployer{API: system.API}
-		if err := deployWorkload(ctx, generator.Deployer, c.workload, filepath.Dir(c.getTestApp())); err != nil {
-			return err
-		}
-	}
 	records, err := c.runLoad(ctx, generator, system, result)
 	if err != nil || c.outputDirectory == "" {
 		return err
@@ -109,6 +104,25 @@ func (c *comparison) measureTarget(ctx context.Context, result *runResult, round
 		return err
 	}
 	return history.WriteFile(filepath.Join(c.outputDirectory, fmt.Sprintf("%s-%d.jsonl.zst", result.targetName, round)), records)
+}
+
+// startDeployedCirrus returns a cluster with the workload's services, and connects deployer to it.
+func (c *comparison) startDeployedCirrus(ctx context.Context, deployer *load.Deployer) (*target.Target, error) {
+	system, err := c.startCirrus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	deployer.API = system.API
+	if err := deployWorkload(ctx, deployer, c.workload, filepath.Dir(c.getTestApp())); err != nil {
+		system.Stop()
+		return nil, err
+	}
+	if !hasOnlyIdleStreams(c.workload) {
+		return system, nil
+	}
+	// A deploy leaves the host more free heap than all the streams need, so they would seem to cost nothing.
+	system.Stop()
+	return target.StartCirrus(ctx, c.cirrusExecutable, c.getClusterDirectory(), c.devArguments)
 }
 
 func (c *comparison) measureColdExec(ctx context.Context, result *runResult) error {
