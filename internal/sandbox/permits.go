@@ -34,6 +34,20 @@ func getDefaultPermitCount() int { return max(2, runtime.NumCPU()/2) }
 // timeout. release may be called repeatedly.
 func (p *permits) acquire() (release func()) {
 	_ = p.semaphore.Acquire(context.Background(), 1) // fails only if its context ends
+	return p.startExpiry()
+}
+
+// tryAcquireSpare returns nil unless more than half of the permits are free.
+func (p *permits) tryAcquireSpare() (release func()) {
+	half := int64(p.count / 2)
+	if !p.semaphore.TryAcquire(half + 1) {
+		return nil
+	}
+	p.semaphore.Release(half)
+	return p.startExpiry()
+}
+
+func (p *permits) startExpiry() (release func()) {
 	releaseOnce := sync.OnceFunc(func() { p.semaphore.Release(1) })
 	expiry := time.AfterFunc(p.timeout, releaseOnce)
 	return func() {

@@ -59,7 +59,8 @@ type Pool struct {
 	mutex         sync.Mutex
 	idle          []idleSandbox // oldest first; empty if there are waiters
 	waiters       []chan acquisition
-	creatingCount int
+	creatingCount int // slots being created for waiters
+	refillerCount int
 	drainedSlots  []*slot // waiting for a recycler
 	recyclerCount int
 	pressureTime  time.Time // when descriptors were last scarce

@@ -101,10 +101,11 @@ func TestSurplusOfSteadyTrafficIsKept(t *testing.T) {
 
 func TestReserveYieldsToDescriptorPressure(t *testing.T) {
 	config := buildConfig(t)
-	config.DescriptorLimit, config.SurplusTimeout = 0, time.Hour
+	config.SurplusTimeout = time.Hour
 	pool, err := NewPool(config)
 	require.NoError(t, err)
 	defer pool.Close()
+	pool.scarceDescriptor = 0
 	sandbox := acquireSandbox(t, pool)
 	defer sandbox.Discard()
 	pool.SetReserve(5)
@@ -113,6 +114,23 @@ func TestReserveYieldsToDescriptorPressure(t *testing.T) {
 		socket, err := sandbox.openSocket(unix.AF_INET)
 		return err == nil && unix.Close(socket) == nil && pool.CountIdle() == 0
 	}, time.Minute, time.Millisecond)
+}
+
+func TestReserveDoesNotGrowNearDescriptorLimit(t *testing.T) {
+	config := buildConfig(t)
+	config.DescriptorLimit = 150
+	pool, err := NewPool(config)
+	require.NoError(t, err)
+	defer pool.Close()
+	pool.SetReserve(100)
+	require.Eventually(t, func() bool {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		return pool.refillerCount == 0
+	}, time.Minute, time.Millisecond)
+	require.Greater(t, pool.CountIdle(), 1)
+	const descriptorsPerSandbox = 5
+	require.Less(t, descriptorsPerSandbox*pool.CountIdle(), config.DescriptorLimit)
 }
 
 func TestCancelledAcquireLosesNoSandbox(t *testing.T) {

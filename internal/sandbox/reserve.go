@@ -4,13 +4,21 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// maxConcurrentCreations bounds the slots being created for waiters. Kernel
-// locks serialize much of that work, so more would only add threads.
-const maxConcurrentCreations = 32
+// refillDelay lets the wakes that took from the reserve finish before it is
+// refilled. A new slot costs several times the CPU time of a wake.
+const refillDelay = 50 * time.Millisecond
+
+// maxRefillers bounds the parallel refills. Kernel locks serialize much of their work.
+const maxRefillers = 4
+
+var errNoRoomForReserve = errors.New("descriptors, pids or memory are too scarce for an idle sandbox")
 
 // SetReserve sets how many idle sandboxes the pool keeps without demand.
 func (p *Pool) SetReserve(count int) {
@@ -77,43 +85,93 @@ func (p *Pool) putSandboxLocked(sandbox *Sandbox) {
 	}
 }
 
-// growLocked creates slots for waiters in parallel. It refills the reserve one
-// slot at a time, which leaves the CPUs to the burst that emptied it.
+// growLocked creates slots for the waiters that no recycled slot will serve, and for the reserve.
 func (p *Pool) growLocked() {
-	recyclingCount := len(p.drainedSlots) + p.recyclerCount
-	expectedCount := min(len(p.waiters)-recyclingCount, maxConcurrentCreations)
-	isForReserve := expectedCount <= 0
-	if isForReserve && len(p.idle)+recyclingCount-len(p.waiters) < p.reserveCount && time.Since(p.pressureTime) > p.config.SurplusTimeout {
-		expectedCount = 1
+	if p.context.Err() != nil {
+		return
 	}
-	for p.creatingCount < expectedCount && p.context.Err() == nil {
+	for p.creatingCount < min(len(p.waiters)-len(p.drainedSlots)-p.recyclerCount, p.permits.count) {
 		p.creatingCount++
 		p.slots.Add(1)
-		go p.addSlot(isForReserve)
+		go p.createForWaiter()
+	}
+	for p.refillerCount < min(p.countMissingLocked(), p.permits.count/2, maxRefillers) {
+		p.refillerCount++
+		go p.refillReserve()
 	}
 }
 
-func (p *Pool) addSlot(isForReserve bool) {
-	var result acquisition
-	if !isForReserve || p.config.CanGrowReserve() {
-		releasePermit := p.permits.acquire()
-		result.sandbox, result.err = p.createSandbox(useForRestore)
-		releasePermit()
-	} else {
-		p.slots.Done()
+// countMissingLocked returns how many slots the reserve lacks.
+func (p *Pool) countMissingLocked() int {
+	if p.context.Err() != nil || time.Since(p.pressureTime) < p.config.SurplusTimeout {
+		return 0
 	}
+	return p.reserveCount - max(0, len(p.idle)+len(p.drainedSlots)+p.recyclerCount+p.creatingCount-len(p.waiters))
+}
+
+func (p *Pool) createForWaiter() {
+	releasePermit := p.permits.acquire()
+	sandbox, err := p.createSandbox(useForRestore)
+	releasePermit()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.creatingCount--
-	if result.sandbox != nil {
-		p.putSandboxLocked(result.sandbox)
-	} else if result.err != nil {
-		p.serveWaiterLocked(result)
+	if err == nil {
+		p.putSandboxLocked(sandbox)
+	} else {
+		p.serveWaiterLocked(acquisition{err: err})
 	}
-	// After a failure, the reserve waits for the next Acquire or SetReserve.
-	if result.sandbox != nil || len(p.waiters) > 0 {
-		p.growLocked()
+	p.growLocked()
+}
+
+// refillReserve creates slots while few wakes are in progress. After a failure,
+// the reserve waits for the next Acquire or SetReserve.
+func (p *Pool) refillReserve() {
+	time.Sleep(refillDelay)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for err := error(nil); err == nil && p.countMissingLocked() >= p.refillerCount; {
+		p.slots.Add(1)
+		p.mutex.Unlock()
+		var sandbox *Sandbox
+		sandbox, err = p.createForReserve()
+		p.mutex.Lock()
+		if sandbox != nil {
+			p.putSandboxLocked(sandbox)
+		}
 	}
+	p.refillerCount--
+}
+
+// createForReserve is createSandbox, but only sleeps and returns nil if the host is busy.
+func (p *Pool) createForReserve() (*Sandbox, error) {
+	releasePermit := p.permits.tryAcquireSpare()
+	if releasePermit == nil {
+		p.slots.Done()
+		time.Sleep(refillDelay)
+		return nil, nil
+	}
+	defer releasePermit()
+	if !p.hasSpareDescriptors() || !p.config.CanGrowReserve() {
+		p.slots.Done()
+		return nil, errNoRoomForReserve
+	}
+	return p.createSandbox(useForRestore)
+}
+
+// hasSpareDescriptors stops the reserve's growth before descriptors become scarce.
+func (p *Pool) hasSpareDescriptors() bool {
+	const probeCount = 32 // more than the low numbers that temporary descriptors keep free
+	var probes []int
+	defer func() { closeDescriptors(probes) }()
+	for range probeCount {
+		probe, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return false
+		}
+		probes = append(probes, probe)
+	}
+	return slices.Max(probes) < p.config.DescriptorLimit*8/10
 }
 
 // recycleSlot puts a new sandbox in the slot of one that has exited.
