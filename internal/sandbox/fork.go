@@ -16,17 +16,16 @@ type sandboxUse int
 const (
 	useForRestore sandboxUse = iota
 	useForBoot
+	useCount
 )
 
 // forkSandbox creates the init process of a new sandbox in s, in one round trip.
 func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandbox, error) {
-	program := p.recycleProgram
+	program := p.firstPrograms[use]
 	if s.isUsed {
-		s.oomKillCount = s.countOOMKills()
-	} else {
-		program = buildForkProgram(use, func(program *stub.Program) { addSysctls(program, p.config.IsPrivileged) })
-		s.isUsed = true // after a failure the slot is destroyed
+		program, s.oomKillCount = p.recycleProgram, s.countOOMKills()
 	}
+	s.isUsed = true // after a failure the slot is destroyed
 	channel, err := s.keeper.Fork(program)
 	if err != nil {
 		return nil, err
@@ -36,6 +35,14 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		return nil, explainFirstReply(err)
 	}
 	return &Sandbox{pool: p, slot: s, channel: channel, target: restore.NewTarget(channel), process: noProcess, releasePermit: func() {}}, nil
+}
+
+// buildForkPrograms builds the programs once, since every channel retains its last one.
+func (p *Pool) buildForkPrograms() {
+	p.recycleProgram = buildForkProgram(useForRestore, nil)
+	for use := range p.firstPrograms {
+		p.firstPrograms[use] = buildForkProgram(sandboxUse(use), func(program *stub.Program) { addSysctls(program, p.config.IsPrivileged) })
+	}
 }
 
 // buildForkProgram returns the program of a keeper and its next sandbox.

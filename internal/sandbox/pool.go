@@ -47,7 +47,8 @@ type Pool struct {
 	config         Config
 	supervisor     *supervisor
 	access         namespaceAccess
-	recycleProgram *stub.Program
+	firstPrograms  [useCount]*stub.Program // create a slot's first sandbox
+	recycleProgram *stub.Program           // creates each later one
 	permits        *permits
 	// The kernel allocates the lowest free descriptor, so one above
 	// scarceDescriptor shows that the host is near its limit.
@@ -86,7 +87,7 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, addRemedy(err)
 	}
 	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
-	p.recycleProgram = buildForkProgram(useForRestore, nil)
+	p.buildForkPrograms()
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {

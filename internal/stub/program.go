@@ -38,7 +38,10 @@ type dataField struct {
 }
 
 // NewProgram returns an empty program.
-func NewProgram() *Program { return &Program{} }
+func NewProgram() *Program {
+	const typicalLength = 16
+	return &Program{instructions: make([]instruction, 0, typicalLength)}
+}
 
 // Clone returns an independent copy of p, in which p's Values remain valid.
 func (p *Program) Clone() *Program {
