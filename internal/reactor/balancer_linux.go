@@ -18,20 +18,20 @@ const (
 	growIterationTime = 120 * time.Microsecond
 	growIntervalCount = 2
 
-	// It shrinks after shrinkDelay below either limit.
-	shrinkUtilization   = 0.4
+	// It shrinks when the mean over shrinkDelay is below either limit.
+	shrinkUtilization   = 0.55
 	shrinkIterationTime = 50 * time.Microsecond
 	shrinkDelay         = 250 * time.Millisecond
 
 	// Each loop feeds one loop of a peer, which may have more work per request.
 	// The peers' utilization also grows the set, and above this limit keeps its size.
-	holdPeerUtilization = 0.65
+	holdPeerUtilization = 0.6
 	peerReportLifetime  = 3 * BalanceInterval
 	// imbalanceFactor is how far above its group's least busy loop a loop must be for spreading to help.
 	imbalanceFactor = 1.5
 
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
-	connectionsPerLoop = 5000
+	connectionsPerLoop = 3000
 
 	// Open streams can saturate one active loop while the others have room. A loop that is above
 	// divertPercent, and divertMarginPercent above the least busy one, passes keys on to the others.
@@ -62,35 +62,52 @@ type loopLoad struct {
 type loadSample struct {
 	interval, busyTime              time.Duration
 	iterationCount, connectionCount int
-	peerPercentSum, maxPeerPercent  int
+	peerBusyTime, maxPeerBusyTime   time.Duration
 }
 
 // balancer computes the number of active loops.
 type balancer struct {
-	overloadedCount int           // consecutive intervals
-	underloadedTime time.Duration // since the last change or the last interval with enough load
+	overloadedCount int        // consecutive intervals
+	window          loadSample // the sum of the intervals since the last overload or decision to shrink
 }
 
 func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
-	utilization := float64(sample.busyTime) / float64(sample.interval) / float64(activeCount)
-	iterationTime := sample.busyTime / time.Duration(max(sample.iterationCount, 1))
-	peerUtilization := float64(sample.peerPercentSum) / 100 / float64(activeCount)
-	switch {
-	case utilization > growUtilization && iterationTime > growIterationTime, peerUtilization > growUtilization:
-		b.underloadedTime = 0
+	utilization, peerUtilization, iterationTime := sample.computeMeans(activeCount)
+	if utilization > growUtilization && iterationTime > growIterationTime || peerUtilization > growUtilization {
+		b.window = loadSample{}
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
 		}
-	case (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization &&
-		sample.maxPeerPercent < 100*growUtilization:
+	} else {
 		b.overloadedCount = 0
-		b.underloadedTime += sample.interval
-		activeCount -= int(b.underloadedTime / shrinkDelay)
-		b.underloadedTime %= shrinkDelay
-	default:
-		*b = balancer{}
+		b.window.addSample(sample)
+	}
+	if b.window.interval >= shrinkDelay {
+		if b.window.isUnderloaded(activeCount) {
+			activeCount -= int(b.window.interval / shrinkDelay)
+		}
+		b.window = loadSample{}
 	}
 	return max(activeCount, 1+sample.connectionCount/connectionsPerLoop)
+}
+
+func (s *loadSample) addSample(other loadSample) {
+	s.interval += other.interval
+	s.busyTime += other.busyTime
+	s.peerBusyTime += other.peerBusyTime
+	s.maxPeerBusyTime += other.maxPeerBusyTime
+	s.iterationCount += other.iterationCount
+}
+
+func (s *loadSample) computeMeans(activeCount int) (utilization, peerUtilization float64, iterationTime time.Duration) {
+	capacity := float64(s.interval) * float64(activeCount)
+	return float64(s.busyTime) / capacity, float64(s.peerBusyTime) / capacity, s.busyTime / time.Duration(max(s.iterationCount, 1))
+}
+
+func (s *loadSample) isUnderloaded(activeCount int) bool {
+	utilization, peerUtilization, iterationTime := s.computeMeans(activeCount)
+	hasSaturatedPeer := float64(s.maxPeerBusyTime) > growUtilization*float64(s.interval)
+	return (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization && !hasSaturatedPeer
 }
 
 // recordIteration runs at the end of each iteration. Whichever loop first passes
@@ -128,8 +145,9 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 		load.pathPercent, minPercent = max(load.ownPercent, peerPercent), min(minPercent, load.ownPercent)
 
 		sample.busyTime += busyTime
-		sample.peerPercentSum += peerPercent
-		sample.maxPeerPercent = max(sample.maxPeerPercent, peerPercent)
+		peerBusyTime := sample.interval * time.Duration(peerPercent) / 100
+		sample.peerBusyTime += peerBusyTime
+		sample.maxPeerBusyTime = max(sample.maxPeerBusyTime, peerBusyTime)
 		sample.iterationCount += int(load.iterationCount.Swap(0))
 		sample.connectionCount += int(load.connectionCount.Load())
 	}

@@ -29,10 +29,21 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 		activeCount := 4
 		for range 100 {
 			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(BalanceInterval))
-			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, test.peerPercent * activeCount, test.peerPercent}))
+			peerBusyTime := BalanceInterval * time.Duration(test.peerPercent) / 100
+			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, peerBusyTime * time.Duration(activeCount), peerBusyTime}))
 		}
 		require.Equal(t, test.expected, activeCount, name)
 	}
+}
+
+func TestBriefPeaksDoNotKeepALoopActive(t *testing.T) {
+	var b balancer
+	activeCount := 2
+	for index := range 20 {
+		busyTime := 2 * BalanceInterval * []time.Duration{30, 30, 80}[index%3] / 100
+		activeCount = b.computeActiveCount(activeCount, loadSample{interval: BalanceInterval, busyTime: busyTime, iterationCount: 100})
+	}
+	require.Equal(t, 1, activeCount)
 }
 
 func TestActivatingALoopMovesOnlyItsShareOfKeys(t *testing.T) {
