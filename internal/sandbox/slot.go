@@ -143,6 +143,8 @@ func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
 		program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
 	}
 	program.Call("create a cgroup namespace", unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP)
+	// The app keeps its CPU share, but does not preempt the event loop that wakes it (journal 160).
+	program.Try("select SCHED_BATCH", unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_BATCH, program.Words(0))
 	if err := errors.Join(addResourceLimits(program), addPrivilegeRestrictions(program)); err != nil {
 		return err
 	}
