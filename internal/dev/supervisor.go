@@ -1,6 +1,7 @@
 package dev
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/node"
 	"cirrus.example/cirrus/internal/pki"
 )
 
@@ -35,6 +37,8 @@ const (
 type supervisor struct {
 	config Config
 	layout *Layout
+	// logOffsets has the size of each log file before this run.
+	logOffsets map[string]int
 
 	mutex   sync.Mutex
 	cluster *clusterfile.Cluster
@@ -55,21 +59,21 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		group.Go(func() error { return serveAPIProxy(groupContext, listener, description.ListNodes(pki.RoleController)) })
 	}
-	hostLog, hostLogOffset := description.ListNodes(pki.RoleHost)[0].LogFile, 0
-	if info, err := os.Stat(hostLog); err == nil {
-		hostLogOffset = int(info.Size())
-	}
+	s.logOffsets = map[string]int{}
 	for index, node := range description.Nodes {
+		if info, err := os.Stat(node.LogFile); err == nil {
+			s.logOffsets[node.LogFile] = int(info.Size())
+		}
 		group.Go(func() error { return s.superviseNode(groupContext, executable, index, node) })
 	}
 	group.Go(func() error {
-		if err := WaitUntilReady(groupContext, description.Nodes); err != nil {
+		if err := waitUntilReady(groupContext, description.Nodes, s.warnIfRemoved); err != nil {
 			return err
 		}
 		if err := s.updateCluster(func() { s.isReady = true }); err != nil {
 			return err
 		}
-		s.printIsolationGaps(hostLog, hostLogOffset)
+		s.printIsolationGaps(description.ListNodes(pki.RoleHost)[0])
 		return s.config.OnReady(groupContext, description)
 	})
 	if err := group.Wait(); ctx.Err() == nil {
@@ -80,10 +84,24 @@ func (s *supervisor) run(ctx context.Context) error {
 
 var isolationGapPattern = regexp.MustCompile(`msg=("cannot enforce (?:[^"\\]|\\.)*")`)
 
-// printIsolationGaps repeats the warnings that a host has logged after offset.
-func (s *supervisor) printIsolationGaps(hostLog string, offset int) {
-	data, _ := os.ReadFile(hostLog)
-	for _, match := range isolationGapPattern.FindAllSubmatch(data[min(offset, len(data)):], -1) {
+// readCurrentLog returns what a node has logged in this run.
+func (s *supervisor) readCurrentLog(logFile string) []byte {
+	data, _ := os.ReadFile(logFile)
+	return data[min(s.logOffsets[logFile], len(data)):]
+}
+
+// warnIfRemoved reports whether member will never be ready, because of an earlier cirrus node remove.
+func (s *supervisor) warnIfRemoved(member clusterfile.Node) bool {
+	isRemoved := bytes.Contains(s.readCurrentLog(member.LogFile), []byte(node.ErrRemoved.Error()))
+	if isRemoved {
+		fmt.Fprintf(s.config.Output, "warning: %s was removed from the cluster; to add it again, delete %s and restart\n", member.Name, member.DataDir)
+	}
+	return isRemoved
+}
+
+// printIsolationGaps repeats the warnings that host has logged.
+func (s *supervisor) printIsolationGaps(host clusterfile.Node) {
+	for _, match := range isolationGapPattern.FindAllSubmatch(s.readCurrentLog(host.LogFile), -1) {
 		gap, _ := strconv.Unquote(string(match[1]))
 		fmt.Fprintln(s.config.Output, "warning:", gap)
 	}
@@ -160,11 +178,15 @@ func RunProcess(ctx context.Context, executable string, arguments []string, logF
 
 // WaitUntilReady polls the readiness endpoint of each node until it reports ready.
 func WaitUntilReady(ctx context.Context, nodes []clusterfile.Node) error {
+	return waitUntilReady(ctx, nodes, func(clusterfile.Node) bool { return false })
+}
+
+func waitUntilReady(ctx context.Context, nodes []clusterfile.Node, shouldSkip func(clusterfile.Node) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	for _, node := range nodes {
-		for err := checkReadiness(ctx, client, node); err != nil; err = checkReadiness(ctx, client, node) {
+		for err := checkReadiness(ctx, client, node); err != nil && !shouldSkip(node); err = checkReadiness(ctx, client, node) {
 			select {
 			case <-time.After(readinessInterval):
 			case <-ctx.Done():

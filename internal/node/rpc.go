@@ -24,6 +24,9 @@ const (
 	maxConcurrentCalls = 2000
 )
 
+// ErrRemoved is why the controllers refuse a node that an operator has removed.
+var ErrRemoved = errors.New("the node was removed from the cluster; join again with an empty data directory")
+
 type callerKey struct{}
 
 // GetCaller returns the authenticated node that made the call with context ctx.

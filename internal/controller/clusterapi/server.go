@@ -63,7 +63,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 func (s *Server) rejectRemovedNodes(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if s.Store.Nodes.Get(node.GetCaller(r.Context()).Name).GetState() == clusterv1.NodeState_NODE_STATE_REMOVED {
-			http.Error(w, "this node was removed from the cluster", http.StatusForbidden)
+			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, node.ErrRemoved))
 			return
 		}
 		handler.ServeHTTP(w, r)

@@ -119,7 +119,7 @@ func (s *Server) describeOutageWithout(name string) string {
 			return ""
 		}
 	}
-	return fmt.Sprintf("no %s other than %q is in service, and no service can answer without one", formatRole(role), name)
+	return fmt.Sprintf("no %s other than %q is in service, so no service can answer without it", formatRole(role), name)
 }
 
 // Join issues the credentials of a new node, or of one that replaces a node that is not running.

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/node"
 )
 
 // callController calls the selected controller. It selects the next one for
@@ -100,7 +101,7 @@ func (a *Agent) logRenewalLocked(verdict membership.Verdict, err error) {
 	case verdict == membership.NameInUse:
 		problem = "another data directory is registered under this name; waiting until its process is known to be gone"
 	case verdict == membership.NodeRemoved:
-		problem = "the node was removed from the cluster; join again with an empty data directory"
+		problem = node.ErrRemoved.Error()
 	}
 	if problem == a.lastProblem {
 		return
