@@ -26,3 +26,9 @@ A missing snapshot is downloaded before it is rebuilt: a download needs no contr
 - A snapshot can verify and still fail to restore, when a system library that it maps has been upgraded. The driver reports that after `Restore` has returned, and the first version only deleted the file on a synchronous error. Deleting alone would have looped too, by downloading the same file from a peer. Such a snapshot is now rebuilt. Found by reading the driver. Checked by replacing an executable under `/usr` in a private mount namespace: the four wakes that met the change were answered after a rebuild, in 125 to 155 ms.
 - The collector runs only after a change, so that dormant services cost no CPU. A file that an instance was using during that pass stayed until the hourly pass. Found by `TestFilesOfADeletedServiceAreCollectedAfterItsLastStream`.
 - A full disk was reported as a transient error, so the client retried and the test of the failing deploy took 147 s. With `resource_exhausted` it takes 4 to 11 s.
+
+## An upgrade that changes the snapshot format
+
+I upgraded a running cluster (3 controllers, 3 hosts, 2 routers) from c225c25, one node at a time, with streams open and Go, Node, Python and Java services waking throughout. Nothing failed, but one Java wake waited 4.6 s for a boot. Each host deleted its snapshots and was ready about a second later, so an operator could empty every replica within seconds.
+
+`/readyz` now waits for the first pass of the prefetch after a change of class. One host rebuilds at a time, and later ones can download from it. That did not remove the wait (5.9 s in the next run), because the rebuilding host is still a home. Keeping its homes elsewhere until it is done was not built.

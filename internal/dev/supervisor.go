@@ -67,7 +67,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		group.Go(func() error { return s.superviseNode(groupContext, executable, index, node) })
 	}
 	group.Go(func() error {
-		if err := waitUntilReady(groupContext, description.Nodes, s.warnIfRemoved); err != nil {
+		if err := waitUntilReady(groupContext, description.Nodes, s.canStartWithout); err != nil {
 			return err
 		}
 		if err := s.updateCluster(func() { s.isReady = true }); err != nil {
@@ -90,13 +90,13 @@ func (s *supervisor) readCurrentLog(logFile string) []byte {
 	return data[min(s.logOffsets[logFile], len(data)):]
 }
 
-// warnIfRemoved reports whether member will never be ready, because of an earlier cirrus node remove.
-func (s *supervisor) warnIfRemoved(member clusterfile.Node) bool {
+// canStartWithout reports whether member, which is not ready, was removed or serves all the same.
+func (s *supervisor) canStartWithout(member clusterfile.Node, readinessError error) bool {
 	isRemoved := bytes.Contains(s.readCurrentLog(member.LogFile), []byte(node.ErrRemoved.Error()))
 	if isRemoved {
 		fmt.Fprintf(s.config.Output, "warning: %s was removed from the cluster; to add it again, delete %s and restart\n", member.Name, member.DataDir)
 	}
-	return isRemoved
+	return isRemoved || readinessError.Error() == node.ErrReplacingSnapshots.Error()
 }
 
 // printIsolationGaps repeats the warnings that host has logged.
@@ -178,15 +178,15 @@ func RunProcess(ctx context.Context, executable string, arguments []string, logF
 
 // WaitUntilReady polls the readiness endpoint of each node until it reports ready.
 func WaitUntilReady(ctx context.Context, nodes []clusterfile.Node) error {
-	return waitUntilReady(ctx, nodes, func(clusterfile.Node) bool { return false })
+	return waitUntilReady(ctx, nodes, func(clusterfile.Node, error) bool { return false })
 }
 
-func waitUntilReady(ctx context.Context, nodes []clusterfile.Node, shouldSkip func(clusterfile.Node) bool) error {
+func waitUntilReady(ctx context.Context, nodes []clusterfile.Node, shouldSkip func(clusterfile.Node, error) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 	for _, node := range nodes {
-		for err := checkReadiness(ctx, client, node); err != nil && !shouldSkip(node); err = checkReadiness(ctx, client, node) {
+		for err := checkReadiness(ctx, client, node); err != nil && !shouldSkip(node, err); err = checkReadiness(ctx, client, node) {
 			select {
 			case <-time.After(readinessInterval):
 			case <-ctx.Done():

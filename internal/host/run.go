@@ -71,13 +71,21 @@ func Run(ctx context.Context, config Config) (err error) {
 	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
 	components, componentContext := errgroup.WithContext(componentContext)
-	var isServing atomic.Bool
+	var isServing, hasBeenReady atomic.Bool
 	components.Go(func() error {
 		return config.ServeAdmin(componentContext, h.metrics, func() error {
 			if !isServing.Load() {
 				return errStarting
 			}
-			return h.checkAdmitting()
+			if err := h.checkAdmitting(); err != nil {
+				return err
+			}
+			// A rolling upgrade waits here, so that it does not delete every replica's snapshots in quick succession.
+			if !hasBeenReady.Load() && h.snapshots.HasClassChanged() && h.provisioner.IsPrefetching() {
+				return node.ErrReplacingSnapshots
+			}
+			hasBeenReady.Store(true)
+			return nil
 		})
 	})
 	components.Go(func() error {

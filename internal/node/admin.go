@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -10,6 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
+
+// ErrReplacingSnapshots is why a host that already takes requests is not ready.
+var ErrReplacingSnapshots = errors.New("the host is replacing its snapshots, because its compatibility class changed")
 
 // ServeAdmin serves /metrics, /healthz, /readyz and /debug/pprof/ on
 // c.AdminListen until ctx ends. /metrics has the role's metrics beside those of

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -51,4 +53,20 @@ func TestRollingRestartCutsNoStreamAndFailsNoRequest(t *testing.T) {
 		stopProbing()
 		require.NoError(t, prober.Wait(), node.Name)
 	}
+}
+
+func TestHostWithNewCompatibilityClassIsReadyOnlyWithSnapshots(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), nil, []string{"sh", "-c", "sleep 1 && exec ./testapp"})
+	host := cluster.GetNode("host-0")
+	snapshotPaths, err := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "v*", "*"))
+	require.NoError(t, err)
+	require.Len(t, snapshotPaths, 1)
+	require.NoError(t, os.Rename(filepath.Dir(snapshotPaths[0]), filepath.Join(host.DataDir, "snapshots", "earlier-class")))
+
+	cluster.SignalNode(host.Name, syscall.SIGINT)
+	harness.WaitUntil(t, "the host has restarted", func() bool { return cluster.GetNode(host.Name).PID != host.PID })
+	harness.WaitUntilReady(t, host)
+	require.FileExists(t, snapshotPaths[0])
 }

@@ -57,6 +57,13 @@ func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
 	}
 }
 
+// IsPrefetching reports whether a service is queued or in progress. One that waits for a retry is neither.
+func (p *Provisioner) IsPrefetching() bool {
+	p.prefetchQueue.mutex.Lock()
+	defer p.prefetchQueue.mutex.Unlock()
+	return p.prefetchQueue.workerCount > 0
+}
+
 // takeNext returns "" when the queue is empty, and the calling worker must then end.
 func (q *prefetchQueue) takeNext() string {
 	q.mutex.Lock()

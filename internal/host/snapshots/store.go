@@ -42,9 +42,10 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config         Config
-	classDirectory string
-	loads          singleflight.Group
+	config          Config
+	classDirectory  string
+	loads           singleflight.Group
+	hasClassChanged bool
 
 	mutex                sync.Mutex
 	verified             map[string]*Handle
@@ -63,6 +64,7 @@ func Open(config Config) (*Store, error) {
 	entries, err := os.ReadDir(config.Directory)
 	for _, entry := range entries {
 		if entry.Name() != class {
+			store.hasClassChanged = store.hasClassChanged || entry.Name() != temporaryDirectoryName
 			err = errors.Join(err, os.RemoveAll(filepath.Join(config.Directory, entry.Name())))
 		}
 	}
@@ -71,6 +73,9 @@ func Open(config Config) (*Store, error) {
 	}
 	return store, nil
 }
+
+// HasClassChanged reports whether Open deleted the snapshots of another class.
+func (s *Store) HasClassChanged() bool { return s.hasClassChanged }
 
 func validateKey(key string) error {
 	if key == "" || strings.Trim(key, "0123456789abcdef") != "" {
