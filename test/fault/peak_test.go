@@ -37,7 +37,7 @@ func startPeakCluster(t *testing.T, options testbed.Options) *testbed.Cluster {
 }
 
 // runCPUBoundLoad takes dormant services, whose requests need about 1 ms of CPU, to rate on hosts with one CPU each.
-func runCPUBoundLoad(t *testing.T, hostCount, serviceCount int, rate float64, duration time.Duration) (records []*history.Record, start time.Time) {
+func runCPUBoundLoad(t *testing.T, hostCount, serviceCount, maxConnections int, rate float64, duration time.Duration) (records []*history.Record, start time.Time) {
 	group := newGroup("hot", serviceCount, "20000", "2s")
 	group.Settings["env"] = "HASH_ROUNDS=12000"
 	cluster := startPeakCluster(t, testbed.Options{HostCount: hostCount, RouterCount: 6, PinsHosts: true, Workload: &workload.Workload{Groups: []workload.Group{group}}})
@@ -45,6 +45,7 @@ func runCPUBoundLoad(t *testing.T, hostCount, serviceCount int, rate float64, du
 	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
 	traffic.NewConnectionFraction, traffic.AppDelayMillis = 0, workload.Distribution{Median: 20, Max: 20}
 	traffic.Popularity = workload.Popularity{Type: "zipf", Exponent: 1}
+	traffic.MaxConnections = maxConnections
 	start = time.Now()
 	stop := cluster.StartTraffic(cluster.Routers, traffic)
 	time.Sleep(duration)
@@ -86,7 +87,7 @@ func computeQuantile(values []float64, quantile float64) float64 {
 
 func TestPeakSuddenLoad(t *testing.T) {
 	const seconds = 5
-	records, start := runCPUBoundLoad(t, 12, 1, 3600, seconds*time.Second)
+	records, start := runCPUBoundLoad(t, 12, 1, 0, 3600, seconds*time.Second)
 	firstAnswers := map[string]time.Duration{}
 	for _, r := range selectRecords(records, func(r *history.Record) bool { return !r.HasFailed() }) {
 		host, delay := hostNamePattern.FindString(r.Instance), time.Unix(0, r.FirstByteTime).Sub(start).Round(time.Millisecond)
@@ -100,9 +101,12 @@ func TestPeakSuddenLoad(t *testing.T) {
 }
 
 func TestPeakOverload(t *testing.T) {
-	for name, rate := range map[string]float64{"near-capacity": 1800, "threefold": 5400} {
+	for name, load := range map[string]struct {
+		maxConnections int
+		rate           float64
+	}{"closed-loop-capacity": {120, 2000}, "near-capacity": {0, 1800}, "threefold": {0, 5400}} {
 		t.Run(name, func(t *testing.T) {
-			records, start := runCPUBoundLoad(t, 3, 4, rate, 15*time.Second)
+			records, start := runCPUBoundLoad(t, 3, 4, load.maxConnections, load.rate, 15*time.Second)
 			for _, record := range logLatency(t, "after 8 s", records, start.Add(8*time.Second), 6*time.Second) {
 				require.True(t, !record.HasFailed() || record.Delivery == "none", "%+v", record)
 			}
