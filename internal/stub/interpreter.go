@@ -97,7 +97,6 @@ func generateInterpreter() []byte {
 	c.emitOpcodeJump(ifEqual, opDecrement, "decrement")
 	c.emitOpcodeJump(ifEqual, opAdd, "add")
 	c.emitOpcodeJump(ifEqual, opCopy, "copy")
-	c.emitOpcodeJump(ifEqual, opTouch, "touch")
 	c.emitOpcodeJump(ifEqual, opSignalReturn, "signal return")
 	c.emit(0x48, 0x89, 0xf8) // mov rax, rdi (opFail)
 
@@ -128,12 +127,6 @@ func generateInterpreter() []byte {
 	c.emit(0x48, 0x89, 0xd1) // mov rcx, rdx
 	c.emit(0xf3, 0xa4)       // rep movsb
 	c.emitJump(always, "next")
-
-	c.bindLabel("touch")
-	c.emitImmediate32(4096, 0x48, 0x81, 0xee) // sub rsi, 4096
-	c.emitJump(ifBelow, "next")
-	c.emit(0xf0, 0x80, 0x0c, 0x37, 0x00) // lock or byte [rdi+rsi], 0
-	c.emitJump(always, "touch")
 
 	c.bindLabel("decrement")
 	c.emit(0xf0, 0xff, 0x0f) // lock dec dword [rdi]

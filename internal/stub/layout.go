@@ -31,7 +31,7 @@ const (
 )
 
 const (
-	startupAddress = ReservedStart + 0x240 // follows the interpreter
+	startupAddress = ReservedStart + 0x200 // follows the interpreter
 	serveAddress   = ReservedStart + 0x400 // the loop that receives commands
 
 	controlVariable = ReservedStart + 0x1000 // int32: the control descriptor
@@ -72,7 +72,6 @@ const (
 	opDecrement                  // atomically decrement *argument 0; jump unless it is 0
 	opAdd                        // *argument 0 = argument 1 + argument 2
 	opCopy                       // memcpy(argument 0, argument 1, argument 2)
-	opTouch                      // write, without a change, to each page of the argument 1 bytes at argument 0
 	opSignalReturn               // rt_sigreturn with the ucontext at argument 0
 	opFail                       // fail with result argument 0
 )

@@ -148,12 +148,6 @@ func (p *Program) Copy(destination, source, size any) {
 	p.appendInstruction("copy", opCopy, 0, Value{}, destination, source, size)
 }
 
-// TouchPages causes a write fault in each whole page of the size bytes at address,
-// and changes none. Unlike MADV_POPULATE_WRITE, that does not block another thread's mmap.
-func (p *Program) TouchPages(address, size any) {
-	p.appendInstruction("touch pages", opTouch, 0, Value{}, address, size)
-}
-
 // SignalReturn leaves the interpreter: rt_sigreturn loads the thread's
 // registers and signal mask from the ucontext at address.
 func (p *Program) SignalReturn(address Value) {

@@ -19,7 +19,7 @@ import (
 // Version identifies the file format together with the stub's instruction set
 // and the conventions between a restore and the stored program. A change to any
 // of them needs a new version.
-const Version = 3
+const Version = 2
 
 const headerSize = PageSize
 

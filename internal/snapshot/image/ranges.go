@@ -3,7 +3,6 @@ package image
 import (
 	"cmp"
 	"slices"
-	"sort"
 )
 
 // Range is the half-open interval [Start, End) of addresses or file positions.
@@ -81,10 +80,4 @@ func MergeRanges(maxGap uint64, lists ...[]Range) []Range {
 		merged = AppendRange(merged, next, maxGap)
 	}
 	return merged
-}
-
-// FindOverlaps returns those of the sorted, disjoint ranges that overlap bounds.
-func FindOverlaps(ranges []Range, bounds Range) []Range {
-	ranges = ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].End > bounds.Start }):]
-	return ranges[:sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= bounds.End })]
 }

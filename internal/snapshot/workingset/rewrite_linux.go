@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"sort"
 
 	"cirrus.example/cirrus/internal/snapshot/image"
 	"cirrus.example/cirrus/internal/snapshot/plan"
@@ -84,7 +85,7 @@ func partitionMemory(state *image.State) (used, unused []*image.Segment) {
 				mapping.Segments = divideSegments(mapping.Segments, workingSet)
 			}
 			for index := range mapping.Segments {
-				if segment := &mapping.Segments[index]; mapping.MustCopy || len(image.FindOverlaps(workingSet, segment.Range)) > 0 {
+				if segment := &mapping.Segments[index]; mapping.MustCopy || len(findOverlaps(workingSet, segment.Range)) > 0 {
 					used = append(used, segment)
 				} else {
 					unused = append(unused, segment)
@@ -95,10 +96,17 @@ func partitionMemory(state *image.State) (used, unused []*image.Segment) {
 	return used, unused
 }
 
+// findOverlaps returns those of the sorted, disjoint ranges that overlap bounds.
+func findOverlaps(ranges []image.Range, bounds image.Range) []image.Range {
+	first := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > bounds.Start })
+	end := sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= bounds.End })
+	return ranges[first:end]
+}
+
 func divideSegments(segments []image.Segment, workingSet []image.Range) (divided []image.Segment) {
 	for _, segment := range segments {
 		var used []image.Range
-		for _, pages := range image.FindOverlaps(workingSet, segment.Range) {
+		for _, pages := range findOverlaps(workingSet, segment.Range) {
 			used = image.AppendRange(used, pages.Intersect(segment.Range), maxUnusedGap)
 		}
 		if len(used) > 0 && used[0].Start-segment.Start <= maxUnusedGap/2 {
