@@ -65,6 +65,9 @@ func (c *compiler) compileProcess(process *image.Process) {
 
 	// The other threads are created while the leader maps memory.
 	threads, memoryMapped := c.threadTrees[process], c.Buffer(4)
+	if len(threads.ids) > 1 {
+		c.setFutexHashSize()
+	}
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)

@@ -55,6 +55,14 @@ func (c *compiler) allocateThreadID() int {
 	return id
 }
 
+// setFutexHashSize stops Linux 6.17 and later from resizing the process's futex
+// table as threads are created. A resize holds the address space for two RCU
+// periods, and an exit during those scans every process of the machine.
+func (c *compiler) setFutexHashSize() {
+	const futexHash, setSlots, slotCount = 78, 1, 64
+	c.CallOptional("PR_FUTEX_HASH", unix.SYS_PRCTL, futexHash, setSlots, slotCount, 0)
+}
+
 // startThread begins the code of the thread at index, which creates its children.
 func (c *compiler) startThread(tree *threadTree, index int) {
 	const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
