@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -15,8 +16,12 @@ import (
 	"cirrus.example/cirrus/internal/snapshot/workingset"
 )
 
-// recordingTimeout bounds the requests whose page accesses are recorded.
-const recordingTimeout = 2 * time.Second
+const (
+	// recordingTimeout bounds the requests whose page accesses are recorded.
+	recordingTimeout = 2 * time.Second
+	// recordedRequestCount is above one because the pages differ from one request to the next (journal 151).
+	recordedRequestCount = 3
+)
 
 var errTrialExited = errors.New("the app exited right after a restore")
 
@@ -25,7 +30,7 @@ var errTrialExited = errors.New("the app exited right after a restore")
 func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	paths := b.spec.WarmupPaths
 	if len(paths) == 0 {
-		paths = []string{cmp.Or(b.spec.ReadinessPath, "/")}
+		paths = slices.Repeat([]string{cmp.Or(b.spec.ReadinessPath, "/")}, recordedRequestCount)
 	}
 	err := b.recordWorkingSet(ctx, checkpointPath, paths)
 	if errors.Is(err, errTrialExited) {
