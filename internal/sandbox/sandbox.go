@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,12 +31,17 @@ var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memo
 // Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
 // then Release. The other methods are safe for concurrent use at any time.
 type Sandbox struct {
-	pool          *Pool
-	slot          *slot
-	channel       *stub.Channel // to the sandbox's init
-	target        *restore.Target
-	output        *os.File
-	releasePermit func() // of the restore
+	pool    *Pool
+	slot    *slot
+	channel *stub.Channel // to the sandbox's init
+	target  *restore.Target
+	output  *os.File
+
+	// A restore holds its permit until the app both runs and has a connection.
+	// So a burst of restores cannot outrun the event loop that serves them,
+	// where their requests would queue ahead of warm ones.
+	releasePermit           func()
+	isRestored, isConnected atomic.Bool
 
 	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
 	mutex     sync.RWMutex
@@ -93,8 +99,14 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 func (s *Sandbox) WaitRestored(timeout time.Duration) error {
 	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
-	defer s.releasePermit()
+	defer s.recordProgress(&s.isRestored)
 	return s.target.Wait(context.Background())
+}
+
+func (s *Sandbox) recordProgress(condition *atomic.Bool) {
+	if !condition.Swap(true) && s.isRestored.Load() && s.isConnected.Load() {
+		s.releasePermit()
+	}
 }
 
 // AbortRestore fails a restore that has not yet succeeded. Unlike a kill, it
@@ -118,6 +130,7 @@ func (s *Sandbox) openSocket(family int) (int, error) {
 // Connect returns a non-blocking socket whose connection to address, inside the
 // sandbox, is established or in progress.
 func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
+	s.recordProgress(&s.isConnected)
 	var peer unix.Sockaddr
 	family := unix.AF_INET
 	if address.Addr().Is4() {
