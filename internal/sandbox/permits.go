@@ -15,9 +15,8 @@ import (
 // from delaying the others.
 const permitTimeout = 25 * time.Millisecond
 
-// permits bounds the restores and preparations in progress. Without a bound they
-// fill every run queue, which delays warm requests, and a preempted waiter of the
-// kernel's machine-wide mount lock delays all others (journal 155).
+// permits bounds the restores and preparations in progress, so that a burst of
+// wakes leaves CPUs and event loops to warm requests (journal 155).
 type permits struct {
 	count     int
 	timeout   time.Duration
