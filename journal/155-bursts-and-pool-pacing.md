@@ -44,7 +44,8 @@ Idle, at `f6de479`, two bursts in each of three runs gave a wake p99 of 850, 702
 of 39, 34, 40, 22, 21 and 20.3 ms. The hypervisor withheld 57, 6 and 1 CPU-seconds from those runs. The slowest warm
 request took 41 to 91 ms, against 28 to 340 before. With 1,800 services the figures were 1,986, 1,160 and 998 ms, and 27,
 25 and 21 ms. Restores are three times as slow there and the warm p99 is alike, so what remains is probably the arrival of
-1,400 connections on one or two packed loops.
+1,400 connections on packed loops. In one profile of those 100 ms (shared), the router's loops used 0.8 cores and the
+host's 0.7, just below the utilization at which a second loop is added.
 
 Pinning was a throw-away patch, and was dropped: it gained about a tenth of the wake p99, and every restored thread would
 have to undo it. `SCHED_IDLE` for instances was tried only with the stalling generator, so that run says nothing.

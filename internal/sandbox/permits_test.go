@@ -3,11 +3,15 @@
 package sandbox
 
 import (
+	"net/netip"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/stub"
 )
 
 func TestPermitOfSlowOperationExpiresOnce(t *testing.T) {
@@ -20,6 +24,21 @@ func TestPermitOfSlowOperationExpiresOnce(t *testing.T) {
 		require.Nil(t, permits.tryAcquireSpare())
 		release()
 	})
+}
+
+func TestRestoreHoldsPermitUntilFirstConnection(t *testing.T) {
+	sandbox, releaseCount := acquireSandbox(t, startPool(t)), 0
+	defer sandbox.Discard()
+	sandbox.releasePermit = func() { releaseCount++ }
+	require.NoError(t, sandbox.channel.Send(stub.NewProgram())) // replies as a restore does
+	require.NoError(t, sandbox.WaitRestored(time.Minute))
+	require.Zero(t, releaseCount)
+	for range 2 {
+		if socket, err := sandbox.Connect(netip.MustParseAddrPort("127.0.0.1:8080")); err == nil {
+			require.NoError(t, unix.Close(socket))
+		}
+		require.Equal(t, 1, releaseCount)
+	}
 }
 
 func TestSparePermitYieldsToWakes(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 )
 
 // refillDelay lets the wakes that took from the reserve finish before it is
-// refilled. A new slot costs several times the CPU time of a wake.
+// refilled.
 const refillDelay = 50 * time.Millisecond
 
 // maxRefillers bounds the parallel refills. Kernel locks serialize much of their work.
@@ -170,8 +170,11 @@ func (p *Pool) hasSpareDescriptors() bool {
 			return false
 		}
 		probes = append(probes, probe)
+		if probe >= p.config.DescriptorLimit*8/10 {
+			return false
+		}
 	}
-	return slices.Max(probes) < p.config.DescriptorLimit*8/10
+	return true
 }
 
 // recycleSlot puts a new sandbox in the slot of one that has exited.
