@@ -30,6 +30,8 @@ const (
 	keyUpdateHeader = "\x18\x00\x00\x01"
 	// maxRecordsPerKey is below the limit for AES-GCM (RFC 8446, section 5.5).
 	maxRecordsPerKey = 1 << 24
+	// maxKeyUpdatesPerRead bounds how long key derivations keep a loop from its other connections.
+	maxKeyUpdatesPerRead = 32
 
 	// A client can use only whole records, so the first ones are small enough for
 	// TCP's slow start. Each may be larger than the last by one segment.
@@ -44,6 +46,7 @@ type Layer struct {
 	partialRecord     reactor.Buffer
 	contentSizeLimit  int32
 	keyUpdateLength   uint8 // bytes of keyUpdateHeader that have arrived
+	keyUpdateCount    uint8 // in this call of Open
 	// isKeyUpdateDue defers the answer to a client's KeyUpdate until the next
 	// write, so that input alone never causes output.
 	isKeyUpdateDue              bool
@@ -74,7 +77,7 @@ func (l *Layer) skipSentRecords(records []byte) {
 // Open implements reactor.RecordLayer.
 func (l *Layer) Open(plaintext, ciphertext []byte, _ *reactor.Buffer) (_ []byte, err error) {
 	retained := l.partialRecord
-	l.partialRecord = reactor.Buffer{}
+	l.partialRecord, l.keyUpdateCount = reactor.Buffer{}, 0
 	defer retained.Reset()
 	if retained.Len() > 0 {
 		retained.Append(ciphertext)
@@ -149,6 +152,9 @@ func (l *Layer) readKeyUpdate(fragment []byte) error {
 	case keyUpdateHeader + "\x00":
 	default:
 		return errKeyUpdate
+	}
+	if l.keyUpdateCount++; l.keyUpdateCount > maxKeyUpdatesPerRead {
+		return fmt.Errorf("more than %d KeyUpdate messages in one read", maxKeyUpdatesPerRead)
 	}
 	l.keyUpdateLength = 0
 	l.readKey.update()

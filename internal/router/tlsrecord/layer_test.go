@@ -77,6 +77,22 @@ func TestWriteKeyIsUpdatedAtItsRecordLimit(t *testing.T) {
 	require.Equal(t, "a", string(plaintext))
 }
 
+func TestKeyUpdatesAreLimitedInEachRead(t *testing.T) {
+	client, server := newLayerPair()
+	openKeyUpdates := func(count int) error {
+		var records reactor.Buffer
+		for range count {
+			client.isKeyUpdateDue = true
+			require.NoError(t, client.Seal(&records, []byte("a")))
+		}
+		_, err := server.Open(nil, records.Bytes(), nil)
+		return err
+	}
+	require.NoError(t, openKeyUpdates(maxKeyUpdatesPerRead))
+	require.NoError(t, openKeyUpdates(maxKeyUpdatesPerRead))
+	require.ErrorContains(t, openKeyUpdates(maxKeyUpdatesPerRead+1), "KeyUpdate")
+}
+
 func TestExpandedKeyIsFreedAndRestored(t *testing.T) {
 	client, server := newLayerPair()
 	for range 2 {
@@ -85,6 +101,51 @@ func TestExpandedKeyIsFreedAndRestored(t *testing.T) {
 		runtime.GC()
 		require.Nil(t, server.readKey.expanded.Value())
 	}
+}
+
+// FuzzRecordContent authenticates arbitrary content, which corrupt records never reach.
+func FuzzRecordContent(f *testing.F) {
+	f.Add("a\x17\x00", "\x01\x00\x15")
+	f.Add("\x18\x00\x16", "\x00\x01\x01\x16")
+	f.Fuzz(func(t *testing.T, first, second string) {
+		client, server := newLayerPair()
+		for _, text := range []string{first + "\x00", second + "\x00"} {
+			plaintext, err := server.Open(nil, sealInnerPlaintexts(client, text), nil)
+			if err != nil {
+				return
+			}
+			expected, isApplicationData := strings.CutSuffix(strings.TrimRight(text, "\x00"), "\x17")
+			if !isApplicationData {
+				expected = ""
+			}
+			require.Equal(t, expected, string(plaintext))
+		}
+	})
+}
+
+type readerSocket struct {
+	Socket
+	input io.Reader
+}
+
+func (s readerSocket) Read(buffer []byte) (int, error) { return s.input.Read(buffer) }
+
+// FuzzHandshakeReadsNoRecordAhead requires that no read crosses the end of a record.
+func FuzzHandshakeReadsNoRecordAhead(f *testing.F) {
+	f.Add([]byte("\x16\x03\x03\x00\x02ab\x17\x03\x03\x00\x00\x17\x03\x03\x00\x01c"), uint8(3))
+	f.Fuzz(func(t *testing.T, input []byte, readSize uint8) {
+		socket := observedSocket{Socket: readerSocket{input: bytes.NewReader(input)}}
+		for offset, recordEnd := 0, 0; offset+headerSize <= len(input); {
+			if offset == recordEnd {
+				recordEnd += getRecordSize(input[offset:])
+			}
+			byteCount, err := socket.Read(make([]byte, int(readSize)+1))
+			require.NoError(t, err)
+			require.Positive(t, byteCount)
+			offset += byteCount
+			require.LessOrEqual(t, offset, recordEnd)
+		}
+	})
 }
 
 // FuzzOpen splits and corrupts a stream of records. Only a prefix of the sent bytes may come out.
