@@ -33,9 +33,10 @@ type connection struct {
 	encoder    *hpack.Encoder // writes to fieldBlock
 	fieldBlock fieldBlock
 
-	streams      map[uint32]*stream
-	lastStreamID uint32
-	resetLimiter *rate.Limiter // nil until the client causes a reset
+	streams          map[uint32]*stream
+	lastStreamID     uint32
+	maxResetStreamID uint32        // of the resets that the router has sent
+	resetLimiter     *rate.Limiter // nil until the client causes a reset
 
 	pins dispatch.Pins
 	// pinningServices each have a first stream without a lease, for which waitingStreams wait.
@@ -69,9 +70,7 @@ func (c *connection) attach() {
 		c.startHeadTimer()
 	}
 	for _, open := range c.streams {
-		if open.response == responseSent {
-			open.startDiscardTimer()
-		}
+		open.startTimer()
 	}
 	if c.worker.server.isDraining.Load() {
 		c.writeGoAway(http2.ErrCodeNo)
@@ -85,7 +84,7 @@ func (c *connection) detach() {
 	c.worker.loop.StopTimer(&c.idleTimer)
 	c.worker.loop.StopTimer(&c.headTimer)
 	for _, open := range c.streams {
-		c.worker.loop.StopTimer(&open.discardTimer)
+		c.worker.loop.StopTimer(&open.timer)
 	}
 }
 
@@ -124,6 +123,11 @@ func (c *connection) writeGoAway(code http2.ErrCode) {
 		c.hasSentGoAway = true
 		_ = c.getFramer().WriteGoAway(c.lastStreamID, code, nil)
 	}
+}
+
+func (c *connection) writeReset(streamID uint32, code http2.ErrCode) {
+	c.maxResetStreamID = max(c.maxResetStreamID, streamID)
+	_ = c.getFramer().WriteRSTStream(streamID, code)
 }
 
 func (c *connection) OnDrained() {

@@ -41,6 +41,13 @@ func (s *stream) releaseWindows(byteCount int) {
 	}
 }
 
+func (s *stream) enlargeReceiveWindow() {
+	if !s.isWindowEnlarged && !s.isRequestEnded {
+		s.isWindowEnlarged = true
+		s.connection.releaseWindow(&s.receiveWindow, s.id, leasedStreamWindow-defaultWindow)
+	}
+}
+
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
 	switch target := c.streams[frame.StreamID]; {
 	case frame.StreamID == 0:

@@ -203,7 +203,7 @@ func (c *connection) isIdleStream(streamID uint32) bool {
 
 func (c *connection) handleStreamError(streamError http2.StreamError) error {
 	if !c.isIdleStream(streamError.StreamID) {
-		_ = c.getFramer().WriteRSTStream(streamError.StreamID, streamError.Code)
+		c.writeReset(streamError.StreamID, streamError.Code)
 	}
 	return c.cancelStream(streamError.StreamID)
 }

@@ -55,7 +55,8 @@ func (s *stream) stopWaiting() {
 	}
 }
 
-func (s *stream) addPin(leased *dispatch.Exchange) {
+func (s *stream) handleLease(leased *dispatch.Exchange) {
+	s.enlargeReceiveWindow()
 	s.connection.pins.Add(leased)
 	s.releaseSiblings(failure.None)
 }

@@ -118,11 +118,11 @@ func (r *relay) cancel() {
 
 func (r *relay) OnLeased() {
 	if !r.isRemote {
-		r.stream.addPin(&r.exchange)
+		r.stream.handleLease(&r.exchange)
 		return
 	}
 	copied := r.exchange
-	r.postToStream(func() { r.stream.addPin(&copied) })
+	r.postToStream(func() { r.stream.handleLease(&copied) })
 }
 
 // OnWritable always posts, so that no write happens within the session's callback.

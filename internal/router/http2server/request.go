@@ -27,7 +27,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	case frame.Priority.StreamDep == streamID || !frame.Truncated && isMalformed(frame):
 		return newStreamError(streamID, http2.ErrCodeProtocol)
 	}
-	opened := &stream{connection: c, id: streamID, remainingLength: -1, receiveWindow: receiveWindow{available: streamWindow}, sendWindow: c.initialSendWindow}
+	opened := &stream{connection: c, id: streamID, remainingLength: -1, receiveWindow: receiveWindow{available: defaultWindow}, sendWindow: c.initialSendWindow}
 	c.streams[streamID] = opened
 	c.worker.loop.StopTimer(&c.idleTimer)
 	return opened.handleRequestHead(frame)
@@ -92,6 +92,9 @@ func (c *connection) handleData(frame *http2.DataFrame) error {
 		return nil
 	}
 	c.releaseWindow(&c.receiveWindow, 0, int(frame.Length))
+	if c.streams[frame.StreamID] == nil && frame.StreamID <= c.maxResetStreamID && !c.isIdleStream(frame.StreamID) {
+		return nil // it may have crossed a reset (RFC 9113, section 5.1)
+	}
 	return newStreamError(frame.StreamID, code)
 }
 

@@ -49,6 +49,7 @@ func (s *stream) endResponse(state responseState, trailers []byte) {
 // finishResponse sends the last frame if the response has ended and no data precedes it.
 func (s *stream) finishResponse() {
 	if s.response == responseOpen || s.responseData.Len() > 0 {
+		s.startTimer()
 		return
 	}
 	if s.response == responseAborted {
@@ -67,7 +68,7 @@ func (s *stream) finishResponse() {
 	if s.response = responseSent; s.isRequestEnded {
 		s.close()
 	} else {
-		s.startDiscardTimer()
+		s.startTimer()
 	}
 }
 

@@ -27,10 +27,10 @@ const (
 
 const (
 	maxConcurrentStreams = 250
-	// The connection's window is much larger than a stream's, so that a few
-	// uploads that their app does not read cannot block the other streams.
-	streamWindow     = 256 << 10
-	connectionWindow = 4 << 20
+	// A stream has defaultWindow until its lease. The connection's window covers every
+	// stream's, or queued uploads would block the one whose slot they wait for.
+	leasedStreamWindow = 256 << 10
+	connectionWindow   = maxConcurrentStreams*leasedStreamWindow + minWindowUpdate
 	// maxFieldListSize lets a head just above the parser's limit get a 431, not a connection error.
 	maxFieldListSize = 2 * http1.MaxHeadSize
 	// lingerTimeout is how long a client that has received everything may be silent before the close.
@@ -42,7 +42,8 @@ type Config struct {
 	Dispatchers *dispatch.Group
 	// HeaderTimeout bounds the connection preface and each request head.
 	HeaderTimeout time.Duration
-	// IdleTimeout closes a connection that has no stream.
+	// IdleTimeout closes a connection that has no stream, and resets a stream
+	// whose response has ended and that has accepted none of the rest for so long.
 	IdleTimeout time.Duration
 	// OnClosed is called once for each connection.
 	OnClosed func()
@@ -113,7 +114,6 @@ func (s *Server) Serve(conn *reactor.Conn, peer gateway.Peer) {
 	served.worker, served.conn = s.workers[conn.Loop().Index()], conn
 	_ = served.getFramer().WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxConcurrentStreams},
-		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxFieldListSize})
 	_ = served.getFramer().WriteWindowUpdate(0, connectionWindow-defaultWindow)
 	served.attach()

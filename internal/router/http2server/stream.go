@@ -26,11 +26,11 @@ const (
 
 // stream is one request and its response. Except for relay, it belongs to its connection's loop.
 type stream struct {
-	connection   *connection
-	relay        relay
-	route        routing.Route
-	discardTimer reactor.Timer
-	id           uint32
+	connection *connection
+	relay      relay
+	route      routing.Route
+	timer      reactor.Timer
+	id         uint32
 
 	// waitingHead is the request head while the stream is in connection.waitingStreams.
 	waitingHead     []byte
@@ -47,22 +47,36 @@ type stream struct {
 	sendWindow       int64
 	unreportedBytes  int // sent, and not yet reported to an exchange on another loop
 
-	response       responseState
-	isRequestEnded bool // END_STREAM has arrived
-	acceptsBody    bool // the exchange awaits more of the request body
-	isFirst        bool // its lease will pin its service
-	isHeadMethod   bool
-	isInSendQueue  bool
+	response         responseState
+	isRequestEnded   bool // END_STREAM has arrived
+	acceptsBody      bool // the exchange awaits more of the request body
+	isFirst          bool // its lease will pin its service
+	isHeadMethod     bool
+	isInSendQueue    bool
+	isWindowEnlarged bool
 }
 
-func (s *stream) startDiscardTimer() {
-	s.connection.worker.loop.StartTimer(&s.discardTimer, discardTimeout, s)
+// startTimer bounds a stream whose exchange has ended, since no cap or deadline applies to it any more.
+func (s *stream) startTimer() {
+	switch worker := s.connection.worker; s.response {
+	case responseOpen:
+	case responseEnded, responseAborted:
+		worker.loop.StartTimer(&s.timer, worker.server.config.IdleTimeout, s)
+	case responseSent:
+		worker.loop.StartTimer(&s.timer, discardTimeout, s)
+	}
 }
 
-func (s *stream) OnTimer() { s.reset(http2.ErrCodeNo) }
+func (s *stream) OnTimer() {
+	if s.response == responseSent {
+		s.reset(http2.ErrCodeNo)
+	} else {
+		s.reset(http2.ErrCodeCancel)
+	}
+}
 
 func (s *stream) reset(code http2.ErrCode) {
-	_ = s.connection.getFramer().WriteRSTStream(s.id, code)
+	s.connection.writeReset(s.id, code)
 	s.close()
 }
 
@@ -79,7 +93,7 @@ func (s *stream) close() {
 	if s.isInSendQueue {
 		c.sendQueue = removeStream(c.sendQueue, s)
 	}
-	c.worker.loop.StopTimer(&s.discardTimer)
+	c.worker.loop.StopTimer(&s.timer)
 	c.releaseWindow(&c.receiveWindow, 0, s.requestData.Len())
 	s.requestData.Reset()
 	s.responseData.Reset()

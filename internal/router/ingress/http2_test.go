@@ -118,6 +118,16 @@ func TestInvalidHTTP2Input(t *testing.T) {
 	}
 }
 
+// The connections of a loop share one framer.
+func TestUnfinishedPushPromiseAffectsNoOtherConnection(t *testing.T) {
+	f := startFixture(t, writeOK)
+	valid, invalid := f.newFrameClient(t), f.newFrameClient(t)
+	valid.requireNoEvent()
+	_ = invalid.WritePushPromise(http2.PushPromiseParam{StreamID: 1, PromiseID: 2})
+	require.Equal(t, "GOAWAY PROTOCOL_ERROR", invalid.readEvent())
+	valid.requireNoEvent()
+}
+
 func TestHTTP2HeadIsConvertedForTheApp(t *testing.T) {
 	client := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, r.Host, r.Header["Cookie"], r.Header["Content-Length"])
@@ -188,16 +198,63 @@ func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
 	f := startFixture(t, writeOK)
 	f.hosts[0].queueService("app")
 	client := f.newFrameClient(t)
+	client.requireNoEvent() // skips the initial WINDOW_UPDATE
+	const uploadSize, maxUnreportedSize = 60 << 10, 32 << 10
+	unreturnedSize := 0
 	for streamID := uint32(1); streamID < 100; streamID += 4 {
+		unreturnedSize += 2 * uploadSize
 		client.sendHead(streamID, false)
-		client.sendData(streamID, false, 200<<10)
+		client.sendData(streamID, false, uploadSize)
 		_ = client.WriteRSTStream(streamID, http2.ErrCodeCancel)
 		client.sendHead(streamID+2, false, "expect", "invalid")
-		client.sendData(streamID+2, true, 200<<10)
+		client.sendData(streamID+2, true, uploadSize)
 	}
 	_ = client.WritePing(false, [8]byte{})
-	for event := ""; event != "PING"; event = client.readEvent() {
-		require.NotContains(t, event, "FLOW_CONTROL_ERROR")
+	for isAnswered := false; !isAnswered; {
+		frame, err := client.ReadFrame()
+		require.NoError(t, err)
+		if update, ok := frame.(*http2.WindowUpdateFrame); ok && update.StreamID == 0 {
+			unreturnedSize -= int(update.Increment)
+		}
+		isAnswered = frame.Header().Type == http2.FramePing
+	}
+	require.InDelta(t, maxUnreportedSize/2, unreturnedSize, maxUnreportedSize/2)
+}
+
+func TestQueuedUploadsDoNotBlockALeasedOne(t *testing.T) {
+	const queuedCount = 100
+	f := startFixture(t, echoBody)
+	client, body := f.newClient("h2c"), make([]byte, 1<<20)
+	client.fetch(http.MethodGet, "queued", nil)
+	f.hosts[0].queueService("queued")
+	for range queuedCount {
+		go func() { readResult(client.Do(client.newRequest(http.MethodPut, "queued", bytes.NewReader(body)))) }()
+	}
+	f.waitForMetric("buffer_requests", queuedCount)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	echoed := readResult(client.Do(client.newRequest(http.MethodPut, "app", bytes.NewReader(body)).WithContext(ctx)))
+	require.NoError(t, echoed.err)
+	require.Equal(t, len(body), len(echoed.body))
+	require.EqualValues(t, 1, f.readMetric("connections"))
+}
+
+func TestDataThatCrossesAResetIsDiscarded(t *testing.T) {
+	client := startFixture(t, writeOK).newFrameClient(t)
+	client.sendFields(1, false, ":method", "HEAD", ":scheme", "http", ":authority", "unknown", ":path", "/")
+	require.Equal(t, "HEADERS 404", client.readEvent())
+	require.Equal(t, "RST_STREAM NO_ERROR", client.readEvent())
+	client.sendData(1, false, 1)
+	client.requireNoEvent()
+}
+
+func TestEndedResponseWithoutAWindowIsResetAfterTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	client := startFixture(t, writeOK, func(f *fixture) { f.options.IdleTimeout = time.Second }).newFrameClient(t)
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	client.sendHead(1, true)
+	for _, expectedEvent := range []string{"HEADERS 200", "DATA o", "RST_STREAM CANCEL", "GOAWAY NO_ERROR"} {
+		require.Equal(t, expectedEvent, client.readEvent())
 	}
 }
 
