@@ -35,8 +35,7 @@ type Endpoint struct {
 
 	// unansweredCount counts the leases that have had no response head.
 	unansweredCount atomic.Int32
-	// minResponseTime is the shortest time from an ACQUIRE to its response head, or zero.
-	minResponseTime atomic.Int64
+	queueDetector   *QueueDetector
 
 	// Counts of HTTP/1.1 connections, over all loops.
 	openCount      atomic.Int32
@@ -49,8 +48,8 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
-func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol}
+func NewEndpoint(instance Instance, protocol Protocol, queueDetector *QueueDetector) *Endpoint {
+	return &Endpoint{instance: instance, protocol: protocol, queueDetector: queueDetector}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -68,16 +67,6 @@ func (e *Endpoint) EndOverlap() time.Duration {
 
 // CountUnanswered returns the leases that have had no response head.
 func (e *Endpoint) CountUnanswered() int { return int(e.unansweredCount.Load()) }
-
-// GetMinResponseTime returns the shortest time that a request took until its response head, or zero.
-func (e *Endpoint) GetMinResponseTime() time.Duration { return time.Duration(e.minResponseTime.Load()) }
-
-// recordResponseTime may lose a concurrent update, which a later response repeats.
-func (e *Endpoint) recordResponseTime(duration time.Duration) {
-	if minimum := e.GetMinResponseTime(); minimum == 0 || duration < minimum {
-		e.minResponseTime.Store(max(1, int64(duration)))
-	}
-}
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.

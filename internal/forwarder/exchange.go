@@ -54,6 +54,7 @@ type exchange struct {
 	mayDeferLeased   bool
 	isLeasedDeferred bool
 	isUnanswered     bool // counted by the endpoint
+	isReference      bool // for the endpoint's QueueDetector
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -105,7 +106,7 @@ func (e *exchange) applyDecision(decision *Decision) {
 		if e.endpoint = decision.Endpoint; e.endpoint == nil {
 			return
 		}
-		e.isUnanswered = true
+		e.isUnanswered, e.isReference = true, e.endpoint.queueDetector.beginRequest()
 		if e.endpoint.unansweredCount.Add(1); e.early == nil {
 			return
 		}
@@ -242,7 +243,6 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	}
 	if !head.IsInterim() {
 		e.markAnswered()
-		e.endpoint.recordResponseTime(e.router.loop.Now() - e.startTime)
 	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
@@ -253,6 +253,7 @@ func (e *exchange) markAnswered() {
 	if e.isUnanswered {
 		e.isUnanswered = false
 		e.endpoint.unansweredCount.Add(-1)
+		e.endpoint.queueDetector.endRequest(e.isReference, e.router.loop.Now()-e.startTime-e.leased.WakeDuration)
 	}
 }
 

@@ -109,7 +109,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f := &fixture{t: t, waiters: make(chan Waiter, 16)}
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
-	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol), Deadline: time.Hour}
+	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol, &QueueDetector{}), Deadline: time.Hour}
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
 	group, err := reactor.NewGroup(2)

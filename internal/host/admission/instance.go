@@ -22,6 +22,7 @@ type instance struct {
 	id         gate.InstanceID
 	serviceKey string
 	revision   naming.Revision
+	detector   *sharedDetector
 	// stop ends the context of runInstance.
 	stop context.CancelFunc
 
@@ -46,7 +47,7 @@ func (s *Shell) formatInstanceName(id gate.InstanceID) string {
 
 func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 	ctx, stop := context.WithCancel(s.ctx)
-	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, stop: stop}
+	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, detector: s.retainDetectorLocked(action.Service), stop: stop}
 	s.instances[started.id] = started
 	if !s.isMonitoringLoad {
 		s.isMonitoringLoad = true
@@ -105,6 +106,9 @@ func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
 	now := s.lockCore()
 	defer s.unlockCore(now)
 	delete(s.instances, i.id)
+	if i.detector.instanceCount--; i.detector.instanceCount == 0 {
+		delete(s.detectors, i.serviceKey)
+	}
 	if i.isLeasable {
 		s.meterInstanceLocked(i, now)
 		s.core.RemoveInstance(i.id, now)

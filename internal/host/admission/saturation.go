@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"cirrus.example/cirrus/internal/forwarder"
 )
 
-// A service is saturated when the machine is busy and its instance always has a
-// runnable thread. Further requests would only queue inside the instance, where
-// they can neither move to another host nor be refused. See journal/167-throttling.md.
+// A service is saturated when the machine is busy, its instance always has a runnable
+// thread, and its responses are late. Further requests would only queue inside the instance,
+// where they can neither move to another host nor be refused. See journal/167-throttling.md.
 const (
 	saturationInterval = 100 * time.Millisecond
 	// A saturated instance is runnable, and runs, for at least these fractions of the time.
@@ -30,6 +32,20 @@ type limiter struct {
 	sampleTime        time.Time
 	runTime, waitTime time.Duration
 	isSaturated       bool
+}
+
+// sharedDetector exists while its service has an instance on this host.
+type sharedDetector struct {
+	forwarder.QueueDetector
+	instanceCount int
+}
+
+func (s *Shell) retainDetectorLocked(serviceKey string) *sharedDetector {
+	if s.detectors[serviceKey] == nil {
+		s.detectors[serviceKey] = &sharedDetector{}
+	}
+	s.detectors[serviceKey].instanceCount++
+	return s.detectors[serviceKey]
 }
 
 func (s *Shell) countBacklogLocked(serviceKey string, instances []*instance) int {
@@ -119,7 +135,8 @@ func (l *limiter) sampleInstance(isMachineBusy bool) {
 	runTime, waitTime := oldest.process.ReadCPUTimes()
 	elapsed := time.Since(l.sampleTime).Seconds()
 	runFraction, waitFraction := (runTime-l.runTime).Seconds()/elapsed, (waitTime-l.waitTime).Seconds()/elapsed
-	l.isSaturated = oldest == l.sampled && runFraction+waitFraction >= minRunnableFraction && runFraction*float64(len(l.instances)) >= minRunFraction
+	l.isSaturated = oldest == l.sampled && oldest.detector.HasQueue() &&
+		runFraction+waitFraction >= minRunnableFraction && runFraction*float64(len(l.instances)) >= minRunFraction
 	l.sampled, l.sampleTime, l.runTime, l.waitTime = oldest, time.Now(), runTime, waitTime
 }
 
@@ -129,7 +146,7 @@ func (s *Shell) applyLimits(limiters map[string]*limiter) {
 	for serviceKey, l := range limiters {
 		if l.isSaturated {
 			// Requests that wait for a database are no queue, so allow for the app's own response time.
-			allowedDelay := maxQueueDelay + 2*l.sampled.endpoint.GetMinResponseTime()
+			allowedDelay := maxQueueDelay + 2*l.sampled.detector.GetBaseTime()
 			l.limit = max(minBacklogLimit, int(l.answerRate*allowedDelay.Seconds()))
 			s.core.ShedWaiters(serviceKey, s.countBacklogLocked(serviceKey, l.instances)-l.limit, now)
 		}
