@@ -35,6 +35,8 @@ type Endpoint struct {
 
 	// unansweredCount counts the leases that have had no response head.
 	unansweredCount atomic.Int32
+	// minResponseTime is the shortest time from an ACQUIRE to its response head, or zero.
+	minResponseTime atomic.Int64
 	queueDetector   *QueueDetector
 
 	// Counts of HTTP/1.1 connections, over all loops.
@@ -67,6 +69,16 @@ func (e *Endpoint) EndOverlap() time.Duration {
 
 // CountUnanswered returns the leases that have had no response head.
 func (e *Endpoint) CountUnanswered() int { return int(e.unansweredCount.Load()) }
+
+// GetMinResponseTime returns the shortest time that a request took until its response head, or zero.
+func (e *Endpoint) GetMinResponseTime() time.Duration { return time.Duration(e.minResponseTime.Load()) }
+
+// recordResponseTime may lose a concurrent update, which a later response repeats.
+func (e *Endpoint) recordResponseTime(duration time.Duration) {
+	if minimum := e.GetMinResponseTime(); minimum == 0 || duration < minimum {
+		e.minResponseTime.Store(max(1, int64(duration)))
+	}
+}
 
 // Close closes the idle connections. Call it when the instance stops or exits.
 // It does not block, and may be called from any goroutine, repeatedly.

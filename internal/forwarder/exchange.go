@@ -243,6 +243,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	}
 	if !head.IsInterim() {
 		e.markAnswered()
+		e.endpoint.recordResponseTime(e.router.loop.Now() - e.startTime)
 	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)

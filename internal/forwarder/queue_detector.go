@@ -22,11 +22,9 @@ const (
 // The zero value is ready for concurrent use. A concurrent update of an average may be lost.
 type QueueDetector struct {
 	unansweredCount, referenceCount, lateFraction atomic.Int32
-	baseTime                                      atomic.Int64
+	// baseTime is a decaying maximum of the references' response times.
+	baseTime atomic.Int64
 }
-
-// GetBaseTime returns a decaying maximum of the references' response times.
-func (d *QueueDetector) GetBaseTime() time.Duration { return time.Duration(d.baseTime.Load()) }
 
 // HasQueue reports whether most recent responses were late. It is false while a
 // reference is unanswered, since the base time may then be too low.
@@ -43,7 +41,7 @@ func (d *QueueDetector) beginRequest() (isReference bool) {
 
 // endRequest takes the time until the response head, or until the request ended without one.
 func (d *QueueDetector) endRequest(isReference bool, duration time.Duration) {
-	baseTime, sample := d.GetBaseTime(), int32(0)
+	baseTime, sample := time.Duration(d.baseTime.Load()), int32(0)
 	if d.unansweredCount.Add(-1); isReference {
 		d.baseTime.Store(int64(max(duration, baseTime-baseTime/maxReferenceCount)))
 		d.referenceCount.Add(-1)
