@@ -8,28 +8,56 @@ import (
 const (
 	// A request that starts beside fewer than maxReferenceCount unanswered ones is a reference.
 	maxReferenceCount = 8
-	// A response is late if it takes lateMargin more than 1.25 times the base time.
+	// A response is late if it takes lateMargin more than 1.5 times the base time.
 	lateMargin = 100 * time.Millisecond
-	// The late fraction is a moving average over about lateAverageLength responses, in units of 1/fractionScale.
-	lateAverageLength, fractionScale = 16, 1 << 10
-	minLateFraction                  = fractionScale * 3 / 4
+	// The moving averages cover about so many references and responses.
+	referenceAverageLength, responseAverageLength = 4, 16
+
+	fractionScale   = 1 << 10
+	minLateFraction = fractionScale * 3 / 4
+
+	// A limit outlasts the lateness by limitRetention, which is less than routers hold a request.
+	// For up to maxRenewalDuration, it is renewed while responses take less than maxLimitedTime.
+	limitRetention     = 2 * time.Second
+	maxRenewalDuration = 30 * time.Second
+	maxLimitedTime     = 500 * time.Millisecond
 )
 
 // QueueDetector tells requests that queue behind each other from requests that are
 // slow by themselves, such as long polls. It compares them with references, which
-// had no queue ahead of them. The endpoints of one service share it.
+// had no queue ahead of them. The endpoints of one service share it. See
+// journal/190-slow-requests-are-no-queue.md.
 //
-// The zero value is ready for concurrent use. A concurrent update of an average may be lost.
+// The zero value is ready for concurrent use.
 type QueueDetector struct {
-	unansweredCount, referenceCount, lateFraction atomic.Int32
-	// baseTime is a decaying maximum of the references' response times.
-	baseTime atomic.Int64
+	unansweredCount, referenceCount atomic.Int32
+	// baseTime averages the response times of references, and meanTime those of all requests.
+	baseTime, meanTime, lateFraction movingAverage
+	limitEndTime, renewalEndTime     time.Duration
 }
 
-// HasQueue reports whether most recent responses were late. It is false while a
-// reference is unanswered, since the base time may then be too low.
-func (d *QueueDetector) HasQueue() bool {
-	return d.referenceCount.Load() == 0 && d.lateFraction.Load() >= minLateFraction
+type movingAverage struct{ atomic.Int64 }
+
+// addSample may lose a concurrent sample.
+func (a *movingAverage) addSample(sample, length int64) {
+	average := a.Load()
+	if change := (sample - average) / length; change != 0 {
+		a.Store(average + change)
+	}
+}
+
+// CheckNeedsLimit reports whether most recent responses were late, or a limit has
+// just made them prompt. hasAnswers covers the time since the previous call. Calls must not overlap.
+func (d *QueueDetector) CheckNeedsLimit(hasAnswers bool, now time.Duration) bool {
+	switch meanTime := d.meanTime.Load(); {
+	case !hasAnswers:
+	case d.referenceCount.Load() == 0 && d.lateFraction.Load() >= minLateFraction: // an unanswered reference may raise baseTime
+		d.limitEndTime, d.renewalEndTime = now+limitRetention, now+maxRenewalDuration
+	case now < min(d.limitEndTime, d.renewalEndTime) && time.Duration(meanTime) < maxLimitedTime:
+		d.limitEndTime = now + limitRetention
+		d.baseTime.Store(min(d.baseTime.Load(), meanTime)) // the references may have waited for a CPU too
+	}
+	return now < d.limitEndTime
 }
 
 func (d *QueueDetector) beginRequest() (isReference bool) {
@@ -41,14 +69,13 @@ func (d *QueueDetector) beginRequest() (isReference bool) {
 
 // endRequest takes the time until the response head, or until the request ended without one.
 func (d *QueueDetector) endRequest(isReference bool, duration time.Duration) {
-	baseTime, sample := time.Duration(d.baseTime.Load()), int32(0)
+	var lateness int64
 	if d.unansweredCount.Add(-1); isReference {
-		d.baseTime.Store(int64(max(duration, baseTime-baseTime/maxReferenceCount)))
+		d.baseTime.addSample(int64(duration), referenceAverageLength)
 		d.referenceCount.Add(-1)
-	} else if duration > lateMargin+baseTime+baseTime/4 {
-		sample = fractionScale
+	} else if duration > lateMargin+time.Duration(d.baseTime.Load())*3/2 {
+		lateness = fractionScale
 	}
-	if fraction := d.lateFraction.Load(); (sample-fraction)/lateAverageLength != 0 {
-		d.lateFraction.Store(fraction + (sample-fraction)/lateAverageLength)
-	}
+	d.meanTime.addSample(int64(duration), responseAverageLength)
+	d.lateFraction.addSample(lateness, responseAverageLength)
 }

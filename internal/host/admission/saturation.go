@@ -18,9 +18,6 @@ const (
 	// A saturated service may have a backlog of maxQueueDelay, and at least minBacklogLimit requests.
 	maxQueueDelay   = 200 * time.Millisecond
 	minBacklogLimit = 32
-	// A limit makes responses prompt again, so it outlasts the lateness by
-	// queueRetention. That is shorter than routers hold a request.
-	queueRetention = 2 * time.Second
 )
 
 // limiter bounds a service's backlog: its requests that have a slot and no response head.
@@ -30,8 +27,7 @@ type limiter struct {
 	instances []*instance
 	// answerRate is a moving average, per second.
 	answerRate float64
-	// queueTime is when the responses were last late.
-	queueTime time.Time
+	needsLimit bool
 
 	sampled           *instance
 	sampleTime        time.Time
@@ -116,9 +112,7 @@ func (s *Shell) updateLimitersLocked(elapsed time.Duration) map[string]*limiter 
 			slices.SortFunc(instances, func(a, b *instance) int { return cmp.Compare(a.id, b.id) })
 			l.instances, limiters[serviceKey] = instances, l
 			l.answerRate += (float64(answerCount)/elapsed.Seconds() - l.answerRate) / 2
-			if answerCount > 0 && instances[0].detector.HasQueue() {
-				l.queueTime = time.Now()
-			}
+			l.needsLimit = instances[0].detector.CheckNeedsLimit(answerCount > 0, s.config.ReadClock())
 		}
 	}
 	return limiters
@@ -143,8 +137,7 @@ func (l *limiter) sampleInstance(isMachineBusy bool) {
 	runTime, waitTime := oldest.process.ReadCPUTimes()
 	elapsed := time.Since(l.sampleTime).Seconds()
 	runFraction, waitFraction := (runTime-l.runTime).Seconds()/elapsed, (waitTime-l.waitTime).Seconds()/elapsed
-	l.isSaturated = oldest == l.sampled && time.Since(l.queueTime) < queueRetention &&
-		runFraction+waitFraction >= minRunnableFraction && runFraction*float64(len(l.instances)) >= minRunFraction
+	l.isSaturated = oldest == l.sampled && l.needsLimit && runFraction+waitFraction >= minRunnableFraction && runFraction*float64(len(l.instances)) >= minRunFraction
 	l.sampled, l.sampleTime, l.runTime, l.waitTime = oldest, time.Now(), runTime, waitTime
 }
 
