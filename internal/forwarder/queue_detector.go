@@ -21,6 +21,7 @@ const (
 	limitRetention     = 2 * time.Second
 	maxRenewalDuration = 30 * time.Second
 	maxLimitedTime     = 500 * time.Millisecond
+	wakeLimitDuration  = time.Second
 )
 
 // QueueDetector tells requests that queue behind each other from requests that are
@@ -34,6 +35,12 @@ type QueueDetector struct {
 	// baseTime averages the response times of references, and meanTime those of all requests.
 	baseTime, meanTime, lateFraction movingAverage
 	limitEndTime, renewalEndTime     time.Duration
+}
+
+// NewQueueDetector returns a detector that allows a limit for wakeLimitDuration without
+// evidence. A sudden load would otherwise stay on the home before its first responses are late.
+func NewQueueDetector(now time.Duration) *QueueDetector {
+	return &QueueDetector{limitEndTime: now + wakeLimitDuration}
 }
 
 type movingAverage struct{ atomic.Int64 }

@@ -37,13 +37,13 @@ type limiter struct {
 
 // sharedDetector exists while its service has an instance on this host.
 type sharedDetector struct {
-	forwarder.QueueDetector
+	*forwarder.QueueDetector
 	instanceCount int
 }
 
 func (s *Shell) retainDetectorLocked(serviceKey string) *sharedDetector {
 	if s.detectors[serviceKey] == nil {
-		s.detectors[serviceKey] = &sharedDetector{}
+		s.detectors[serviceKey] = &sharedDetector{QueueDetector: forwarder.NewQueueDetector(s.config.ReadClock())}
 	}
 	s.detectors[serviceKey].instanceCount++
 	return s.detectors[serviceKey]
