@@ -55,3 +55,35 @@ On saturated cores the four loops were parked on it for 0.51 s of a 2 s trace. T
 by the thread that it wakes, so goroutine starts, posts and timer resets now follow the unlock. A later trace, under heavier
 load, had 0.56 s. Waits of about 1 ms followed every kind of holder, which suggests that parked waiters wake each other
 in turn. The change stays because it takes system calls out of the critical section.
+
+## Result
+
+The new commits also contain faster restores and sandbox reuse, so not all of the gain comes from this entry.
+Each row is one run, and all use the new generator. `c225c25`, `f6de479` and nginx alternated; the others ran separately.
+
+| Commit, seconds measured | Steal, s | Cold | Warm | µs CPU per request |
+| --- | --- | --- | --- | --- |
+| `c225c25` (before), 10 | 1 | 5.7 / 15.8 | 2.0 / 9.3 | 413 |
+| | 6 | 7.7 / 22.3 | 2.1 / 11.1 | 529 |
+| | 98 | 11.7 / 43.9 | 4.9 / 27.2 | 482 |
+| `111fa73`, 24, while switching long slices | 5 | 4.2 / 7.2 | 1.4 / 3.7 | 389 |
+| | 8 | 4.2 / 7.7 | 1.4 / 4.0 | 382 |
+| | 25 | 5.8 / 11.7 | 1.9 / 5.5 | 402 |
+| `f6de479`, 30 | 35 | 5.1 / 12.5 | 1.9 / 7.2 | 379 |
+| | 138 | 5.3 / 12.3 | 1.8 / 6.4 | 544 |
+| | 609 | 8,085 / 14,281 | 12,770 / 17,378 | 514; 2 failures, cause not recorded |
+| `bfebd69`, 10 | 1 | 4.1 / 7.5 | 1.4 / 4.0 | 369 |
+| | 1 | 4.4 / 8.4 | 1.5 / 5.1 | 374 |
+| | 1 | 4.5 / 8.5 | 1.6 / 4.8 | 380 |
+| | 3 | 4.8 / 9.3 | 1.7 / 5.2 | 382 |
+| | 82 | 7.3 / 965 | 2.6 / 793 | 413 |
+| | 168 | 14.8 / 1,902 | 7.4 / 2,151 | 423 |
+| nginx, 6 | 0 | | 1.2 / 2.6 | 497 |
+| | 2 | | 1.1 / 2.4 | 492 |
+| | 289 | | 3,529 / 4,665 | 466 |
+| ReverseProxy, 5 | At most 18 | | 2.2 / 8.8 | 1,124 |
+
+In the runs with a p99 near a second or more, the generator itself was about as late.
+
+Warm p99 is still 1.5 to 2 times nginx's. A third loop gave 3.9 ms for 446 µs (one usable run), so loop queueing
+is not the cause. The likely one is waiting for a CPU behind restores and teardowns, which nginx does not have; it was not isolated.
