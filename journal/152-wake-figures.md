@@ -33,7 +33,14 @@ machine, with three deploys each:
 | Python 200 (cached: 8.0 and 8.7) | 36.6 / 35.3 / 36.5 | 20.6 / 19.8 / 19.5 |
 | Java 200 (cached: 11.6 and 11.2) | 22.6 / 20.6 / 21.0 | 22.9 / 21.6 / 23.8 |
 
-Java loses about 1 ms. The change stays, because real requests leave the working set more often than a repeated `GET /`.
+Java's loss did not repeat on the idle machine (`dfe3686` and `c938eb3`, alternately):
+
+| Heap of 200 MB | Evicted, before | Evicted, after | Cached, before | Cached, after |
+| --- | --- | --- | --- | --- |
+| Node | 9.6 / 9.9 / 8.5 | 8.6 / 9.2 / 10.0 | 7.0 / 7.9 / 7.0 | 6.5 / 7.3 / 7.2 |
+| Python | 17.3 / 17.3 / 18.0 | 9.6 / 10.5 / 10.7 | 5.7 / 5.5 / 5.1 | 5.2 / 5.5 / 6.0 |
+| Java | 14.8 / 14.4 / 14.1 | 11.7 / 12.6 / 13.7 | 8.4 / 8.3 / 8.4 | 7.6 / 7.8 / 8.9 |
+
 `MADV_RANDOM` would save the second folio of each fault, but the kernel ignores accesses through such a mapping when it chooses
 pages to evict, so it was not tried.
 
