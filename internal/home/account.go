@@ -1,9 +1,6 @@
 package home
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // account is what the home knows about one holder's share of one service. At
 // most one grant is unacknowledged, so a report that echoes it is current.
@@ -64,7 +61,7 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 	report.Service = s.Record.Key // Shares the key's memory.
 	account.report, account.reportSequence, account.offeredSlots = report, sequence, 0
 	if account.isWarming && report.IsWarm {
-		s.updateSpread(s.ledger.scaler.hostCount, now)
+		s.extendSpread(now)
 	}
 	s.NoteUsage()
 }
@@ -93,14 +90,11 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 	if !link.isCollected {
 		return
 	}
-	var spread []string
-	if hosts := s.ledger.getSpread(); slices.Contains(hosts, link.host.Name) {
-		spread = hosts
-	}
+	spread := s.selectKnownSpread(account)
 	// Before the first grant of this ballot, the holder has the reserve that an earlier home set.
 	isReserveStale := reserve != account.grant.Reserve || account.grant.Sequence == 0 && account.report.Slots > 0
 	needsGrant := isReserveStale || account.offeredSlots > 0 || account.probe == probeRequested || account.hasVerdict ||
-		account.needsWarmUp || account.needsPoll || !slices.Equal(spread, account.grant.Spread)
+		account.needsWarmUp || account.needsPoll || isUrgentChange(account.grant.Spread, spread)
 	if needsGrant && account.isAcknowledged() {
 		escrow.lastSequence++
 		account.grant = Grant{
@@ -113,6 +107,9 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 			account.probe = probeSent
 		}
 		link.retransmitInterval = minimumRetransmitInterval
+		if (spread != nil || account.isWarming) && account.report.QueueLength == 0 && !s.ledger.isRecalling() {
+			link.retransmitInterval = pollRetransmitInterval
+		}
 		link.queueGrant(account.grant)
 	}
 	if !account.isSettled() {

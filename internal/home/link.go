@@ -11,6 +11,9 @@ import (
 const (
 	minimumRetransmitInterval = 50 * time.Millisecond
 	maximumRetransmitInterval = time.Second
+	// pollRetransmitInterval applies while no request waits for the answer. A slow home
+	// would otherwise multiply its messages to the hosts of a spread.
+	pollRetransmitInterval = 300 * time.Millisecond
 )
 
 // link is the home's state for one holder of one shard.

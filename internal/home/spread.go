@@ -5,12 +5,30 @@ import (
 	"time"
 )
 
-// updateSpread selects the spread's hosts on distinct machines: its current
+// maxSpreadWithHome is the number of other hosts beyond which the home leaves a spread, because their messages need its CPU.
+const maxSpreadWithHome = 24
+
+// updateSpread selects the hosts, divides the slots among them and polls them.
+func (s *service) updateSpread(preparedCount int, now time.Duration) {
+	s.assignSpread(s.selectSpreadHosts(preparedCount, now), true, now)
+}
+
+// extendSpread adds the hosts that have become usable, and sends nothing to the
+// others. A spread of n hosts would otherwise cost n² messages to start.
+func (s *service) extendSpread(now time.Duration) {
+	s.assignSpread(s.selectSpreadHosts(s.ledger.scaler.hostCount, now), false, now)
+}
+
+// selectSpreadHosts returns hosts on distinct machines: its current
 // hosts, then the home, the replicas and the holders. It keeps preparedCount hosts
 // listed, so that a spread that is about to grow does not wait for the store.
-func (s *service) updateSpread(preparedCount int, now time.Duration) {
+func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []string {
 	scaler, shard, escrow := s.ledger.scaler, s.shard, s.shard.escrow
 	candidates := append(slices.Clone(scaler.selected), escrow.name)
+	isHome := func(name string) bool { return name == escrow.name }
+	if len(slices.DeleteFunc(slices.Clone(scaler.spread), isHome)) > maxSpreadWithHome && scaler.hostCount > maxSpreadWithHome {
+		candidates = slices.DeleteFunc(candidates, isHome)
+	}
 	isMachineTaken := map[string]bool{escrow.hosts[escrow.name].Machine: now < escrow.load.evictedUntil}
 	for _, link := range shard.links {
 		candidates = append(candidates, link.host.Name)
@@ -46,7 +64,7 @@ func (s *service) updateSpread(preparedCount int, now time.Duration) {
 			names = append(names, name)
 		}
 	}
-	s.assignSpread(names[:min(len(names), scaler.hostCount)], now)
+	return names[:min(len(names), scaler.hostCount)]
 }
 
 // inheritSpread continues the spread of an earlier home. Without it, a takeover
@@ -68,7 +86,7 @@ func (s *service) inheritSpread(names []string, now time.Duration) {
 func (s *shard) fillSpreads(now time.Duration) {
 	for _, service := range s.services {
 		if scaler := service.ledger.scaler; scaler != nil && len(scaler.selected) < scaler.hostCount {
-			service.updateSpread(scaler.hostCount, now)
+			service.extendSpread(now)
 		}
 	}
 }
@@ -76,21 +94,24 @@ func (s *shard) fillSpreads(now time.Duration) {
 // assignSpread divides the spare slots among the selected hosts, and announces
 // those that are warm. A host that must first download the snapshot would
 // otherwise collect waiting requests until they filled the cap.
-func (s *service) assignSpread(selected []string, now time.Duration) {
+func (s *service) assignSpread(selected []string, updatesAllAccounts bool, now time.Duration) {
 	scaler := s.ledger.scaler
 	scaler.selected = selected
 	budget, _ := s.computeBudget()
 	spareSlots := budget - s.sumDemand()
 	var names, silentNames []string
 	for _, account := range s.ledger.accounts {
-		account.isWarming, account.needsWarmUp = false, false
+		if updatesAllAccounts || account.report.IsWarm || !slices.Contains(selected, account.link.host.Name) {
+			account.isWarming, account.needsWarmUp = false, false
+		}
+		account.needsPoll = account.needsPoll || updatesAllAccounts && account.grant.Spread != nil
 		switch link := account.link; {
 		case scaler.hostCount == 0:
 			account.spreadReserve = 0
 		case link.host.isAvailable() && link.isSilent(now) && slices.Contains(scaler.spread, link.host.Name):
 			// An overloaded home hears nobody in time. Routers detect a host that is really silent.
 			silentNames = append(silentNames, link.host.Name)
-		default:
+		case updatesAllAccounts:
 			account.spreadReserve /= 2 // Routers leave a former host of the spread only gradually.
 		}
 		if account.link.isResponsive(now) {
@@ -99,16 +120,22 @@ func (s *service) assignSpread(selected []string, now time.Duration) {
 			spareSlots -= account.computeCharge(s.Record.Key) - account.report.OpenCount
 		}
 	}
+	shareCount := len(selected)
+	if !updatesAllAccounts {
+		shareCount = scaler.hostCount // Further hosts may join before the shares are recomputed.
+	}
 	for _, name := range selected {
 		if link := s.shard.findLink(name); link != nil {
-			account := s.ledger.getOrCreateAccount(link)
-			if !account.report.IsWarm && !slices.Contains(scaler.spread, name) {
-				account.isWarming, account.needsWarmUp = true, true
+			account, isAnnounced := s.ledger.getOrCreateAccount(link), slices.Contains(scaler.spread, name)
+			if !account.report.IsWarm && !isAnnounced {
+				account.isWarming, account.needsWarmUp = true, account.needsWarmUp || !account.isWarming
 				continue
 			}
-			// Half of the spare slots stay free, so that a change of the spread needs no recall.
-			account.spreadReserve = account.report.OpenCount + (max(0, spareSlots)/len(selected)+1)/2
-			account.needsPoll = true
+			if updatesAllAccounts || !isAnnounced {
+				// Half of the spare slots stay free, so that a change of the spread needs no recall.
+				account.spreadReserve = account.report.OpenCount + (max(0, spareSlots)/shareCount+1)/2
+				account.needsPoll = true
+			}
 		}
 		names = append(names, name)
 	}
@@ -120,4 +147,22 @@ func (s *service) assignSpread(selected []string, now time.Duration) {
 		scaler.spread = names
 	}
 	s.NoteUsage()
+}
+
+// selectKnownSpread returns the spread that the holder of account names in its leases.
+// Routers also reach replicas and former hosts of the spread, and must learn it there.
+func (s *service) selectKnownSpread(account *account) []string {
+	spread, name := s.ledger.getSpread(), account.link.host.Name
+	if account.spreadReserve > 0 || slices.Contains(s.shard.record.Replicas, name) || slices.Contains(spread, name) {
+		return spread
+	}
+	return nil
+}
+
+// isUrgentChange is false for growth by less than half, which a holder learns from the next poll.
+func isUrgentChange(known, current []string) bool {
+	if len(current) > len(known) {
+		return 2*len(current) >= 3*len(known)
+	}
+	return !slices.Equal(known, current)
 }

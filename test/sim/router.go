@@ -201,7 +201,12 @@ func (r *router) handleLease(s *stream, decision gate.Decision) {
 	if s.isEnded {
 		return
 	}
-	r.spreads[s.request.service.index] = decision.Hosts
+	spread, source := &r.spreads[s.request.service.index], s.session.host.name
+	if len(decision.Hosts) > 0 || source == r.view.findShard(s.request.service.key).Home {
+		*spread = decision.Hosts
+	} else {
+		*spread = slices.DeleteFunc(slices.Clone(*spread), func(name string) bool { return name == source })
+	}
 	s.request.revision, s.request.servingHost = decision.Revision, s.session.host.name
 	s.request.latency = r.cluster.now - s.request.startedAt
 	if len(decision.Hosts) > 0 {

@@ -47,12 +47,17 @@ func TestHotServiceSpreadsWithinOneSecondAndReturnsHome(t *testing.T) {
 	require.Equal(t, map[string]int{s.home.name: 100}, countByHost(requests[1400:]))
 }
 
-func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
+func startSmallMachines(t *testing.T) *script {
 	s := startScriptWithOptions(t, newSettings(20_000), func(o *options) {
 		o.hostCount = 57
 		o.escrow.ScaleToMachine(1)
 	})
 	s.isFaultFree = true
+	return s
+}
+
+func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
+	s := startSmallMachines(t)
 	requests := s.runOpenLoop(3000, 100*time.Microsecond, 20*time.Millisecond)
 	s.waitForResults()
 	require.InEpsilon(t, 10_000/s.escrow.RequestRatePerHost, len(countByHost(requests[1500:2000])), 0.1)
@@ -94,6 +99,41 @@ func TestSpreadOfBusyHostsCostsItsHomeFewMessages(t *testing.T) {
 	rate := float64(s.statistics[MessageCount]-messageCount) / (s.now - start).Seconds() / float64(len(s.hosts)-1)
 	t.Logf("%.1f messages per second and holder", rate)
 	require.Less(t, rate, 6.0)
+}
+
+func TestEvictionsDoNotSendASpreadBackToItsReplicas(t *testing.T) {
+	s := startSheddingScript(t)
+	s.runOnSmallMachines(4000, 8*time.Second, nil)
+	replicas := s.store.current.shards[0].Replicas
+	isReplica := func(h *host) bool { return slices.Contains(replicas, h.name) }
+	s.runOnSmallMachines(4000, 5*time.Second, isReplica)
+
+	holderName := s.requests[len(s.requests)-100].servingHost
+	requestCount := len(s.requests)
+	s.runOnSmallMachines(4000, 4*time.Second, func(h *host) bool { return isReplica(h) || h.name == holderName })
+	require.NotContains(t, countByHost(s.requests[len(s.requests)-1000:]), holderName)
+	require.Zero(t, countByHost(s.requests[requestCount:])[s.home.name], "requests on the evicted home")
+
+	for _, name := range replicas {
+		router := s.routers[0]
+		router.spreads[s.service.index] = nil
+		router.startRequest(&request{service: s.service, duration: time.Millisecond, hints: []string{name}})
+		s.waitForResults()
+		require.Greater(t, len(router.spreads[s.service.index]), 9, "hosts in the lease of replica %s", name)
+	}
+}
+
+func TestSuddenSpreadCostsItsHomeFewMessagesPerHost(t *testing.T) {
+	s := startSmallMachines(t)
+	for index, h := range s.hosts {
+		h.downloadDelay = time.Duration(index) * 10 * time.Millisecond
+	}
+	messageCount := s.statistics[MessageCount]
+	hostCount := len(countByHost(s.runOpenLoop(12_000, 100*time.Microsecond, 20*time.Millisecond)))
+	messagesPerHost := int(s.statistics[MessageCount]-messageCount) / hostCount
+	t.Logf("%d messages for each of %d hosts", messagesPerHost, hostCount)
+	require.Greater(t, hostCount, 45)
+	require.Less(t, messagesPerHost, 30)
 }
 
 func TestHoldersKeepTheirSlotsWhileTheHomeIsSlowAndOthersAreSilent(t *testing.T) {

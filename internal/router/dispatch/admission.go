@@ -200,7 +200,7 @@ func (a *admission) handleLease(leased *session.Leased) {
 	if leased.IsRestoring {
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
-	d.updateSpread(e.service, leased.Holders)
+	d.updateSpread(e.service, e.session.host, leased.Holders)
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
 	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
 	a.lease = gateway.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
@@ -215,7 +215,7 @@ func (a *admission) handleRejection(rejection *session.Rejection) {
 	e.isSent = false
 	e.closeStream()
 	if rejection.Retry == session.RetryLater && !a.request.isDropped && a.reserveBuffer() {
-		e.dispatcher.updateSpread(e.service, rejection.Holders)
+		e.dispatcher.updateSpread(e.service, host, rejection.Holders)
 		e.dispatcher.ensureThrottle(e.service).holdRejected(a, host)
 		return
 	}

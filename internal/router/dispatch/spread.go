@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/router/routing"
@@ -18,18 +19,20 @@ type spread struct {
 	updateTime time.Duration
 }
 
-func (d *Dispatcher) updateSpread(service string, holders []string) {
+// updateSpread applies the holders that source has named. Only the home can end a
+// spread. Another host that names none has left it, or has not heard of it.
+func (d *Dispatcher) updateSpread(service string, source *routing.Host, holders []string) {
+	hint := d.spreads[service]
 	if len(holders) == 0 {
-		if d.spreads[service] == nil {
+		if hint == nil {
 			return
 		}
-		// Only the home can end a spread. A replica that serves for a silent home may not know of it.
-		if replicas := d.config.Table.ListReplicas(service); len(replicas) == 0 || d.checkUsable(replicas[0]) {
+		hint.holders = slices.DeleteFunc(slices.Clone(hint.holders), func(name string) bool { return name == source.Name })
+		if len(hint.holders) == 0 || slices.Index(d.config.Table.ListReplicas(service), source) == 0 {
 			delete(d.spreads, service)
 		}
 		return
 	}
-	hint := d.spreads[service]
 	if hint == nil {
 		hint = &spread{nextIndex: d.loop.Index()}
 		d.spreads[service] = hint

@@ -229,6 +229,36 @@ func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
 	}
 }
 
+func TestHostThatLeavesASpreadDoesNotEndIt(t *testing.T) {
+	f := startFixture(t, writeOK)
+	setHolders := func(host *scriptedHost, holders ...string) {
+		host.setDecision(func(host *scriptedHost, _ forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
+			decision := host.grantLease(1)
+			decision.Leased.Holders = holders
+			return decision
+		})
+	}
+	client := f.sendRaw("")
+	countByInstance := func() map[string]int {
+		counts := map[string]int{}
+		for range 20 {
+			counts[client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance")]++
+		}
+		return counts
+	}
+	for _, host := range f.hosts {
+		setHolders(host, "host-1", "host-2")
+	}
+	for f.hosts[1].acquireCount.Load() == 0 || f.hosts[2].acquireCount.Load() == 0 {
+		countByInstance()
+	}
+	setHolders(f.hosts[1])
+	require.Zero(t, countByInstance()["host-0"])
+	setHolders(f.hosts[0])
+	setHolders(f.hosts[2])
+	require.GreaterOrEqual(t, countByInstance()["host-0"], 18)
+}
+
 func TestRequestsHeldForASaturatedHomeGoToANewHolder(t *testing.T) {
 	const requestCount = 50
 	f := startFixture(t, writeOK)
