@@ -157,6 +157,10 @@ func (e *exchange) runRequest() error {
 		fmt.Fprintf(&target, "&delay=%dus", e.AppDelay.Microseconds())
 	}
 	response, err := e.sendRequest(target.String(), e.RequestBytes)
+	if errors.Is(err, errPlatform) && e.RequestBytes == 0 {
+		_, readError := io.Copy(io.Discard, response.Body)
+		e.isReusable = readError == nil && !response.Close
+	}
 	if err != nil {
 		return err
 	}
