@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -61,7 +62,8 @@ type host struct {
 	agent       *agent.Agent
 	forwarder   *forwarder.Server
 	// incarnation is used only by applyStatus.
-	incarnation int64
+	incarnation  int64
+	receiveMutex sync.Mutex
 }
 
 // readClock returns CLOCK_BOOTTIME, which unlike Go's monotonic clock advances

@@ -30,6 +30,10 @@ func (h *host) applyStatus(status agent.Status) {
 }
 
 func (h *host) receiveMessages(sender string, messages []home.Message) {
+	// A contended mutex serves its waiters in turn. Without this one, an event
+	// loop would wait behind every peer for each lease that it takes or releases.
+	h.receiveMutex.Lock()
+	defer h.receiveMutex.Unlock()
 	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
 		for _, message := range messages {
 			core.Receive(sender, message, now)

@@ -30,6 +30,7 @@ type Loop struct {
 	group  *Group
 	index  int
 	load   loopLoad
+	lag    lagMonitor
 	poller *poller
 	done   chan struct{}
 
@@ -94,6 +95,7 @@ func (l *Loop) run() {
 	for !l.isStopping {
 		var events []unix.EpollEvent
 		events, l.now = l.poller.wait(l.prepareToSleep())
+		l.lag.recordPoll(len(events), l.now)
 		tasks := l.takePosted(false)
 		for _, event := range events {
 			if event.Fd == wakeSlot {
@@ -101,14 +103,15 @@ func (l *Loop) run() {
 			}
 			if entry := l.registrations[event.Fd]; entry.generation == event.Pad {
 				entry.source.handleEvents(event.Events)
+				l.RecordProgress()
 			}
 		}
-		runEach(l.readable.take(), l.continueReading)
-		runEach(tasks, callTask)
+		runEach(l, l.readable.take(), l.continueReading)
+		runEach(l, tasks, callTask)
 		l.runExpiredTimers()
 		for !l.deferred.isEmpty() || !l.unflushed.isEmpty() {
-			runEach(l.deferred.take(), callTask)
-			runEach(l.unflushed.take(), l.flushQueued)
+			runEach(l, l.deferred.take(), callTask)
+			runEach(l, l.unflushed.take(), l.flushQueued)
 		}
 		l.recordIteration()
 	}
@@ -140,7 +143,7 @@ func (l *Loop) takePosted(isStopped bool) []func() {
 }
 
 func (l *Loop) shutDown() {
-	runEach(l.takePosted(true), callTask)
+	runEach(l, l.takePosted(true), callTask)
 	for slot := range l.registrations {
 		switch source := l.registrations[slot].source.(type) {
 		case *Conn:
@@ -150,7 +153,7 @@ func (l *Loop) shutDown() {
 		}
 	}
 	for !l.deferred.isEmpty() {
-		runEach(l.deferred.take(), callTask)
+		runEach(l, l.deferred.take(), callTask)
 	}
 	l.poller.close()
 	close(l.done)
@@ -200,9 +203,10 @@ func (q *queue[T]) take() []T {
 	return q.spare
 }
 
-func runEach[T any](batch []T, process func(T)) {
+func runEach[T any](loop *Loop, batch []T, process func(T)) {
 	for _, item := range batch {
 		process(item)
+		loop.RecordProgress()
 	}
 	clear(batch)
 }

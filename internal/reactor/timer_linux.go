@@ -65,6 +65,7 @@ func (l *Loop) runExpiredTimers() {
 		handler := timer.handler
 		l.StopTimer(timer)
 		handler.OnTimer()
+		l.RecordProgress()
 	}
 }
 

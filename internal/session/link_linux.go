@@ -54,6 +54,7 @@ func (l *link) initialize(loop *reactor.Loop, owner linkOwner, timeouts Timeouts
 func (l *link) adopt(handshake *Handshake) (err error) {
 	if l.conn, err = l.loop.AdoptTLS(handshake.Conn, (*linkEvents)(l)); err == nil {
 		configureSocket(l.conn.FD())
+		l.loop.AddLagHandler((*linkEvents)(l))
 	}
 	return err
 }
@@ -84,6 +85,7 @@ func (l *link) closeWithError(err error) {
 		return
 	}
 	l.isClosed = true
+	l.loop.RemoveLagHandler((*linkEvents)(l))
 	l.loop.StopTimer(&l.liveness.timer)
 	l.unsent.Reset()
 	l.congested = nil
@@ -167,8 +169,11 @@ type linkEvents link
 
 func (e *linkEvents) OnData(data []byte) (consumed int) {
 	l := (*link)(e)
-	l.lastInputTime = l.loop.Now()
 	l.liveness.silentTickCount = 0
+	if consumed = skipHeartbeats(data); consumed == len(data) {
+		return consumed
+	}
+	l.lastInputTime = l.loop.Now()
 	l.owner.handleInput()
 	for !l.isClosed {
 		received, size, err := parseFrame(data[consumed:])
@@ -182,6 +187,7 @@ func (e *linkEvents) OnData(data []byte) (consumed int) {
 			break
 		}
 		consumed += size
+		l.loop.RecordProgress()
 	}
 	return consumed
 }

@@ -91,6 +91,7 @@ func (s *Server) handleInput() {
 func (s *Server) handleClose(err error, streams map[uint32]*stream) {
 	for _, open := range streams {
 		open.finish().OnReset(failure.HostLost)
+		s.loop.RecordProgress()
 	}
 	s.handler.OnClosed(err)
 }

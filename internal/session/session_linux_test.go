@@ -322,3 +322,21 @@ func FuzzFrames(f *testing.F) {
 		require.Zero(t, openCount)
 	})
 }
+
+func TestSlowIterationKeepsTheSessionOpenAndSilent(t *testing.T) {
+	t.Parallel()
+	const stepDuration = 10 * time.Millisecond
+	timeouts := Timeouts{Unresponsive: 3 * reactor.LagInterval}
+	pair := connectPair(t, timeouts, Timeouts{})
+	started := make(chan struct{})
+	pair.server.loop.Post(func() {
+		close(started)
+		for range timeouts.Unresponsive * 3 / 2 / stepDuration {
+			pair.server.loop.Defer(func() { time.Sleep(stepDuration) })
+		}
+		pair.server.loop.Defer(func() { pair.clientEvents.record("iteration ended") })
+	})
+	<-started
+	pair.client.loop.Call(func() { pair.client.Open(&testAcquire, recorder(pair.clientEvents.record)) })
+	pair.clientEvents.expect(t, "silent", "iteration ended", "responsive")
+}
