@@ -54,7 +54,7 @@ type loopLoad struct {
 	// These are written by the balancer.
 	imbalancedPercent  atomic.Int64
 	divertedShareCount atomic.Int64
-	ownPercent         int
+	ownPercent         atomic.Int64
 	pathPercent        int // the higher of the loop's own utilization and its peers'
 }
 
@@ -141,8 +141,9 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 		if now-time.Duration(load.peerReportTime.Load()) < peerReportLifetime {
 			peerPercent = int(load.peerPercent.Load())
 		}
-		load.ownPercent = int(100 * busyTime / sample.interval)
-		load.pathPercent, minPercent = max(load.ownPercent, peerPercent), min(minPercent, load.ownPercent)
+		ownPercent := int(100 * busyTime / sample.interval)
+		load.ownPercent.Store(int64(ownPercent))
+		load.pathPercent, minPercent = max(ownPercent, peerPercent), min(minPercent, ownPercent)
 
 		sample.busyTime += busyTime
 		peerBusyTime := sample.interval * time.Duration(peerPercent) / 100
@@ -152,7 +153,7 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 		sample.connectionCount += int(load.connectionCount.Load())
 	}
 	for _, loop := range g.loops {
-		percent := loop.load.ownPercent
+		percent := loop.GetUtilization()
 		if float64(percent) < imbalanceFactor*float64(minPercent) {
 			percent = 0
 		}
@@ -173,6 +174,9 @@ func divertKeys(activeLoops []*Loop) {
 		loop.load.divertedShareCount.Store(min(max(loop.load.divertedShareCount.Load()+step, 0), keyShareCount))
 	}
 }
+
+// GetUtilization returns the loop's recent utilization in percent. It is safe for concurrent use.
+func (l *Loop) GetUtilization() int { return int(l.load.ownPercent.Load()) }
 
 // GetImbalancedUtilization returns the loop's recent utilization in percent, or
 // zero if the group's other loops are about as busy.

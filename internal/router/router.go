@@ -201,6 +201,7 @@ func (r *router) followTable(ctx context.Context) error {
 			markLoaded()
 		}
 		if len(update.Nodes) > 0 {
+			r.ingress.Connections.ReserveDescriptors(r.ingress.Dispatchers.ComputeMaxSessions())
 			r.ingress.Dispatchers.OpenSessions(update.Nodes)
 		}
 	}}).Run(ctx)

@@ -37,6 +37,9 @@ const (
 	maxSameHostRetries = 3
 	// maxHostsPerRound bounds a chain of hints.
 	maxHostsPerRound = 16
+	// maxUnthrottledRetries bounds the requests of one service that repeat rounds independently.
+	// More would all reach the first host that answers again, and stall it.
+	maxUnthrottledRetries = 32
 )
 
 var admissionPool = sync.Pool{New: func() any { return new(admission) }}
@@ -56,6 +59,7 @@ type admission struct {
 	hints           []string
 	roundDelay      time.Duration // zero in the first round
 	sameHostRetries int
+	isRetrying      bool // counted in Dispatcher.retryingCounts
 	// hasLeftSilentHost means that a host may still count an earlier ACQUIRE of
 	// this request against the cap, so the next concurrency_limit is not final.
 	hasLeftSilentHost bool
@@ -89,6 +93,7 @@ func (a *admission) recycle() {
 	d.load.unansweredRequests.Add(-1)
 	d.loop.StopTimer(&a.timer)
 	a.leaveQueue()
+	a.endRetrying()
 	a.releaseBuffer()
 	a.request.reset()
 	*a = admission{request: a.request, triedHosts: a.triedHosts[:0]}
@@ -123,10 +128,12 @@ func (a *admission) tryNextHost() {
 	switch host, isRedirected := a.selectHost(); {
 	case host != nil:
 		a.acquire(host, isRedirected)
-	case a.refusalCode == failure.None:
-		a.scheduleRound(0)
-	default:
+	case a.refusalCode != failure.None:
 		e.refuse(a.refusalCode, a.retryDelay)
+	case a.wasThrottled && e.dispatcher.loop.Now() < e.startTime+e.dispatcher.config.FailoverTimeout:
+		e.dispatcher.ensureThrottle(e.service).holdRetry(a)
+	default:
+		a.scheduleRound(0)
 	}
 }
 
@@ -200,6 +207,7 @@ func (a *admission) handleLease(leased *session.Leased) {
 	if leased.IsRestoring {
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
+	a.endRetrying()
 	d.updateSpread(e.service, e.session.host, leased.Holders)
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
 	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
@@ -283,7 +291,22 @@ func (a *admission) handleProbeTimeout() {
 	e.dispatcher.loop.StartTimer(&a.timer, probeTimeout, reactor.TimerFunc(a.handleProbeTimeout))
 }
 
+func (a *admission) endRetrying() {
+	if !a.isRetrying {
+		return
+	}
+	a.isRetrying = false
+	counts, service := a.exchange.dispatcher.retryingCounts, a.exchange.service
+	if counts[service]--; counts[service] == 0 {
+		delete(counts, service)
+	}
+}
+
 func (a *admission) scheduleRound(minDelay time.Duration) {
+	if !a.isRetrying {
+		a.isRetrying = true
+		a.exchange.dispatcher.retryingCounts[a.exchange.service]++
+	}
 	a.roundDelay = min(max(2*a.roundDelay, minRoundDelay), maxRoundDelay)
 	a.exchange.dispatcher.loop.StartTimer(&a.timer, max(a.roundDelay, minDelay), a)
 }
@@ -298,6 +321,10 @@ func (a *admission) OnTimer() {
 	e.closeStream()
 	if d.loop.Now()+a.roundDelay > e.startTime+d.config.FailoverTimeout {
 		e.refuse(cmp.Or(a.refusalCode, failure.Unavailable), a.retryDelay)
+		return
+	}
+	if (d.throttles[e.service] != nil || d.retryingCounts[e.service] > maxUnthrottledRetries) && a.reserveBuffer() {
+		d.ensureThrottle(e.service).holdRetry(a)
 		return
 	}
 	a.triedHosts = a.triedHosts[:0]

@@ -55,12 +55,13 @@ func NewGroup(loops []*reactor.Loop, config Config) *Group {
 	group := &Group{config: config}
 	for _, loop := range loops {
 		group.dispatchers = append(group.dispatchers, &Dispatcher{
-			group:     group,
-			config:    &group.config,
-			loop:      loop,
-			sessions:  map[*hostSession]struct{}{},
-			spreads:   map[string]*spread{},
-			throttles: map[string]*throttle{},
+			group:          group,
+			config:         &group.config,
+			loop:           loop,
+			sessions:       map[*hostSession]struct{}{},
+			spreads:        map[string]*spread{},
+			throttles:      map[string]*throttle{},
+			retryingCounts: map[string]int{},
 		})
 	}
 	for _, dispatcher := range group.dispatchers {
@@ -130,13 +131,14 @@ type Dispatcher struct {
 	loop   *reactor.Loop
 	timer  reactor.Timer
 
-	hostStates []hostState               // by routing.Host.Index
-	sessions   map[*hostSession]struct{} // includes replaced sessions that still carry streams
-	spreads    map[string]*spread        // by service
-	throttles  map[string]*throttle      // by service
-	counters   counters
-	load       loopLoad
-	headBuffer []byte // the response head being relayed
+	hostStates     []hostState               // by routing.Host.Index
+	sessions       map[*hostSession]struct{} // includes replaced sessions that still carry streams
+	spreads        map[string]*spread        // by service
+	throttles      map[string]*throttle      // by service
+	retryingCounts map[string]int            // by service: requests that need another round and have had no lease
+	counters       counters
+	load           loopLoad
+	headBuffer     []byte // the response head being relayed
 }
 
 // GetLoop returns the dispatcher's loop. It is safe for concurrent use.

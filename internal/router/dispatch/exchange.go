@@ -174,7 +174,9 @@ func (e *Exchange) ShouldClose() bool { return e.shouldClose }
 func (e *Exchange) refuse(code failure.Code, retryDelay time.Duration) {
 	// A refusal does not say whether the revision is superseded. Closing keeps a
 	// connection from staying pinned to a broken revision after a deploy fixes it.
-	if e.revision != 0 && !e.isPreview && code != failure.ConcurrencyLimit && code != failure.QueueFull {
+	// The cap, the queues and the throttle apply to all revisions alike.
+	isHeld := e.admission != nil && e.admission.queue != nil
+	if e.revision != 0 && !e.isPreview && !isHeld && code != failure.ConcurrencyLimit && code != failure.QueueFull {
 		e.shouldClose = true
 	}
 	refusal := gateway.NewRefusal(code)

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"sync/atomic"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/routing"
 )
@@ -15,6 +16,10 @@ import (
 // loop takes no more connections from other loops. They then dial sessions of
 // their own, so that one hot service can use every core.
 const maxRequestsForMove = 256
+
+// minBusyPercent is the utilization below which a loop takes connections whatever
+// their number. Its requests then wait for slow hosts, to which handshakes would add work.
+const minBusyPercent = 50
 
 // loopLoad is written by its own loop and read by the others.
 type loopLoad struct {
@@ -50,10 +55,20 @@ func (d *Dispatcher) SelectDispatcher(service string, placementKey uint64) *Disp
 		return active
 	}
 	keeper := d.getKeeper(replicas[0])
-	if keeper.load.unansweredRequests.Load() >= maxRequestsForMove {
+	if keeper.load.unansweredRequests.Load() >= maxRequestsForMove && keeper.loop.GetUtilization() >= minBusyPercent {
 		return active
 	}
 	return keeper
+}
+
+// ComputeMaxSessions returns the number of sessions if every loop dials every live host.
+func (g *Group) ComputeMaxSessions() (sessionCount int) {
+	for _, host := range g.config.Table.ListHosts() {
+		if host.IsAdmitting() || host.GetRecord().GetState() == clusterv1.NodeState_NODE_STATE_FENCED {
+			sessionCount += len(g.dispatchers)
+		}
+	}
+	return sessionCount
 }
 
 // SelectLoop returns the loop for a new client connection.

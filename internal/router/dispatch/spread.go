@@ -79,5 +79,8 @@ func (a *admission) advanceHolder(hint *spread) *hostSession {
 }
 
 func (d *Dispatcher) expireSpreads() {
-	maps.DeleteFunc(d.spreads, func(_ string, hint *spread) bool { return d.loop.Now()-hint.updateTime > spreadIdleTimeout })
+	maps.DeleteFunc(d.spreads, func(service string, hint *spread) bool {
+		// Without its hint, a throttle would send the load of the whole spread to the home.
+		return d.loop.Now()-hint.updateTime > spreadIdleTimeout && d.throttles[service] == nil
+	})
 }

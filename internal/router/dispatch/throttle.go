@@ -27,20 +27,24 @@ const (
 	overloadRetention = 3 * time.Second
 	// Only arrivals cause those refusals, so a burst that has ended is served in full.
 	maxRefusalsPerArrival = 4
+	// Until a host reports overload, the cause may be a fault. This many requests then wait for Config.FailoverTimeout.
+	maxFailoverWaiters = 256
 )
 
 // throttle holds the requests of a service that a host has rejected with
-// session.RetryLater, and sends them as fast as the hosts answer. Held requests
+// session.RetryLater, or of which more than maxUnthrottledRetries have found no
+// host, and sends them as fast as the hosts answer. Held requests
 // cost a host nothing, and can still go to a host that joins the spread later.
 type throttle struct {
 	dispatcher *Dispatcher
 	service    string
 	// Both lists hold *admission. The rejected requests are older, and go first.
-	rejected, arrived list.List
-	windows           map[*routing.Host]*window
-	nextIndex         int
-	timer             reactor.Timer
-	isUpdateDeferred  bool
+	rejected, arrived  list.List
+	windows            map[*routing.Host]*window
+	nextIndex          int
+	timer              reactor.Timer
+	isUpdateDeferred   bool
+	isOverloadReported bool // a host has answered session.RetryLater
 
 	// unreportedCount counts the arrivals of which no host has been told.
 	unreportedCount uint32
@@ -105,12 +109,26 @@ func (t *throttle) holdArrival(a *admission) {
 }
 
 func (t *throttle) holdRejected(a *admission, host *routing.Host) {
-	now, w := t.dispatcher.loop.Now(), t.ensureWindow(host)
-	t.rejectionTime, w.recoveryTime = now, now+recoveryDelay
-	if w.size, w.increment = max(1, min(w.size, float64(w.usedCount))), windowIncrement; w.usedCount == 0 {
-		w.resumeTime = now + rejectionPause
+	t.isOverloadReported = true
+	t.shrinkWindow(host)
+	t.windows[host].increment = windowIncrement
+	t.enqueueRequest(a, &t.rejected)
+}
+
+// holdRetry takes a request whose round has found no host.
+func (t *throttle) holdRetry(a *admission) {
+	for _, host := range a.triedHosts {
+		t.shrinkWindow(host)
 	}
 	t.enqueueRequest(a, &t.rejected)
+}
+
+func (t *throttle) shrinkWindow(host *routing.Host) {
+	now, w := t.dispatcher.loop.Now(), t.ensureWindow(host)
+	t.rejectionTime, w.recoveryTime = now, now+recoveryDelay
+	if w.size = max(1, min(w.size, float64(w.usedCount))); w.usedCount == 0 {
+		w.resumeTime = now + rejectionPause
+	}
 }
 
 func (t *throttle) enqueueRequest(a *admission, queue *list.List) {
@@ -152,29 +170,33 @@ func (t *throttle) deferUpdate() {
 
 func (t *throttle) refuseExpired() {
 	now, failoverTimeout := t.dispatcher.loop.Now(), t.dispatcher.config.FailoverTimeout
+	code := failure.Unavailable
+	if t.isOverloadReported {
+		code = failure.NoCapacity
+	}
 	for a := t.getOldest(); a != nil; a = t.getOldest() {
 		waitTime := now - a.exchange.startTime
 		isOverdue := waitTime > burstTimeout || waitTime > overloadTimeout && now < t.overloadEndTime
+		if !t.isOverloadReported && t.rejected.Len()+t.arrived.Len() <= maxFailoverWaiters {
+			isOverdue = waitTime > failoverTimeout
+		}
 		if isStalled := min(waitTime, now-t.progressTime) > failoverTimeout; !isStalled && (!isOverdue || t.refusalBudget <= 0) {
 			break
 		}
 		t.refusalBudget--
 		t.overloadEndTime = now + overloadRetention
-		a.exchange.refuse(failure.NoCapacity, 0)
+		a.exchange.refuse(code, 0)
 	}
 	t.refusalBudget = 0
 }
 
 func (t *throttle) sendRequests() {
 	for a := t.getOldest(); a != nil; a = t.getOldest() {
-		host, hasUsableHost := t.selectHost()
-		if host == nil && hasUsableHost {
+		host := t.selectHost()
+		if host == nil {
 			return
 		}
-		if a.leaveQueue(); host == nil {
-			a.tryNextHost()
-			continue
-		}
+		a.leaveQueue()
 		a.window = t.windows[host]
 		a.window.usedCount++
 		a.acquire(host, t.dispatcher.spreads[t.service] != nil)
@@ -183,8 +205,8 @@ func (t *throttle) sendRequests() {
 
 // selectHost returns a host with room in its window, or nil: one of the spread,
 // else the home, else another replica.
-func (t *throttle) selectHost() (selected *routing.Host, hasUsableHost bool) {
-	d := t.dispatcher
+func (t *throttle) selectHost() *routing.Host {
+	d, hasUsableHost := t.dispatcher, false
 	checkWindow := func(host *routing.Host) bool {
 		if host == nil || !d.checkUsable(host) {
 			return false
@@ -197,7 +219,7 @@ func (t *throttle) selectHost() (selected *routing.Host, hasUsableHost bool) {
 		for range hint.holders {
 			t.nextIndex = (t.nextIndex + 1) % len(hint.holders)
 			if host := d.config.Table.GetHost(hint.holders[t.nextIndex]); checkWindow(host) {
-				return host, true
+				return host
 			}
 		}
 	}
@@ -206,10 +228,10 @@ func (t *throttle) selectHost() (selected *routing.Host, hasUsableHost bool) {
 			break
 		}
 		if checkWindow(host) {
-			return host, true
+			return host
 		}
 	}
-	return nil, hasUsableHost
+	return nil
 }
 
 func (t *throttle) OnTimer() {
@@ -218,8 +240,10 @@ func (t *throttle) OnTimer() {
 		delete(d.throttles, t.service)
 		return
 	}
-	for _, w := range t.windows {
-		if now >= w.recoveryTime && w.isFull() {
+	for host, w := range t.windows {
+		if !d.checkUsable(host) {
+			w.size, w.increment, w.recoveryTime = 1, 1, now+recoveryDelay
+		} else if now >= w.recoveryTime && w.isFull() {
 			w.size *= 2
 		}
 	}

@@ -3,6 +3,7 @@ package ingress
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,10 +18,11 @@ import (
 // ConnectionCounter counts and limits a router's client connections, so that
 // descriptors remain for sessions and the witness. It is safe for concurrent use.
 type ConnectionCounter struct {
-	limit       int64
-	count       atomic.Int64
-	emptySignal chan struct{}
-	refused     prometheus.Counter
+	configuredLimit, descriptorLimit int64
+	limit                            atomic.Int64
+	count                            atomic.Int64
+	emptySignal                      chan struct{}
+	refused                          prometheus.Counter
 }
 
 // NewConnectionCounter returns a counter with the given limit. Zero selects 80%
@@ -37,12 +39,25 @@ func NewConnectionCounter(limit int64, metrics prometheus.Registerer) (*Connecti
 		limit = int64(descriptors.Cur / 5 * 4)
 	}
 	factory := promauto.With(metrics)
-	counter := &ConnectionCounter{limit: limit, emptySignal: make(chan struct{}, 1)}
+	counter := &ConnectionCounter{configuredLimit: limit, descriptorLimit: int64(descriptors.Cur), emptySignal: make(chan struct{}, 1)}
+	counter.limit.Store(limit)
 	counter.refused = factory.NewCounter(prometheus.CounterOpts{Name: "cirrus_router_refused_connections_total", Help: "Client connections refused at the limit."})
-	factory.NewGauge(prometheus.GaugeOpts{Name: "cirrus_router_connection_limit", Help: "Limit on client connections."}).Set(float64(limit))
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cirrus_router_connection_limit", Help: "Limit on client connections."},
+		func() float64 { return float64(counter.limit.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cirrus_router_connections", Help: "Open client connections."},
 		func() float64 { return float64(counter.GetCount()) })
 	return counter, nil
+}
+
+// ReserveDescriptors lowers the limit so that sessionCount descriptors, and 5% for
+// other uses, stay free of clients. Clients keep at least a quarter of all descriptors.
+func (c *ConnectionCounter) ReserveDescriptors(sessionCount int) {
+	available := c.descriptorLimit - c.descriptorLimit/20 - int64(sessionCount)
+	limit := min(c.configuredLimit, max(available, c.descriptorLimit/4))
+	if previous := c.limit.Swap(limit); previous == c.configuredLimit && limit < previous {
+		slog.Warn("lowering the limit on client connections to reserve descriptors for sessions; raise RLIMIT_NOFILE or lower --event-loops",
+			"max_connections", limit, "max_sessions", sessionCount, "descriptor_limit", c.descriptorLimit)
+	}
 }
 
 // GetCount returns the number of open connections.
@@ -61,7 +76,7 @@ func (c *ConnectionCounter) WaitUntilEmpty(ctx context.Context) error {
 }
 
 func (c *ConnectionCounter) tryAdd() bool {
-	if c.count.Add(1) <= c.limit {
+	if c.count.Add(1) <= c.limit.Load() {
 		return true
 	}
 	c.remove()
