@@ -17,6 +17,9 @@ type Admitter interface {
 	// Release exactly once on a non-nil Lease, whatever ends the stream:
 	// completion, a rejection, a client abort while queued or session death.
 	Acquire(request Request, waiter Waiter) (Lease, Decision)
+	// CountArrival adds a request whose Acquire is postponed to its service's
+	// demand, and reports whether it should be rejected at once.
+	CountArrival(acquire *session.Acquire) (shouldShed bool)
 }
 
 // Request is an ACQUIRE frame and its origin.

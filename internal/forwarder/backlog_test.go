@@ -19,7 +19,7 @@ func (i slowInstance) Connect() (int, error) {
 }
 
 // startBurst sends callCount requests in one write, each of which needs a slow connection.
-func startBurst(t *testing.T, callCount int) (*fixture, []*call) {
+func startBurst(t *testing.T, service string, callCount int) (*fixture, []*call) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.grant.Endpoint.instance = slowInstance{f.instance}
 	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok", false))
@@ -27,7 +27,7 @@ func startBurst(t *testing.T, callCount int) (*fixture, []*call) {
 	f.routerLoop.Call(func() {
 		for index := range calls {
 			calls[index] = &call{fixture: f, changed: make(chan struct{}, 1)}
-			calls[index].stream = f.client.Open(&session.Acquire{Service: "hot"}, calls[index])
+			calls[index].stream = f.client.Open(&session.Acquire{Service: service}, calls[index])
 			calls[index].stream.WriteHead(&getHead)
 		}
 	})
@@ -41,7 +41,7 @@ func (f *fixture) waitForPong() {
 }
 
 func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
-	f, calls := startBurst(t, 600)
+	f, calls := startBurst(t, "hot", 600)
 	calls[0].waitForEnd().requireComplete(t, "ok")
 	f.waitForPong()
 	f.performCall(getHead).requireComplete(t, "ok")
@@ -52,8 +52,17 @@ func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 	}
 }
 
+func TestPostponedRequestsAreCountedOnceAndShedOnArrival(t *testing.T) {
+	f, calls := startBurst(t, "surge", 4*maxStartsPerRound)
+	require.Equal(t, session.RetryLater, calls[len(calls)-1].waitForEnd().rejection.Retry)
+	for _, started := range calls {
+		started.waitForEnd()
+	}
+	require.EqualValues(t, len(calls), f.arrivalCount.Load())
+}
+
 func TestOverloadRejectsTheNewestRequestsOfTheBackloggedService(t *testing.T) {
-	f, calls := startBurst(t, 3000)
+	f, calls := startBurst(t, "hot", 3000)
 	newest := calls[len(calls)-1]
 	f.waitForPong()
 	isOtherServiceShed := false

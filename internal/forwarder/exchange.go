@@ -74,6 +74,11 @@ func (e *exchange) OnAcquire(acquire *session.Acquire) {
 		return
 	}
 	postponed := *acquire
+	postponed.IsThrottled, postponed.HeldCount = true, 0 // so that Acquire does not count it again
+	if e.router.admitter.CountArrival(acquire) {
+		e.requestLease(&postponed, true)
+		return
+	}
 	e.postponed = &postponed
 	backlog.pushExchange(e)
 }

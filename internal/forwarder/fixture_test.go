@@ -79,10 +79,19 @@ type fixture struct {
 	// waiters receives the requests for the service "queued", which get no first decision.
 	waiters       chan Waiter
 	leaseCount    atomic.Int64
+	arrivalCount  atomic.Int64
 	outcomeCounts [OutcomeCount]atomic.Int64
 }
 
+func (f *fixture) CountArrival(acquire *session.Acquire) (shouldShed bool) {
+	if !acquire.IsThrottled {
+		f.arrivalCount.Add(1)
+	}
+	return acquire.Service == "surge"
+}
+
 func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
+	f.CountArrival(&request.Acquire)
 	if request.IsOverloaded {
 		return nil, Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater}}
 	}

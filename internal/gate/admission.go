@@ -26,8 +26,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
-	g.countArrivals(service, &request, now)
-	if request.IsOverloaded {
+	if g.CountArrivals(service, &request, now) || request.IsOverloaded {
 		return g.shedLease(lease, now)
 	}
 	activity := g.activateService(service)
@@ -52,7 +51,8 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	return g.startWaiting(lease, now)
 }
 
-func (g *Gate) countArrivals(service *Service, request *Request, now time.Duration) {
+// CountArrivals adds request to the demand, and reports whether Acquire would shed it.
+func (g *Gate) CountArrivals(service *Service, request *Request, now time.Duration) (shouldShed bool) {
 	count := uint64(1)
 	if request.IsThrottled {
 		count = uint64(request.HeldCount)
@@ -61,6 +61,7 @@ func (g *Gate) countArrivals(service *Service, request *Request, now time.Durati
 	if service.arrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval < count {
 		service.Observer.NoteGrowth(now)
 	}
+	return service.isAtOpenLimit()
 }
 
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
@@ -162,6 +163,8 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		switch {
 		case revision == nil:
 			g.rejectWaiter(lease, failure.ServiceNotFound, now)
+		case service.isAtOpenLimit():
+			g.shedWaiter(lease, now)
 		case activity.openCount < service.grant.Slots:
 			activity.slotQueue.remove(lease)
 			g.takeSlot(lease, revision, now)
@@ -225,6 +228,11 @@ func (g *Gate) shedLease(lease *lease, now time.Duration) Decision {
 	return decision
 }
 
+func (g *Gate) shedWaiter(lease *lease, now time.Duration) {
+	g.detachLease(lease)
+	g.output.Decisions = append(g.output.Decisions, g.shedLease(lease, now))
+}
+
 // CountInstanceWaiters returns the requests that have a slot and wait for an instance.
 func (s *Service) CountInstanceWaiters() (count int) {
 	if s.activity != nil {
@@ -242,9 +250,7 @@ func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
 	}
 	for _, pool := range service.activity.pools {
 		for ; maxCount > 0 && pool.waiters.tail != nil; maxCount-- {
-			lease := pool.waiters.tail
-			g.detachLease(lease)
-			g.output.Decisions = append(g.output.Decisions, g.shedLease(lease, now))
+			g.shedWaiter(pool.waiters.tail, now)
 		}
 	}
 	g.updateService(service, now)

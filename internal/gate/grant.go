@@ -9,6 +9,8 @@ type Grant struct {
 	// Reserve is the number of slots that the gate retains while they are unused.
 	// Above it, Slots shrinks to the number of open requests.
 	Reserve int
+	// OpenLimit, unless zero, is the number of open requests at which further ones are shed.
+	OpenLimit int
 	// IsWholeCap means that Slots is the cap, so that its exhaustion proves saturation.
 	IsWholeCap bool
 	// IsWatched makes every release call Observer.NoteUsage.
@@ -63,10 +65,16 @@ func (s *Service) CountArrivalsSinceWake() int {
 // SetGrant replaces the grant of service and admits the requests that fit.
 func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
 	service.grant = grant
-	if service.activity != nil && service.activity.slotQueue.length > 0 {
+	if service.isAtOpenLimit() {
+		g.ShedWaiters(service, service.activity.openCount-grant.OpenLimit, now)
+	} else if service.activity != nil && service.activity.slotQueue.length > 0 {
 		g.updateService(service, now)
 	}
 	service.shrinkGrant(service.GetUsage().OpenCount)
+}
+
+func (s *Service) isAtOpenLimit() bool {
+	return s.grant.OpenLimit > 0 && s.activity != nil && s.activity.openCount >= s.grant.OpenLimit
 }
 
 func (s *Service) shrinkGrant(openCount int) {

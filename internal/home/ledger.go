@@ -162,7 +162,7 @@ func (s *service) balanceLedger(now time.Duration) {
 
 	charges := s.sumCharges()
 	shard.escrow.gate.SetGrant(&s.Service, gate.Grant{
-		Slots: max(0, budget-charges), Reserve: math.MaxInt, Spread: ledger.getSpread(),
+		Slots: max(0, budget-charges), Reserve: math.MaxInt, Spread: ledger.getSpread(), OpenLimit: ledger.getOpenLimit(),
 		IsWholeCap: isComplete && charges == 0,
 		IsWatched:  freeSlots <= 0 && len(ledger.accounts) > 0,
 	}, now)

@@ -12,6 +12,8 @@ const (
 	// A service that has not spread is measured early, after minimumSampleCount requests and minimumSampleDuration.
 	minimumSampleCount    = 200
 	minimumSampleDuration = 20 * time.Millisecond
+	// maxPollsPerInterval bounds the hosts of a spread that are polled per sheddingInterval.
+	maxPollsPerInterval = 32
 	// rateSmoothing is the weight of the latest interval in the request rate.
 	rateSmoothing = 0.4
 	// minimumSlotsPerHost keeps a service with a small cap on few hosts, where it needs no recalls.
@@ -48,6 +50,10 @@ type scaler struct {
 	// selected lists the hosts of the spread, and spread those of them that routers are told about.
 	selected, spread []string
 	shedder          shedder
+
+	// surgeStartedAt is zero outside a surge, and openLimit is that of gate.Grant.
+	surgeStartedAt time.Duration
+	openLimit      int
 }
 
 func (l *ledger) getSpread() []string {
@@ -110,7 +116,7 @@ func (s *service) runScaler(now time.Duration) {
 	arrivalCount := s.GetUsage().ArrivalCount
 	requestCount := arrivalCount - scaler.localArrivals + scaler.remoteArrivals
 	latestRate := float64(requestCount) / (now - scaler.measuredAt).Seconds()
-	if scaler.requestRate == 0 {
+	if scaler.requestRate == 0 || scaler.openLimit > 0 && latestRate > scaler.requestRate {
 		scaler.requestRate = latestRate
 	}
 	scaler.requestRate += rateSmoothing * (latestRate - scaler.requestRate)
@@ -140,7 +146,7 @@ func (s *service) runScaler(now time.Duration) {
 		s.stopScaler()
 	} else if len(scaler.spread) > 0 {
 		// Each run exchanges a message with every host of the spread.
-		escrow.timers.ScheduleBy(&scaler.timer, now+sheddingInterval)
+		escrow.timers.ScheduleBy(&scaler.timer, now+sheddingInterval*time.Duration(1+(len(scaler.spread)-1)/maxPollsPerInterval))
 	} else {
 		escrow.timers.ScheduleBy(&scaler.timer, now+scalingInterval)
 	}

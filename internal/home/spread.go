@@ -56,7 +56,9 @@ func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []stri
 		}
 		isMachineTaken[machine] = true
 	}
-	shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
+	if !s.isSpreadMostlySilent(now) {
+		shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
+	}
 	// An evicted host stays until it has a successor, which a small cluster or one without controllers cannot supply.
 	for _, name := range scaler.selected {
 		load, link := shard.findLoad(name), shard.findLink(name)
@@ -65,6 +67,17 @@ func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []stri
 		}
 	}
 	return names[:min(len(names), scaler.hostCount)]
+}
+
+// isSpreadMostlySilent indicates that the home itself has stalled, so that replacing the hosts would only add to its work.
+func (s *service) isSpreadMostlySilent(now time.Duration) bool {
+	spread, silentCount := s.ledger.getSpread(), 0
+	for _, link := range s.shard.links {
+		if link.host.isAvailable() && link.isSilent(now) && slices.Contains(spread, link.host.Name) {
+			silentCount++
+		}
+	}
+	return silentCount > max(2, len(spread)/2)
 }
 
 // inheritSpread continues the spread of an earlier home. Without it, a takeover
@@ -146,6 +159,7 @@ func (s *service) assignSpread(selected []string, updatesAllAccounts bool, now t
 	if !slices.Equal(names, scaler.spread) {
 		scaler.spread = names
 	}
+	s.updateSurge(now)
 	s.NoteUsage()
 }
 

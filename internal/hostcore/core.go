@@ -125,6 +125,12 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	return decision
 }
 
+// CountArrivals counts request ahead of its Acquire, and reports whether that would shed it.
+func (c *Core) CountArrivals(request gate.Request, now time.Duration) (shouldShed bool) {
+	service := c.escrow.FindService(request.Service)
+	return service != nil && c.gate.CountArrivals(service, &request, now)
+}
+
 // CountInstanceWaiters returns the requests of the service key that have a slot and wait for an instance.
 func (c *Core) CountInstanceWaiters(key string) int {
 	if service := c.escrow.FindService(key); service != nil {

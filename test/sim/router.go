@@ -45,6 +45,7 @@ type request struct {
 	// peakDemand is the highest number of concurrent requests of the service since startedAt.
 	peakDemand    int
 	deliveryCount int
+	wasShed       bool
 
 	isFinished bool
 	// isAbandoned means that the client or its router went away, so there is no result.
@@ -225,6 +226,13 @@ func (r *router) handleRejection(s *stream, decision gate.Decision) {
 	request := s.request
 	request.code, request.hints = decision.Code, decision.Hosts
 	switch {
+	case decision.IsShed:
+		const rejectionPause = 100 * time.Millisecond
+		request.wasShed, request.triedHosts, request.hints, request.stream, request.code = true, nil, nil, nil, failure.Unavailable
+		if len(decision.Hosts) > 0 {
+			r.spreads[request.service.index] = decision.Hosts
+		}
+		r.schedule(rejectionPause, func() { r.dispatchRequest(request) })
 	case decision.Superseded:
 		request.pinnedRevision, request.triedHosts = 0, nil
 		r.dispatchRequest(request)

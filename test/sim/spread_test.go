@@ -64,6 +64,27 @@ func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
 	require.Less(t, countByHost(requests)[s.home.name], 1000)
 }
 
+func TestHomeShedsASurgeUntilItsSpreadIsReadyOrOverdue(t *testing.T) {
+	for _, downloadDelay := range []time.Duration{600 * time.Millisecond, 5 * time.Second} {
+		s := startSmallMachines(t)
+		for _, h := range s.hosts {
+			if h != s.home {
+				h.downloadDelay = downloadDelay
+			}
+		}
+		requests := s.runOpenLoop(2000, 250*time.Microsecond, 200*time.Millisecond)
+		require.Less(t, countByHost(requests)[s.home.name], 600)
+		s.waitForResults()
+		require.EqualValues(t, len(requests), s.statistics[SuccessCount])
+		for _, r := range requests {
+			require.Less(t, r.latency, min(downloadDelay, time.Second)+500*time.Millisecond)
+		}
+		for _, h := range s.hosts {
+			h.downloadDelay = 0 // The final check of the full cap needs many restores.
+		}
+	}
+}
+
 func TestSpreadOutlivesItsHome(t *testing.T) {
 	s := startSheddingScript(t)
 	s.runOnSmallMachines(2000, 8*time.Second, nil)

@@ -21,7 +21,9 @@ type stream struct {
 
 func (h *host) acquireLease(s *stream) {
 	request := s.request
-	decision := h.core.Acquire(gate.Request{Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview}, h.readClock())
+	decision := h.core.Acquire(gate.Request{
+		Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview, IsThrottled: request.wasShed,
+	}, h.readClock())
 	s.lease, h.streams[decision.Lease] = decision.Lease, s
 	s.session.ends[hostEnd].streams = append(s.session.ends[hostEnd].streams, s)
 	h.handleDecision(s, decision)

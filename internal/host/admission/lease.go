@@ -52,6 +52,14 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	return &lease{shell: s, id: decision.Lease}, result
 }
 
+// CountArrival implements forwarder.Admitter.
+func (s *Shell) CountArrival(acquire *session.Acquire) (shouldShed bool) {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	request := gate.Request{Service: acquire.Service, IsThrottled: acquire.IsThrottled, HeldCount: acquire.HeldCount}
+	return s.core.CountArrivals(request, now)
+}
+
 func (l *lease) Release(outcome forwarder.Outcome) {
 	now := l.shell.lockCore()
 	delete(l.shell.waiters, l.id)

@@ -68,6 +68,8 @@ type scriptedHost struct {
 	leaseCount   atomic.Int64
 }
 
+func (*scriptedHost) CountArrival(*session.Acquire) bool { return false }
+
 func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waiter) (forwarder.Lease, forwarder.Decision) {
 	h.acquireCount.Add(1)
 	h.leaseCount.Add(1)
