@@ -202,10 +202,11 @@ func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
 	const uploadSize, maxUnreportedSize = 60 << 10, 32 << 10
 	unreturnedSize := 0
 	for streamID := uint32(1); streamID < 100; streamID += 4 {
-		unreturnedSize += 2 * uploadSize
+		unreturnedSize += 3 * uploadSize
 		client.sendHead(streamID, false)
 		client.sendData(streamID, false, uploadSize)
 		_ = client.WriteRSTStream(streamID, http2.ErrCodeCancel)
+		client.sendData(streamID, false, uploadSize) // on a closed stream
 		client.sendHead(streamID+2, false, "expect", "invalid")
 		client.sendData(streamID+2, true, uploadSize)
 	}
@@ -215,6 +216,8 @@ func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
 		require.NoError(t, err)
 		if update, ok := frame.(*http2.WindowUpdateFrame); ok && update.StreamID == 0 {
 			unreturnedSize -= int(update.Increment)
+		} else if reset, ok := frame.(*http2.RSTStreamFrame); ok {
+			require.NotEqual(t, http2.ErrCodeFlowControl, reset.ErrCode)
 		}
 		isAnswered = frame.Header().Type == http2.FramePing
 	}
