@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
@@ -144,4 +145,38 @@ func TestPeakPowerLossThenZonePartition(t *testing.T) {
 	logLatency(t, "power loss", records, outage.Start, powerLossPeriod)
 	logLatency(t, "partition", records, partitionStart, partitionPeriod)
 	require.Empty(t, cluster.Finish().ViolationCounts)
+}
+
+func TestPeakSharedCPUsCutNoStream(t *testing.T) {
+	t.Run("threefold", func(t *testing.T) { runSharedCPULoad(t, testbed.Options{HostCount: 6, RouterCount: 48}, 2, 3300, 3) })
+	t.Run("tenfold", func(t *testing.T) { runSharedCPULoad(t, testbed.Options{HostCount: 12, RouterCount: 40}, 1, 5000, 4) })
+}
+
+// runSharedCPULoad confines all hosts to cpuCount CPUs, each of which serves about 550 requests/s.
+func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate float64, periodCount int) {
+	const period = 10 * time.Second
+	group := newGroup("hot", 4, "5000", "2s")
+	group.Settings["env"] = "HASH_ROUNDS=12000"
+	options.HostCPUs, options.Workload = &unix.CPUSet{}, &workload.Workload{Groups: []workload.Group{group}}
+	usableCPUs := testbed.ListUsableCPUs(t)
+	for index := range cpuCount {
+		options.HostCPUs.Set(usableCPUs[(len(usableCPUs)-index)%len(usableCPUs)])
+	}
+	cluster := startPeakCluster(t, options)
+	stopStreams := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 50, 1000))
+	time.Sleep(loadPeriod)
+	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
+	traffic.MaxConnections, traffic.NewConnectionFraction, traffic.Popularity = 14000, 0, workload.Popularity{Type: "zipf", Exponent: 1}
+	start := time.Now()
+	stop := cluster.StartTraffic(cluster.Routers, traffic)
+	time.Sleep(time.Duration(periodCount) * period)
+	streams := selectRecords(stopStreams(), func(r *history.Record) bool { return r.MessageCount > 0 })
+	cutCount := len(selectRecords(streams, (*history.Record).HasFailed))
+	t.Logf("figure: %d of %d streams were cut", cutCount, len(streams))
+	records := stop()
+	for index := range time.Duration(periodCount) {
+		logLatency(t, fmt.Sprint("after ", index*period), records, start.Add(index*period), period)
+	}
+	require.NotEmpty(t, streams)
+	require.Zero(t, cutCount, "cut streams")
 }
