@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"os"
 	"regexp"
 	"runtime"
 	"slices"
@@ -17,6 +18,7 @@ import (
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/internal/session"
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 
@@ -170,13 +172,18 @@ func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate 
 	start := time.Now()
 	stop := cluster.StartTraffic(cluster.Routers, traffic)
 	time.Sleep(time.Duration(periodCount) * period)
+	records := stop()
 	streams := selectRecords(stopStreams(), func(r *history.Record) bool { return r.MessageCount > 0 })
 	cutCount := len(selectRecords(streams, (*history.Record).HasFailed))
 	t.Logf("figure: %d of %d streams were cut", cutCount, len(streams))
-	records := stop()
 	for index := range time.Duration(periodCount) {
 		logLatency(t, fmt.Sprint("after ", index*period), records, start.Add(index*period), period)
 	}
 	require.NotEmpty(t, streams)
 	require.Zero(t, cutCount, "cut streams")
+	for _, machine := range cluster.Machines {
+		log, err := os.ReadFile(machine.LogFile)
+		require.NoError(t, err)
+		require.NotContains(t, string(log), session.ErrPeerUnresponsive.Error())
+	}
 }
