@@ -51,3 +51,5 @@ The cause is unknown.
 - Only 24 to 28 hosts served the first second's requests, of the 30 needed.
 - With a cap of 6,000 or less, the home neither spreads nor sheds a surge before 6,000 requests or 3 s.
 - Hosts beyond the replicas still need a controller. If it takes over 3 s and the replicas lack the CPU, requests are refused.
+- One small service was `unavailable` for the last 68 s of the load. Its host was fenced 18 s after its last response, but dead only after 110 s, not 38 s. A failed
+  router prevents the count of open slots, so they stay charged until then. A zone partition and two changes of leader fell in that time, and probably restarted the death delay.
