@@ -48,8 +48,9 @@ Tenfold: 5,000 requests/s for 40 s through 40 routers to 12 hosts on 1 CPU.
 | Version | Sessions ended for no ping | Streams | End of the run |
 | --- | --- | --- | --- |
 | Old, four runs | 92, 0, 27, 4 | None cut during the load in two runs; otherwise not counted | Each was stopped after 100 s with requests still open |
-| New, three runs | 0 in the one run that checked the logs | None cut; one run kept them open until the backlog had drained | After 66 to 68 s |
+| New, four runs | 0 in the two runs that checked the logs | None cut; two runs kept them open until the backlog had drained | After 65 to 68 s |
 
+An earlier run of the new code cut nothing either, but failed because the test process ran out of descriptors.
 So the session ends were reproduced, but no cut stream was counted. The new code has not run on separate machines.
 
 ## Not solved
