@@ -58,7 +58,7 @@ The extra scenarios were compiled into `test/fault` with `-overlay`. They take m
 
 | Scenario | Result |
 | --- | --- |
-| Both random schedules, seeds 7100 to 7105, at 97532f6; then seeds from the clock | No violation |
+| Both random schedules, seeds 7100 to 7105, at 97532f6; then ten with seeds from the clock, the last three at 6594f93 | No violation |
 | h2c, and HTTP/2, HTTP/1.1 and WebSockets over TLS 1.2 and 1.3: rollouts, kills and 22 s pauses of a router and a host, a 3 s pause, a power loss. About 20,500 requests a run | No violation |
 | 1,200 requests/s to one service while all hosts pause, its replicas are killed, and a router is cut off | No violation; no failure from 4 to 7 s after each recovery |
 | A Node app with default settings, also after a restart of the hosts and after the loss of their disks | Its memory, its files, the log and an outside server had only the clients' requests |
