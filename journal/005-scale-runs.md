@@ -65,7 +65,7 @@ its 2% of the requests set the overall warm p99 of 51 ms; the other 49 had 19–
 The promise checker reported only violations of "idle costs nothing", and those that it printed were the control's
 plain processes, which run the same program. Apps' own logs were not collected, so it could not see a replay.
 
-With faults (table in `docs/scaling.md`), `unavailable` kept occurring until the end of the window. The likely cause, not confirmed:
+With faults (table below), `unavailable` kept occurring until the end of the window. The likely cause, not confirmed:
 a shard whose home and standby are both lost has no grant anywhere until a takeover, which needs a new
 leader first, and a majority. Giving the third replica a standing grant too would test that. The checker
 was stopped after 75 s on this run's history, and the history was not kept.
@@ -74,3 +74,14 @@ was stopped after 75 s on this run's history, and the history was not kept.
 
 A run near 1,000 machines; cold latency at equal load per machine on a small and a large cluster with the same
 commit and machine size; three times the full load.
+
+## The faults on 253 machines
+
+11 host machines, a router and the leading controller lost power. 24 s later one zone was cut off for 20 s.
+
+| Warm requests through healthy routers | p99 | p99.9 | Failed |
+| --- | --- | --- | --- |
+| After the power loss | 125 ms | 624 ms | 0.08% |
+| During the partition | 277 ms | infinite | 0.27% |
+
+Deploys ran at 1,850/s there, with 98.2% acknowledged within 100 ms of the commit. [180](180-721-machines.md) continues this entry.
