@@ -64,3 +64,10 @@ The first start of the cluster cost the controllers between 42 and 237 CPU secon
 A host's data is constant and memory is linear. One quadratic term appeared: etcd counts all remaining keys for each page of a scan. Pages of 250,000 in place of 20,000 cut the scan from 8.0 to 3.9 CPU seconds. The feed's delay at 10,000 streams on one controller is mostly its send interval of 500 ms; deploys push directly and do not wait for it.
 
 The first limit is the restart. It is serial, and at a million services it missed 30 s on this machine. The next steps would be to decode the tables in parallel and to store fewer than three keys for each service.
+
+## Announcing a new controller
+
+On two cores, the test that replaces every controller failed once: the router and the host never learned a new address. The hub polled the
+member list every 500 ms, and the controller that served their feeds was killed about 420 ms after the first replacement joined. That is inferred from the logs.
+The hub now also announces the list when a controller writes its record. A unit test fails without that. The replacement test then passed 72 times
+on two cores; the old failure rate was not measured. A node that misses the replacement of every controller needs `--controllers`.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/naming"
 	"cirrus.example/cirrus/internal/pki"
@@ -17,7 +18,7 @@ type Hub struct {
 	store      *store.Store
 	shardCount uint32
 	openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord
-	// listControllers returns the controllers' cluster addresses in a stable order.
+	// listControllers returns the controllers' cluster addresses in a stable order. It must not block.
 	listControllers func() []string
 
 	// The remaining fields are accessed only by observers and inside store.View.
@@ -52,6 +53,7 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 	s.Shards.Observe(h.observeShard)
 	s.Services.Observe(h.observeService)
 	s.Domains.Observe(h.observeDomain)
+	s.Controllers.Observe(func(string, *controllerv1.ControllerRecord, *controllerv1.ControllerRecord) { h.announceControllers() })
 	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
 		h.directory.publishRecord(record, h.hosts)
 		for _, target := range h.routers {

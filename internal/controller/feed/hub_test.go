@@ -3,11 +3,13 @@ package feed
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/pki"
 )
@@ -63,4 +65,27 @@ func TestHostReceivesOnlyNodesThatItMayCall(t *testing.T) {
 	storetest.Put(t, s, s.Shards, "0", &clusterv1.ShardRecord{Replicas: []string{replica}})
 	require.ElementsMatch(t, []string{self.Name, groupMember}, openFeed()())
 	require.ElementsMatch(t, []string{self.Name, groupMember, replica}, openFeed(replica)())
+}
+
+func TestNewControllerIsAnnouncedWithItsRecord(t *testing.T) {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	var addresses atomic.Pointer[[]string]
+	addresses.Store(&[]string{"old:7401"})
+	hub, updates := NewHub(s, nil, func() []string { return *addresses.Load() }), make(chan *clusterv1.FeedUpdate, 100)
+	go func() {
+		_ = hub.Serve(t.Context(), pki.Peer{Role: pki.RoleRouter, Name: "router"}, &clusterv1.WatchFeedRequest{}, func(update *clusterv1.FeedUpdate) error {
+			updates <- update
+			return context.Cause(t.Context())
+		})
+	}()
+	announced := (<-updates).Controllers
+
+	addresses.Store(&[]string{"new:7401", "old:7401"})
+	storetest.Put(t, s, s.Controllers, "new", &controllerv1.ControllerRecord{ApiUrl: "https://new:7400"})
+	for revision := int64(0); revision < s.GetRevision(); {
+		update := <-updates
+		revision, announced = update.StoreRevision, append(announced, update.Controllers...)
+	}
+	require.Contains(t, announced, "new:7401")
 }

@@ -137,7 +137,7 @@ func (h *Hub) Run(ctx context.Context) error {
 			return nil
 		case <-time.After(quorumCheckInterval):
 		}
-		h.announceControllers(h.listControllers())
+		h.store.View(func(int64) { h.announceControllers() }) // A removal writes no record.
 		syncContext, cancel := context.WithTimeout(ctx, quorumTimeout)
 		_, err := h.store.Sync(syncContext)
 		cancel()
@@ -147,16 +147,15 @@ func (h *Hub) Run(ctx context.Context) error {
 	}
 }
 
-func (h *Hub) announceControllers(addresses []string) {
-	h.store.View(func(int64) {
-		if !slices.Equal(addresses, h.controllers) {
-			h.controllers = addresses
-			h.forEachSubscriber(func(stream *subscriber) {
-				stream.pending.Controllers = addresses
-				stream.notify()
-			})
-		}
-	})
+// announceControllers must be called by an observer or inside store.View.
+func (h *Hub) announceControllers() {
+	if addresses := h.listControllers(); !slices.Equal(addresses, h.controllers) {
+		h.controllers = addresses
+		h.forEachSubscriber(func(stream *subscriber) {
+			stream.pending.Controllers = addresses
+			stream.notify()
+		})
+	}
 }
 
 // CountSubscribers returns the number of streams that this controller serves.
