@@ -20,6 +20,9 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/client"
 	"cirrus.example/cirrus/internal/controller/controllertest"
+	"cirrus.example/cirrus/internal/controller/quorum"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
@@ -34,6 +37,8 @@ const (
 	openLoopSeconds = 15
 	fillConcurrency = 256
 	replicaCount    = 3
+	// maxDeployedCount bounds the services that are created through the API. The others are written to the store.
+	maxDeployedCount = 20_000
 )
 
 // scaleRun has three controller processes and simulated hosts, on which every snapshot exists.
@@ -49,6 +54,8 @@ type scaleRun struct {
 func BenchmarkControlPlane(b *testing.B) {
 	slog.SetLogLoggerLevel(slog.LevelError)
 	r := &scaleRun{B: b, site: installCluster(b, strconv.Itoa(10**hostCount)), hosts: make([]*controllertest.Host, *hostCount)}
+	deployedCount := min(*serviceCount, maxDeployedCount)
+	r.preloadServices(*serviceCount - deployedCount)
 	r.site.joinNode(pki.RoleController, "controller-1")
 	r.site.joinNode(pki.RoleController, "controller-2")
 	for _, url := range r.site.listAPIURLs() {
@@ -65,16 +72,31 @@ func BenchmarkControlPlane(b *testing.B) {
 	require.NoError(b, err)
 
 	startTime, startCPU := time.Now(), r.readControllerCPU()
-	r.runParallel(*serviceCount, fillConcurrency, func(index int) error {
-		_, err := r.deployService(index)
+	r.runParallel(deployedCount, fillConcurrency, func(index int) error {
+		_, err := r.deployService(*serviceCount - 1 - index)
 		return err
 	})
-	b.ReportMetric(float64(*serviceCount)/time.Since(startTime).Seconds(), "saturated-deploys/s")
-	b.ReportMetric((r.readControllerCPU()-startCPU).Seconds()*1000/float64(*serviceCount), "controller-cpu-ms/deploy")
+	b.ReportMetric(float64(deployedCount)/time.Since(startTime).Seconds(), "saturated-deploys/s")
+	b.ReportMetric((r.readControllerCPU()-startCPU).Seconds()*1000/float64(deployedCount), "controller-cpu-ms/deploy")
 	r.measureOpenLoop()
 	r.measureSearch()
 	r.measureListing()
 	r.measureRestart()
+}
+
+// preloadServices writes count services to the store of the only controller.
+func (r *scaleRun) preloadServices(count int) {
+	controller := r.site.controllers[0]
+	controller.stopProcess(syscall.SIGTERM)
+	server, err := quorum.StartStandalone(r.Context(), controller.dataDir, controller.name)
+	require.NoError(r, err)
+	records, err := store.Open(r.Context(), server.Client, server.IsLeader)
+	require.NoError(r, err)
+	storetest.WriteBatches(r, records, count, storetest.PutService)
+	records.Close()
+	server.Close()
+	controller.startProcess()
+	controller.waitUntilReady()
 }
 
 // releaseHolders does what a real home does once its former replicas report no leases.

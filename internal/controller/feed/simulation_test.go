@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/placement"
 )
@@ -30,7 +29,6 @@ var simulatedHostCount = flag.Int("hosts", 1000, "number of hosts in BenchmarkSi
 const (
 	commitRate  = 1000
 	commitCount = 10_000
-	batchSize   = 1000
 )
 
 // simulation has the production store, placement, catalog and hub of one controller
@@ -47,7 +45,7 @@ func BenchmarkSimulatedCluster(b *testing.B) {
 	s := &simulation{B: b, dataDir: b.TempDir()}
 	closeStore := s.openStore()
 	s.writeTopology()
-	s.writeBatches(100**simulatedHostCount, s.putService)
+	storetest.WriteBatches(s, s.store, 100**simulatedHostCount, storetest.PutService)
 	closeStore()
 
 	var hub *Hub
@@ -78,21 +76,10 @@ func (s *simulation) openStore() (closeStore func()) {
 	return func() { s.store.Close(); server.Close() }
 }
 
-func (s *simulation) writeBatches(count int, put func(txn *store.Transaction, index int)) {
-	for start := 0; start < count; start += batchSize {
-		txn := s.store.Begin()
-		for index := start; index < min(count, start+batchSize); index++ {
-			put(txn, index)
-		}
-		_, err := txn.Commit(s.Context())
-		require.NoError(s, err)
-	}
-}
-
 func (s *simulation) writeTopology() {
 	hosts, shards := make([]placement.Host, *simulatedHostCount), make([]placement.Shard, 10**simulatedHostCount)
 	require.NoError(s, s.store.CreateCluster(s.Context(), "localhost", uint32(len(shards))))
-	s.writeBatches(len(hosts), func(txn *store.Transaction, index int) {
+	storetest.WriteBatches(s, s.store, len(hosts), func(_ *store.Store, txn *store.Transaction, index int) {
 		name, zone := fmt.Sprint("host-", index), fmt.Sprint("zone-", index%3)
 		hosts[index] = placement.Host{Name: name, Machine: name, Zone: zone}
 		s.store.Nodes.Put(txn, name, &clusterv1.NodeRecord{
@@ -103,22 +90,10 @@ func (s *simulation) writeTopology() {
 		shards[index].Index = uint32(index)
 	}
 	s.measureSeconds("placement", func() { shards = placement.Plan(hosts, shards) })
-	s.writeBatches(len(shards), func(txn *store.Transaction, index int) {
+	storetest.WriteBatches(s, s.store, len(shards), func(_ *store.Store, txn *store.Transaction, index int) {
 		shard := shards[index]
 		s.store.Shards.Put(txn, store.FormatShardKey(shard.Index), &clusterv1.ShardRecord{Index: shard.Index, Replicas: shard.Replicas, Home: shard.Home, Standby: shard.Standby})
 	})
-}
-
-// putService writes the three records of a deploy, at about their real sizes.
-func (s *simulation) putService(txn *store.Transaction, index int) {
-	key, digest := fmt.Sprint("service-", index), strings.Repeat("0", 64)
-	s.store.Services.Put(txn, key, &clusterv1.ServiceRecord{
-		Key:       key,
-		Revisions: []*clusterv1.RevisionRecord{{Revision: 1, SnapshotKey: digest, ArtifactDigest: digest, CreateTimeUnixMillis: time.Now().UnixMilli()}},
-		Traffic:   []*clusterv1.TrafficTarget{{Revision: 1, Percent: 100}},
-	})
-	s.store.Specs.Put(txn, store.FormatSpecKey(key, 1), &controllerv1.RevisionSpec{ArtifactDigest: digest, Command: []string{digest}})
-	s.store.Operations.Put(txn, key, &controllerv1.OperationLog{Operations: []*controllerv1.Operation{{KeyHash: []byte(digest[:24])}}})
 }
 
 func (s *simulation) measureFeeds(hub *Hub) {
@@ -162,7 +137,7 @@ func (s *simulation) measureCommits(deliveries <-chan time.Duration) {
 	for index := range commitCount {
 		time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Second / commitRate)))
 		txn := s.store.Begin()
-		s.putService(txn, index)
+		storetest.PutService(s.store, txn, index)
 		commits.Go(func() {
 			_, err := txn.Commit(s.Context())
 			assert.NoError(s, err)
