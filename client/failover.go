@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/descriptorpb"
 
 	"cirrus.example/cirrus/internal/apiheader"
 )
@@ -113,7 +115,13 @@ func (t *failoverTransport) sendAttempt(request *http.Request) (response *http.R
 	return response, false, nil
 }
 
+// isReadOnly reports whether the schema declares that the method of request has no side effects.
 func isReadOnly(request *http.Request) bool {
-	method := path.Base(request.URL.Path)
-	return slices.ContainsFunc([]string{"Get", "List", "Follow"}, func(verb string) bool { return strings.HasPrefix(method, verb) })
+	name := strings.ReplaceAll(strings.TrimPrefix(request.URL.Path, "/"), "/", ".")
+	method, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+	if err != nil {
+		return false
+	}
+	options, _ := method.Options().(*descriptorpb.MethodOptions)
+	return options.GetIdempotencyLevel() == descriptorpb.MethodOptions_NO_SIDE_EFFECTS
 }

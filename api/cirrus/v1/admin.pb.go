@@ -1566,19 +1566,19 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x10.cirrus.v1.TokenR\x06tokens\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse2\xff\x05\n" +
-	"\fAdminService\x12F\n" +
-	"\tListNodes\x12\x1b.cirrus.v1.ListNodesRequest\x1a\x1c.cirrus.v1.ListNodesResponse\x12F\n" +
+	"\x13RevokeTokenResponse2\x8e\x06\n" +
+	"\fAdminService\x12K\n" +
+	"\tListNodes\x12\x1b.cirrus.v1.ListNodesRequest\x1a\x1c.cirrus.v1.ListNodesResponse\"\x03\x90\x02\x01\x12F\n" +
 	"\tDrainNode\x12\x1b.cirrus.v1.DrainNodeRequest\x1a\x1c.cirrus.v1.DrainNodeResponse\x12I\n" +
 	"\n" +
 	"RemoveNode\x12\x1c.cirrus.v1.RemoveNodeRequest\x1a\x1d.cirrus.v1.RemoveNodeResponse\x12>\n" +
 	"\n" +
-	"SetProject\x12\x1c.cirrus.v1.SetProjectRequest\x1a\x12.cirrus.v1.Project\x12O\n" +
-	"\fListProjects\x12\x1e.cirrus.v1.ListProjectsRequest\x1a\x1f.cirrus.v1.ListProjectsResponse\x12R\n" +
+	"SetProject\x12\x1c.cirrus.v1.SetProjectRequest\x1a\x12.cirrus.v1.Project\x12T\n" +
+	"\fListProjects\x12\x1e.cirrus.v1.ListProjectsRequest\x1a\x1f.cirrus.v1.ListProjectsResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\rDeleteProject\x12\x1f.cirrus.v1.DeleteProjectRequest\x1a .cirrus.v1.DeleteProjectResponse\x12L\n" +
-	"\vCreateToken\x12\x1d.cirrus.v1.CreateTokenRequest\x1a\x1e.cirrus.v1.CreateTokenResponse\x12I\n" +
+	"\vCreateToken\x12\x1d.cirrus.v1.CreateTokenRequest\x1a\x1e.cirrus.v1.CreateTokenResponse\x12N\n" +
 	"\n" +
-	"ListTokens\x12\x1c.cirrus.v1.ListTokensRequest\x1a\x1d.cirrus.v1.ListTokensResponse\x12L\n" +
+	"ListTokens\x12\x1c.cirrus.v1.ListTokensRequest\x1a\x1d.cirrus.v1.ListTokensResponse\"\x03\x90\x02\x01\x12L\n" +
 	"\vRevokeToken\x12\x1d.cirrus.v1.RevokeTokenRequest\x1a\x1e.cirrus.v1.RevokeTokenResponse\x12H\n" +
 	"\fCreateBackup\x12\x1e.cirrus.v1.CreateBackupRequest\x1a\x16.cirrus.v1.BackupChunk0\x012F\n" +
 	"\vJoinService\x127\n" +

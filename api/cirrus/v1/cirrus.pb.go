@@ -2952,10 +2952,9 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"B\n" +
 	"\x13ListDomainsResponse\x12+\n" +
-	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\xd5\n" +
-	"\n" +
-	"\rCirrusService\x12L\n" +
-	"\vGetIdentity\x12\x1d.cirrus.v1.GetIdentityRequest\x1a\x1e.cirrus.v1.GetIdentityResponse\x12[\n" +
+	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\x82\v\n" +
+	"\rCirrusService\x12Q\n" +
+	"\vGetIdentity\x12\x1d.cirrus.v1.GetIdentityRequest\x1a\x1e.cirrus.v1.GetIdentityResponse\"\x03\x90\x02\x01\x12[\n" +
 	"\x10FindMissingBlobs\x12\".cirrus.v1.FindMissingBlobsRequest\x1a#.cirrus.v1.FindMissingBlobsResponse\x12I\n" +
 	"\n" +
 	"UploadBlob\x12\x1c.cirrus.v1.UploadBlobRequest\x1a\x1d.cirrus.v1.UploadBlobResponse\x12=\n" +
@@ -2964,20 +2963,20 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\bRollback\x12\x1a.cirrus.v1.RollbackRequest\x1a\x19.cirrus.v1.DeployResponse\x12I\n" +
 	"\n" +
 	"SetTraffic\x12\x1c.cirrus.v1.SetTrafficRequest\x1a\x1d.cirrus.v1.SetTrafficResponse\x12R\n" +
-	"\rDeleteService\x12\x1f.cirrus.v1.DeleteServiceRequest\x1a .cirrus.v1.DeleteServiceResponse\x12O\n" +
-	"\fListServices\x12\x1e.cirrus.v1.ListServicesRequest\x1a\x1f.cirrus.v1.ListServicesResponse\x12I\n" +
+	"\rDeleteService\x12\x1f.cirrus.v1.DeleteServiceRequest\x1a .cirrus.v1.DeleteServiceResponse\x12T\n" +
+	"\fListServices\x12\x1e.cirrus.v1.ListServicesRequest\x1a\x1f.cirrus.v1.ListServicesResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
-	"GetService\x12\x1c.cirrus.v1.GetServiceRequest\x1a\x1d.cirrus.v1.GetServiceResponse\x12R\n" +
-	"\rListRevisions\x12\x1f.cirrus.v1.ListRevisionsRequest\x1a .cirrus.v1.ListRevisionsResponse\x12I\n" +
+	"GetService\x12\x1c.cirrus.v1.GetServiceRequest\x1a\x1d.cirrus.v1.GetServiceResponse\"\x03\x90\x02\x01\x12W\n" +
+	"\rListRevisions\x12\x1f.cirrus.v1.ListRevisionsRequest\x1a .cirrus.v1.ListRevisionsResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
-	"ListLeases\x12\x1c.cirrus.v1.ListLeasesRequest\x1a\x1d.cirrus.v1.ListLeasesResponse\x12@\n" +
-	"\aGetLogs\x12\x19.cirrus.v1.GetLogsRequest\x1a\x1a.cirrus.v1.GetLogsResponse\x12E\n" +
+	"ListLeases\x12\x1c.cirrus.v1.ListLeasesRequest\x1a\x1d.cirrus.v1.ListLeasesResponse\"\x03\x90\x02\x01\x12E\n" +
+	"\aGetLogs\x12\x19.cirrus.v1.GetLogsRequest\x1a\x1a.cirrus.v1.GetLogsResponse\"\x03\x90\x02\x01\x12J\n" +
 	"\n" +
-	"FollowLogs\x12\x19.cirrus.v1.GetLogsRequest\x1a\x1a.cirrus.v1.GetLogsResponse0\x01\x12C\n" +
-	"\bGetUsage\x12\x1a.cirrus.v1.GetUsageRequest\x1a\x1b.cirrus.v1.GetUsageResponse\x12;\n" +
+	"FollowLogs\x12\x19.cirrus.v1.GetLogsRequest\x1a\x1a.cirrus.v1.GetLogsResponse\"\x03\x90\x02\x010\x01\x12H\n" +
+	"\bGetUsage\x12\x1a.cirrus.v1.GetUsageRequest\x1a\x1b.cirrus.v1.GetUsageResponse\"\x03\x90\x02\x01\x12;\n" +
 	"\tSetDomain\x12\x1b.cirrus.v1.SetDomainRequest\x1a\x11.cirrus.v1.Domain\x12O\n" +
-	"\fDeleteDomain\x12\x1e.cirrus.v1.DeleteDomainRequest\x1a\x1f.cirrus.v1.DeleteDomainResponse\x12L\n" +
-	"\vListDomains\x12\x1d.cirrus.v1.ListDomainsRequest\x1a\x1e.cirrus.v1.ListDomainsResponseB.Z,cirrus.example/cirrus/api/cirrus/v1;cirrusv1b\x06proto3"
+	"\fDeleteDomain\x12\x1e.cirrus.v1.DeleteDomainRequest\x1a\x1f.cirrus.v1.DeleteDomainResponse\x12Q\n" +
+	"\vListDomains\x12\x1d.cirrus.v1.ListDomainsRequest\x1a\x1e.cirrus.v1.ListDomainsResponse\"\x03\x90\x02\x01B.Z,cirrus.example/cirrus/api/cirrus/v1;cirrusv1b\x06proto3"
 
 var (
 	file_cirrus_v1_cirrus_proto_rawDescOnce sync.Once

@@ -133,6 +133,7 @@ func NewCirrusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CirrusServiceGetIdentityProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("GetIdentity")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		findMissingBlobs: connect.NewClient[v1.FindMissingBlobsRequest, v1.FindMissingBlobsResponse](
@@ -181,42 +182,49 @@ func NewCirrusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CirrusServiceListServicesProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("ListServices")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getService: connect.NewClient[v1.GetServiceRequest, v1.GetServiceResponse](
 			httpClient,
 			baseURL+CirrusServiceGetServiceProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("GetService")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listRevisions: connect.NewClient[v1.ListRevisionsRequest, v1.ListRevisionsResponse](
 			httpClient,
 			baseURL+CirrusServiceListRevisionsProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("ListRevisions")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listLeases: connect.NewClient[v1.ListLeasesRequest, v1.ListLeasesResponse](
 			httpClient,
 			baseURL+CirrusServiceListLeasesProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("ListLeases")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getLogs: connect.NewClient[v1.GetLogsRequest, v1.GetLogsResponse](
 			httpClient,
 			baseURL+CirrusServiceGetLogsProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("GetLogs")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		followLogs: connect.NewClient[v1.GetLogsRequest, v1.GetLogsResponse](
 			httpClient,
 			baseURL+CirrusServiceFollowLogsProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("FollowLogs")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getUsage: connect.NewClient[v1.GetUsageRequest, v1.GetUsageResponse](
 			httpClient,
 			baseURL+CirrusServiceGetUsageProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("GetUsage")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		setDomain: connect.NewClient[v1.SetDomainRequest, v1.Domain](
@@ -235,6 +243,7 @@ func NewCirrusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CirrusServiceListDomainsProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("ListDomains")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -457,6 +466,7 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 		CirrusServiceGetIdentityProcedure,
 		svc.GetIdentity,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetIdentity")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceFindMissingBlobsHandler := connect.NewUnaryHandlerSimple(
@@ -505,42 +515,49 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 		CirrusServiceListServicesProcedure,
 		svc.ListServices,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListServices")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceGetServiceHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetServiceProcedure,
 		svc.GetService,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetService")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceListRevisionsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListRevisionsProcedure,
 		svc.ListRevisions,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListRevisions")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceListLeasesHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceListLeasesProcedure,
 		svc.ListLeases,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListLeases")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceGetLogsHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetLogsProcedure,
 		svc.GetLogs,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetLogs")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceFollowLogsHandler := connect.NewServerStreamHandlerSimple(
 		CirrusServiceFollowLogsProcedure,
 		svc.FollowLogs,
 		connect.WithSchema(cirrusServiceMethods.ByName("FollowLogs")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceGetUsageHandler := connect.NewUnaryHandlerSimple(
 		CirrusServiceGetUsageProcedure,
 		svc.GetUsage,
 		connect.WithSchema(cirrusServiceMethods.ByName("GetUsage")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceSetDomainHandler := connect.NewUnaryHandlerSimple(
@@ -559,6 +576,7 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 		CirrusServiceListDomainsProcedure,
 		svc.ListDomains,
 		connect.WithSchema(cirrusServiceMethods.ByName("ListDomains")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/cirrus.v1.CirrusService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
