@@ -162,6 +162,10 @@ func (d *Detector) Tick(now time.Time) Actions {
 	for _, router := range d.routers {
 		if state := d.computeRouterState(router, now); state != router.State {
 			actions.Writes = append(actions.Writes, router.withState(state))
+		} else if state == Removed && !router.OpenRequestsKnown && now.Sub(router.observedAt) >= d.timing.lostRequestLifetime() {
+			write := router.Record
+			write.OpenRequestsKnown = true
+			actions.Writes = append(actions.Writes, write)
 		}
 	}
 	actions.WitnessWrite = d.updateWitnesses(now)

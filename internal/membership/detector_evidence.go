@@ -105,6 +105,11 @@ func (d *Detector) ApplyInspection(inspection Inspection, reply InspectReply, no
 		}
 		evidence.withheld[router] = evidence.withheld[router].merge(computeInterval(report.WithheldFor))
 		evidence.silent[router] = evidence.silent[router].merge(computeInterval(report.SilentFor))
+		// The store has withheld renewals since before any witness saw the suspicion, so a new
+		// leader continues the death delay. A Suspect host gets a whole FenceDelay to reach it.
+		if start := computeInterval(report.SuspectedFor).start; host.State == Fenced && start.Before(evidence.since) {
+			evidence.since = start
+		}
 		if query.CountRequests && d.isReportComplete(router.Name, reply) {
 			evidence.openRequests[router.Name] = report.OpenRequests
 		}
@@ -161,8 +166,11 @@ func (d *Detector) sumOpenRequests(host *trackedNode, now time.Time) (sum map[st
 	}
 	sum = map[string]uint32{}
 	for _, router := range d.routers {
+		if router.OpenRequestsKnown {
+			continue
+		}
 		report, found := host.evidence.openRequests[router.Name]
-		if !found && router.State != Removed {
+		if !found {
 			return nil, false
 		}
 		for service, count := range report {

@@ -83,7 +83,7 @@ type Record struct {
 	Phase       Phase
 	// SuspectRevision is, in a Fenced record, the Revision of the Suspect record before it.
 	SuspectRevision int64
-	// Restarted is false only for the first process that ever used Name.
+	// Restarted is false only if no earlier process named Name can have open requests.
 	Restarted bool
 	// PredecessorMayRun marks a router that took Name from a process with another
 	// disk and address. Nobody can report the requests of that process.
@@ -94,6 +94,7 @@ type Record struct {
 	// OpenRequestsKnown is set in a Fenced record once every router has
 	// reported. OpenRequests then bounds the host's open requests by service
 	// key, and all other slots that were granted to the host are free.
+	// In the record of a Removed router, it means that all its requests have ended.
 	OpenRequestsKnown bool
 	OpenRequests      map[string]uint32
 }

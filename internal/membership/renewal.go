@@ -81,6 +81,7 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 func buildRegistration(request RenewRequest, previous Record) *Record {
 	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase}
 	if previous.State == Unregistered || previous.State == Removed {
+		record.Restarted = previous.Role == RoleRouter && !previous.OpenRequestsKnown
 		return record
 	}
 	hasExited := previous.State == Dead || previous.DiskID == request.DiskID || previous.ClusterAddress == request.ClusterAddress

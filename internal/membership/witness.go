@@ -42,12 +42,15 @@ type InspectReply struct {
 	Hosts []HostReport
 }
 
-// HostReport is a router's knowledge of one host. Neither duration exceeds the router's uptime.
+// HostReport is a router's knowledge of one host. No duration exceeds the router's uptime.
 type HostReport struct {
 	// WithheldFor is the time since the witness last admitted the host.
 	WithheldFor time.Duration
 	// SilentFor is the time since the witness last answered the host.
 	SilentFor time.Duration
+	// SuspectedFor is the time since the witness first saw the query's SuspectRevision,
+	// or zero if it has seen a newer one.
+	SuspectedFor time.Duration
 	// OpenRequests counts, by service key, the router's requests that may be open on the host.
 	OpenRequests map[string]uint32
 }
@@ -64,6 +67,7 @@ type Witness struct {
 
 type witnessedHost struct {
 	suspectRevision int64
+	suspectedAt     time.Time
 	admittedAt      time.Time
 	answeredAt      time.Time
 	lostRequests    map[string]lostRequests
@@ -112,8 +116,13 @@ func (w *Witness) Inspect(request InspectRequest, openRequests map[string]map[st
 	reply := InspectReply{ProcessID: w.processID, Uptime: now.Sub(w.startedAt), Hosts: make([]HostReport, len(request.Hosts))}
 	for index, query := range request.Hosts {
 		host := w.getHost(query.Host)
-		host.suspectRevision = max(host.suspectRevision, query.SuspectRevision)
+		if query.SuspectRevision > host.suspectRevision {
+			host.suspectRevision, host.suspectedAt = query.SuspectRevision, now
+		}
 		report := HostReport{WithheldFor: now.Sub(host.admittedAt), SilentFor: now.Sub(host.answeredAt)}
+		if query.SuspectRevision == host.suspectRevision {
+			report.SuspectedFor = now.Sub(host.suspectedAt)
+		}
 		if query.CountRequests {
 			report.OpenRequests = map[string]uint32{}
 			maps.Copy(report.OpenRequests, openRequests[query.Host])
@@ -130,7 +139,7 @@ func (w *Witness) Inspect(request InspectRequest, openRequests map[string]map[st
 func (w *Witness) getHost(name string) *witnessedHost {
 	host := w.hosts[name]
 	if host == nil {
-		host = &witnessedHost{admittedAt: w.startedAt, answeredAt: w.startedAt}
+		host = &witnessedHost{suspectedAt: w.startedAt, admittedAt: w.startedAt, answeredAt: w.startedAt}
 		w.hosts[name] = host
 	}
 	return host

@@ -286,6 +286,7 @@ type NodeRecord struct {
 	Version  string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
 	// Set in a FENCED record once every router has reported. open_slots then bounds the
 	// host's open requests by service key, and its other slots are free. It only shrinks.
+	// In the record of a REMOVED router, it means that all its requests have ended.
 	OpenSlotsKnown bool              `protobuf:"varint,13,opt,name=open_slots_known,json=openSlotsKnown,proto3" json:"open_slots_known,omitempty"`
 	OpenSlots      map[string]uint32 `protobuf:"bytes,14,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The remaining fields are described in internal/membership.Record.

@@ -794,12 +794,13 @@ func (x *InspectResponse) GetHosts() []*HostReport {
 }
 
 type HostReport struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	WithheldNanoseconds int64                  `protobuf:"varint,1,opt,name=withheld_nanoseconds,json=withheldNanoseconds,proto3" json:"withheld_nanoseconds,omitempty"`
-	SilentNanoseconds   int64                  `protobuf:"varint,2,opt,name=silent_nanoseconds,json=silentNanoseconds,proto3" json:"silent_nanoseconds,omitempty"`
-	OpenRequests        map[string]uint32      `protobuf:"bytes,3,rep,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	WithheldNanoseconds  int64                  `protobuf:"varint,1,opt,name=withheld_nanoseconds,json=withheldNanoseconds,proto3" json:"withheld_nanoseconds,omitempty"`
+	SilentNanoseconds    int64                  `protobuf:"varint,2,opt,name=silent_nanoseconds,json=silentNanoseconds,proto3" json:"silent_nanoseconds,omitempty"`
+	OpenRequests         map[string]uint32      `protobuf:"bytes,3,rep,name=open_requests,json=openRequests,proto3" json:"open_requests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	SuspectedNanoseconds int64                  `protobuf:"varint,4,opt,name=suspected_nanoseconds,json=suspectedNanoseconds,proto3" json:"suspected_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -851,6 +852,13 @@ func (x *HostReport) GetOpenRequests() map[string]uint32 {
 		return x.OpenRequests
 	}
 	return nil
+}
+
+func (x *HostReport) GetSuspectedNanoseconds() int64 {
+	if x != nil {
+		return x.SuspectedNanoseconds
+	}
+	return 0
 }
 
 var File_membership_v1_membership_proto protoreflect.FileDescriptor
@@ -910,12 +918,13 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x02 \x01(\x03R\x11uptimeNanoseconds\x126\n" +
-	"\x05hosts\x18\x03 \x03(\v2 .cirrus.membership.v1.HostReportR\x05hosts\"\x88\x02\n" +
+	"\x05hosts\x18\x03 \x03(\v2 .cirrus.membership.v1.HostReportR\x05hosts\"\xbd\x02\n" +
 	"\n" +
 	"HostReport\x121\n" +
 	"\x14withheld_nanoseconds\x18\x01 \x01(\x03R\x13withheldNanoseconds\x12-\n" +
 	"\x12silent_nanoseconds\x18\x02 \x01(\x03R\x11silentNanoseconds\x12W\n" +
-	"\ropen_requests\x18\x03 \x03(\v22.cirrus.membership.v1.HostReport.OpenRequestsEntryR\fopenRequests\x1a?\n" +
+	"\ropen_requests\x18\x03 \x03(\v22.cirrus.membership.v1.HostReport.OpenRequestsEntryR\fopenRequests\x123\n" +
+	"\x15suspected_nanoseconds\x18\x04 \x01(\x03R\x14suspectedNanoseconds\x1a?\n" +
 	"\x11OpenRequestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x84\x01\n" +

@@ -162,12 +162,15 @@ func (l *detectorLoop) startActions(ctx context.Context, actions membership.Acti
 			break
 		}
 		l.startOperation(ctx, operationKey{"write node", record.Name}, func() error { return l.nodes.writeRecord(ctx, record) }, func() {
-			if record.OpenRequestsKnown {
+			switch {
+			case record.OpenRequestsKnown && record.Role == membership.RoleRouter:
+				slog.Info("the requests of a removed router have ended", "name", record.Name)
+			case record.OpenRequestsKnown:
 				slog.Info("routers reported their requests on a fenced host", "name", record.Name, "services", len(record.OpenRequests))
-				return
+			default:
+				l.transitionCount.WithLabelValues(record.State.String()).Inc()
+				slog.Warn("node state changed", "name", record.Name, "state", record.State)
 			}
-			l.transitionCount.WithLabelValues(record.State.String()).Inc()
-			slog.Warn("node state changed", "name", record.Name, "state", record.State)
 		})
 	}
 }

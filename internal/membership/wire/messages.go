@@ -109,9 +109,10 @@ func EncodeInspectReply(reply membership.InspectReply) *membershipv1.InspectResp
 		UptimeNanoseconds: reply.Uptime.Nanoseconds(),
 		Hosts: convertSlice(reply.Hosts, func(report membership.HostReport) *membershipv1.HostReport {
 			return &membershipv1.HostReport{
-				WithheldNanoseconds: report.WithheldFor.Nanoseconds(),
-				SilentNanoseconds:   report.SilentFor.Nanoseconds(),
-				OpenRequests:        report.OpenRequests,
+				WithheldNanoseconds:  report.WithheldFor.Nanoseconds(),
+				SilentNanoseconds:    report.SilentFor.Nanoseconds(),
+				SuspectedNanoseconds: report.SuspectedFor.Nanoseconds(),
+				OpenRequests:         report.OpenRequests,
 			}
 		}),
 	}
@@ -126,6 +127,7 @@ func DecodeInspectReply(message *membershipv1.InspectResponse) membership.Inspec
 			return membership.HostReport{
 				WithheldFor:  time.Duration(report.WithheldNanoseconds),
 				SilentFor:    time.Duration(report.SilentNanoseconds),
+				SuspectedFor: time.Duration(report.SuspectedNanoseconds),
 				OpenRequests: report.OpenRequests,
 			}
 		}),

@@ -1,0 +1,53 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (c *testCluster) removeRouter(router *testProcess) {
+	c.killProcess(router)
+	c.requestRemoval(router)
+	c.waitForState(router, Removed, 4*time.Second)
+}
+
+func TestSlotsAreCountedAgainAfterFailedRouterIsRemoved(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	c.removeRouter(c.routers[0])
+	c.runFor(50 * time.Second)
+	c.replaceLeader()
+	c.hosts[0].isPaused = true
+	require.Empty(t, c.waitForReports(c.hosts[0], 10*time.Second))
+}
+
+func TestRequestOfRemovedRouterStaysCharged(t *testing.T) {
+	for _, isNameReused := range []bool{false, true} {
+		c := newTestCluster(t, 1, 3, 3)
+		host, router := c.hosts[0], c.routers[0]
+		host.requests, host.isPaused = []*testRequest{{router: router}}, true
+		c.removeRouter(router)
+		if isNameReused {
+			identity := router.Identity
+			identity.DiskID = "empty"
+			c.startProcess(identity)
+		}
+		c.runFor(20 * time.Second)
+		require.Len(t, host.requests, 1)
+		require.False(t, c.records[host.Name].OpenRequestsKnown)
+	}
+}
+
+// A router that was shut down can restart from its stored table and forward requests without reaching a controller.
+func TestDeadRouterBlocksTheSlotCount(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	host, router := c.hosts[0], c.routers[0]
+	router.lease.AdvancePhase(Stopped)
+	c.waitForState(router, Dead, 2*time.Second)
+	c.runFor(time.Minute)
+	c.blockLinks(router.Name, controllerName)
+	host.requests, host.isPaused = []*testRequest{{router: c.restartProcess(router)}}, true
+	c.runFor(20 * time.Second)
+	require.False(t, c.records[host.Name].OpenRequestsKnown)
+}
