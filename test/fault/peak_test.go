@@ -22,7 +22,7 @@ import (
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 
-const minPeakCPUCount = 14
+const minPeakCPUCount, zoneCount = 14, 3
 
 var (
 	executable      = flag.String("executable", "", "TestPeak...: the cirrus binary to run in place of the checkout's")
@@ -43,7 +43,7 @@ func startPeakCluster(t *testing.T, options testbed.Options) *testbed.Cluster {
 func runCPUBoundLoad(t *testing.T, hostCount, serviceCount, maxConnections int, rate float64, duration time.Duration) (records []*history.Record, start time.Time) {
 	group := newGroup("hot", serviceCount, "20000", "2s")
 	group.Settings["env"] = "HASH_ROUNDS=12000"
-	cluster := startPeakCluster(t, testbed.Options{HostCount: hostCount, RouterCount: 6, PinsHosts: true, Workload: &workload.Workload{Groups: []workload.Group{group}}})
+	cluster := startPeakCluster(t, testbed.Options{HostCount: hostCount, RouterCount: 6, HostsPerCPU: 1, Workload: &workload.Workload{Groups: []workload.Group{group}}})
 	time.Sleep(loadPeriod)
 	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
 	traffic.NewConnectionFraction, traffic.AppDelayMillis = 0, workload.Distribution{Median: 20, Max: 20}
@@ -117,21 +117,26 @@ func TestPeakOverload(t *testing.T) {
 	}
 }
 
+// listZone returns all machines in the zone of host.
+func listZone(cluster *testbed.Cluster, host *testbed.Machine) (zone []*testbed.Machine) {
+	for _, machines := range [][]*testbed.Machine{cluster.Controllers, cluster.Routers, cluster.Hosts} {
+		for index := slices.Index(cluster.Hosts, host) % zoneCount; index < len(machines); index += zoneCount {
+			zone = append(zone, machines[index])
+		}
+	}
+	return zone
+}
+
 // The hottest service loses its home and another replica, and then the zone of the third.
 func TestPeakPowerLossThenZonePartition(t *testing.T) {
-	const zoneCount, powerLossPeriod, partitionPeriod = 3, 16 * time.Second, 12 * time.Second
+	const powerLossPeriod, partitionPeriod = 16 * time.Second, 12 * time.Second
 	group := newGroup("active", 200, "5000", "2s")
 	group.Images = 2
 	cluster := startPeakCluster(t, testbed.Options{HostCount: 24, RouterCount: 9, ZoneCount: zoneCount, Workload: &workload.Workload{Groups: []workload.Group{group}}})
 	time.Sleep(loadPeriod)
 	replicas := cluster.ListReplicas("active-0")
-	var zone, healthyRouters []*testbed.Machine
-	for _, machines := range [][]*testbed.Machine{cluster.Controllers, cluster.Routers, cluster.Hosts} {
-		for index := slices.Index(cluster.Hosts, replicas[2]) % zoneCount; index < len(machines); index += zoneCount {
-			zone = append(zone, machines[index])
-		}
-	}
-	healthyRouters = testbed.Exclude(cluster.Routers, zone...)
+	zone := listZone(cluster, replicas[2])
+	healthyRouters := testbed.Exclude(cluster.Routers, zone...)
 	traffic := newPoissonTraffic(workload.KindRequest, group.Name, 2000)
 	traffic.NewConnectionFraction, traffic.Popularity = 0, workload.Popularity{Type: "zipf", Exponent: 1}
 	stop := cluster.StartTraffic(healthyRouters[1:], traffic)

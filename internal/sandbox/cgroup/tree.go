@@ -129,7 +129,7 @@ func removeTree(directory string) error {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if entry.IsDir() {
-			err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+			err = errors.Join(err, removeTree(filepath.Join(directory, entry.Name())))
 		}
 	}
 	return errors.Join(err, os.Remove(directory))

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -32,6 +31,7 @@ type Machine struct {
 	stack          *stack // nil while the power is off
 	blockedSources []net.IP
 	process        *process
+	virtualCPU     *virtualCPU // nil unless Options.HostsPerCPU applies
 }
 
 type process struct {
@@ -77,18 +77,18 @@ func ListUsableCPUs(t *testing.T) (indexes []int) {
 
 // prepareHostThread sets what the host inherits from the calling thread.
 func (m *Machine) prepareHostThread() error {
-	cpus := m.cluster.options.HostCPUs
-	if m.cluster.options.PinsHosts {
-		cpus = &unix.CPUSet{}
-		cpus.Set(ListUsableCPUs(m.cluster.t)[slices.Index(m.cluster.Hosts, m)])
-	}
-	if cpus != nil {
+	if cpus := m.cluster.options.HostCPUs; cpus != nil {
 		if err := unix.SchedSetaffinity(0, cpus); err != nil {
 			return fmt.Errorf("set the CPU affinity: %w", err)
 		}
 	}
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf("create a mount namespace: %w", err)
+	}
+	if m.virtualCPU != nil {
+		if err := m.virtualCPU.attachHostThread(); err != nil {
+			return err
+		}
 	}
 	return os.NewSyscallError("mount "+eventDirectory, unix.Mount(m.getSocketDirectory(), eventDirectory, "", unix.MS_BIND, ""))
 }
@@ -107,7 +107,7 @@ func (m *Machine) startNode() {
 			}
 			// Otherwise each of a hundred nodes would size its threads for the whole machine.
 			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
-			if m.Role == pki.RoleHost {
+			if m.Role == pki.RoleHost && m.virtualCPU == nil {
 				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
 			}
 			return dev.RunProcess(context.Background(), "env", arguments, m.LogFile, func(pid int) {
