@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
+	"cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/internal/placement"
 )
@@ -53,6 +54,7 @@ func BenchmarkSimulatedCluster(b *testing.B) {
 	s.measureSeconds("restart", func() {
 		b.Cleanup(s.openStore())
 		hub, services = NewHub(s.store, nil, func() []string { return nil }), catalog.New(s.store)
+		usage.NewLedger(s.store)
 	})
 	s.measureFeeds(hub)
 	s.measureSeconds("search", func() { require.NotEmpty(b, services.Search(catalog.Query{Substring: "12", PageSize: 100}).Keys) })
@@ -60,6 +62,7 @@ func BenchmarkSimulatedCluster(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-heap-MiB")
+	b.ReportMetric(float64(memory.HeapObjects), "live-objects")
 }
 
 func (s *simulation) measureSeconds(name string, work func()) {

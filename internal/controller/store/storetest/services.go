@@ -2,6 +2,7 @@ package storetest
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -47,8 +48,13 @@ func PutService(s *store.Store, txn *store.Transaction, index int) {
 		MaxConcurrency: new(int32(1000)), InstanceConcurrency: new(int32(100)), MemoryBytes: new(int64(512 << 20)), CpuMillicores: new(int32(2000)),
 	}})
 	s.Operations.Put(txn, key, &controllerv1.OperationLog{Operations: []*controllerv1.Operation{{KeyHash: []byte(digest[:24])}}})
+	random, wakeTimes := rand.New(rand.NewPCG(uint64(index), 0)), make([]int64, wakeSampleCount)
+	for sampleIndex := range wakeTimes {
+		wakeTimes[sampleIndex] = now - random.Int64N(24*time.Hour.Milliseconds())
+	}
+	slices.Sort(wakeTimes)
 	s.Usage.Put(txn, key, &controllerv1.UsageRecord{
 		RequestCount: wakeSampleCount, WakeCount: wakeSampleCount, InstanceSeconds: 60,
-		WakeTimesUnixMillis: slices.Repeat([]int64{now}, wakeSampleCount), WakeLatenciesMicros: slices.Repeat([]uint32{5000}, wakeSampleCount),
+		WakeTimesUnixMillis: wakeTimes, WakeLatenciesMicros: slices.Repeat([]uint32{5000}, wakeSampleCount),
 	})
 }
