@@ -36,7 +36,9 @@ type nameSet struct {
 // New returns a catalog that follows s.
 func New(s *store.Store) *Catalog {
 	c := &Catalog{projects: map[string]*nameSet{}, artifactReferences: map[string]int{}, snapshots: map[string]snapshotUse{}}
-	s.Services.Observe(c.observeService)
+	s.Services.Observe(func(key string, previous, current store.EncodedRecord[*clusterv1.ServiceRecord]) {
+		c.observeService(key, previous.Decode(), current.Decode())
+	})
 	return c
 }
 

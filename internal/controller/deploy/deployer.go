@@ -113,7 +113,7 @@ func (d *Deployer) applyChange(ctx context.Context, key string, request idempote
 
 func (d *Deployer) commitChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (uint64, error) {
 	s := d.config.Store
-	a := &attempt{record: proto.CloneOf(s.Services.Get(key)), txn: s.Begin(), progress: progress}
+	a := &attempt{record: s.Services.Get(key), txn: s.Begin(), progress: progress}
 	if a.record == nil {
 		a.record = &clusterv1.ServiceRecord{Key: key, Deleted: true}
 	}

@@ -3,7 +3,6 @@
 package feed
 
 import (
-	"maps"
 	"slices"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -27,28 +26,28 @@ type Hub struct {
 	hosts       map[string]*subscriber
 	routers     map[string]*subscriber
 	// shards advances with each observed change, whereas the store's table advances by batches.
-	shards          map[uint32]*clusterv1.ShardRecord
-	shardsByHost    map[string]map[uint32]struct{}
-	servicesByShard map[uint32]map[string]*clusterv1.ServiceRecord
-	domains         map[string]*clusterv1.DomainRecord
+	shards             map[uint32]*clusterv1.ShardRecord
+	shardsByHost       map[string]map[uint32]struct{}
+	serviceKeysByShard map[uint32][]string
+	domains            map[string]*clusterv1.DomainRecord
 }
 
 // NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
 func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord, listControllers func() []string) *Hub {
 	shardCount := s.Cluster.Get(store.SingletonKey).ShardCount
 	h := &Hub{
-		store:           s,
-		shardCount:      shardCount,
-		openDomain:      openDomain,
-		listControllers: listControllers,
-		controllers:     listControllers(),
-		directory:       newDirectory(shardCount),
-		hosts:           map[string]*subscriber{},
-		routers:         map[string]*subscriber{},
-		shards:          map[uint32]*clusterv1.ShardRecord{},
-		shardsByHost:    map[string]map[uint32]struct{}{},
-		servicesByShard: map[uint32]map[string]*clusterv1.ServiceRecord{},
-		domains:         map[string]*clusterv1.DomainRecord{},
+		store:              s,
+		shardCount:         shardCount,
+		openDomain:         openDomain,
+		listControllers:    listControllers,
+		controllers:        listControllers(),
+		directory:          newDirectory(shardCount),
+		hosts:              map[string]*subscriber{},
+		routers:            map[string]*subscriber{},
+		shards:             map[uint32]*clusterv1.ShardRecord{},
+		shardsByHost:       map[string]map[uint32]struct{}{},
+		serviceKeysByShard: map[uint32][]string{},
+		domains:            map[string]*clusterv1.DomainRecord{},
 	}
 	s.Shards.Observe(h.observeShard)
 	s.Services.Observe(h.observeService)
@@ -103,12 +102,14 @@ func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
 	}
 }
 
-func (h *Hub) observeService(key string, _, record *clusterv1.ServiceRecord) {
+func (h *Hub) observeService(key string, previous, record encodedService) {
 	index := naming.ComputeShard(key, h.shardCount)
-	putNested(h.servicesByShard, index, key, record)
+	if previous.GetStoreRevision() == 0 {
+		h.serviceKeysByShard[index] = append(h.serviceKeysByShard[index], key)
+	}
 	for _, host := range store.ListShardHosts(h.shards[index]) {
 		if target := h.hosts[host]; target != nil {
-			enqueue(target, &target.pending.Services, record)
+			enqueue(target, &target.pendingServices, record)
 		}
 	}
 }
@@ -123,7 +124,9 @@ func (h *Hub) observeDomain(name string, _, record *clusterv1.DomainRecord) {
 func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
 	h.directory.followNodes(target, store.ListShardHosts(h.shards[index])...)
 	target.pending.Shards = append(target.pending.Shards, h.shards[index])
-	target.pending.Services = slices.AppendSeq(target.pending.Services, maps.Values(h.servicesByShard[index]))
+	for _, key := range h.serviceKeysByShard[index] {
+		target.pendingServices = append(target.pendingServices, h.store.Services.GetEncoded(key))
+	}
 	target.notify()
 }
 

@@ -8,6 +8,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/pki"
 )
 
@@ -25,13 +26,17 @@ const (
 	quorumTimeout = 3 * time.Second
 )
 
+type encodedService = store.EncodedRecord[*clusterv1.ServiceRecord]
+
 // subscriber is one stream. Its fields are guarded like the Hub's maps.
 type subscriber struct {
-	pending       *clusterv1.FeedUpdate
-	pendingCount  int
-	followedNodes []string
-	hasPending    chan struct{}
-	cancel        context.CancelCauseFunc
+	pending *clusterv1.FeedUpdate
+	// pendingServices become pending.Services outside store.View, so that streams decode in parallel.
+	pendingServices []encodedService
+	pendingCount    int
+	followedNodes   []string
+	hasPending      chan struct{}
+	cancel          context.CancelCauseFunc
 }
 
 func (s *subscriber) notify() {
@@ -80,15 +85,20 @@ func (h *Hub) Serve(ctx context.Context, caller pki.Peer, request *clusterv1.Wat
 func (h *Hub) sendUpdates(ctx context.Context, stream *subscriber, send func(*clusterv1.FeedUpdate) error) error {
 	for {
 		var update *clusterv1.FeedUpdate
+		var services []encodedService
 		var subscriberCount int
 		h.store.View(func(revision int64) {
 			update, stream.pending, stream.pendingCount = stream.pending, &clusterv1.FeedUpdate{}, 0
+			services, stream.pendingServices = stream.pendingServices, nil
 			update.StoreRevision = revision
 			subscriberCount = len(h.hosts) + len(h.routers)
 		})
 		// The update of a cancelled stream may lack records.
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		for _, service := range services {
+			update.Services = append(update.Services, service.Decode())
 		}
 		for _, message := range splitUpdate(update) {
 			if err := send(message); err != nil {

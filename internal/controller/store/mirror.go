@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -17,9 +20,10 @@ const (
 	reloadDelay  = 100 * time.Millisecond
 )
 
-// mirroredTable is a Table of any record type.
+// mirroredTable is a tableMirror of any record type.
 type mirroredTable interface {
-	ListKeys() []string
+	// prepareReload reads all records at revision.
+	prepareReload(ctx context.Context, revision int64) (change, error)
 	// prepareChange decodes pair, which is nil for a deletion.
 	prepareChange(key string, pair *mvccpb.KeyValue) (change, error)
 }
@@ -55,26 +59,16 @@ func (s *Store) loadMirror(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var changes []change
-	for name, table := range s.mirrored {
-		pairs := map[string]*mvccpb.KeyValue{}
-		for _, key := range table.ListKeys() {
-			pairs[key] = nil
-		}
-		err := s.scanPrefix(ctx, name+"/", response.Header.Revision, func(pair *mvccpb.KeyValue) error {
-			pairs[string(pair.Key[len(name)+1:])] = pair
-			return nil
-		})
-		if err != nil {
+	changes := make([]change, len(s.mirrored))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, table := range slices.Collect(maps.Values(s.mirrored)) {
+		group.Go(func() (err error) {
+			changes[index], err = table.prepareReload(ctx, response.Header.Revision)
 			return err
-		}
-		for key, pair := range pairs {
-			change, err := table.prepareChange(key, pair)
-			if err != nil {
-				return err
-			}
-			changes = append(changes, change)
-		}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	s.applyChanges(changes, response.Header.Revision)
 	return nil

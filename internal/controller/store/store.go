@@ -41,12 +41,12 @@ type Store struct {
 	Witnesses   *Table[*clusterv1.WitnessRecord]
 	Nodes       *Table[*clusterv1.NodeRecord]
 	Shards      *Table[*clusterv1.ShardRecord]
-	Services    *Table[*clusterv1.ServiceRecord]
+	Services    *EncodedTable[*clusterv1.ServiceRecord]
 	Domains     *Table[*clusterv1.DomainRecord]
 	Artifacts   *Table[*controllerv1.ArtifactRecord]
 	Projects    *Table[*controllerv1.ProjectRecord]
 	Tokens      *Table[*controllerv1.TokenRecord]
-	Usage       *Table[*controllerv1.UsageRecord]
+	Usage       *EncodedTable[*controllerv1.UsageRecord]
 	Controllers *Table[*controllerv1.ControllerRecord]
 
 	Specs        *DiskTable[*controllerv1.RevisionSpec]
@@ -90,12 +90,12 @@ func (s *Store) defineTables() {
 	s.Witnesses = newTable[*clusterv1.WitnessRecord](s, "witnesses")
 	s.Nodes = newTable[*clusterv1.NodeRecord](s, "nodes", "incarnation")
 	s.Shards = newTable[*clusterv1.ShardRecord](s, "shards", "epoch")
-	s.Services = newTable[*clusterv1.ServiceRecord](s, "services", "generation", "create_revision")
+	s.Services = newEncodedTable[*clusterv1.ServiceRecord](s, "services", "generation", "create_revision")
 	s.Domains = newTable[*clusterv1.DomainRecord](s, "domains")
 	s.Artifacts = newTable[*controllerv1.ArtifactRecord](s, "artifacts")
 	s.Projects = newTable[*controllerv1.ProjectRecord](s, "projects")
 	s.Tokens = newTable[*controllerv1.TokenRecord](s, "tokens")
-	s.Usage = newTable[*controllerv1.UsageRecord](s, "usage")
+	s.Usage = newEncodedTable[*controllerv1.UsageRecord](s, "usage")
 	s.Controllers = newTable[*controllerv1.ControllerRecord](s, "controllers")
 	s.Specs = newDiskTable[*controllerv1.RevisionSpec](s, "specs")
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")

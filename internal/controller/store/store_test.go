@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 )
@@ -36,8 +38,8 @@ func TestFailedConditionWritesNothing(t *testing.T) {
 func TestConcurrentUpdatesAreObservedInOrder(t *testing.T) {
 	const writerCount = 20
 	s := storetest.Open(t)
-	s.Services.Observe(func(_ string, previous, current *clusterv1.ServiceRecord) {
-		assert.Equal(t, previous.GetLastRevision()+1, current.LastRevision)
+	s.Services.Observe(func(_ string, previous, current store.EncodedRecord[*clusterv1.ServiceRecord]) {
+		assert.Equal(t, previous.Decode().GetLastRevision()+1, current.Decode().LastRevision)
 	})
 	var writers sync.WaitGroup
 	for range writerCount {
@@ -67,4 +69,44 @@ func TestScanReadsOneRevision(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, []string{"0", "1"}, keys)
+}
+
+func TestEncodedRecordHasRevisionOfItsWrite(t *testing.T) {
+	s := storetest.Open(t)
+	require.Nil(t, s.Services.Get("a"))
+	revision := storetest.Put(t, s, s.Services, "a", &clusterv1.ServiceRecord{})
+	s.Services.Get("a").Deleted = true
+	expected := &clusterv1.ServiceRecord{StoreRevision: revision, Generation: revision, CreateRevision: revision}
+	require.True(t, proto.Equal(expected, s.Services.Get("a")), s.Services.Get("a"))
+}
+
+func TestReloadNotifiesOnlyDifferences(t *testing.T) {
+	server, err := quorum.StartStandalone(t.Context(), t.TempDir(), "test")
+	require.NoError(t, err)
+	defer server.Close()
+	putValue := func(key, value string) int64 {
+		response, err := server.Client.Put(t.Context(), "usage/"+key, value)
+		require.NoError(t, err)
+		return response.Header.Revision
+	}
+	putValue("unchanged", "")
+	changedRevision, deletedRevision := putValue("changed", ""), putValue("deleted", "")
+	s, err := store.Open(t.Context(), server.Client, server.IsLeader)
+	require.NoError(t, err)
+	s.Close()
+	observed := map[string][2]int64{}
+	s.Usage.Observe(func(key string, previous, current store.EncodedRecord[*controllerv1.UsageRecord]) {
+		observed[key] = [2]int64{previous.GetStoreRevision(), current.GetStoreRevision()}
+	})
+	clear(observed)
+
+	expected := map[string][2]int64{"changed": {changedRevision, putValue("changed", "")}, "created": {0, putValue("created", "")}, "deleted": {deletedRevision, 0}}
+	_, err = server.Client.Delete(t.Context(), "usage/deleted")
+	require.NoError(t, err)
+	require.NoError(t, store.LoadMirror(s, t.Context()))
+	require.Equal(t, expected, observed)
+
+	putValue("malformed", "\xff")
+	require.ErrorContains(t, store.LoadMirror(s, t.Context()), `decode record "usage/malformed"`)
+	require.ElementsMatch(t, []string{"unchanged", "changed", "created"}, s.Usage.ListKeys())
 }

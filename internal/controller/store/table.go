@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -106,80 +105,4 @@ func (t *DiskTable[T]) DeleteKeys(ctx context.Context, keys []string) error {
 		}
 	}
 	return nil
-}
-
-// Table is a DiskTable that is mirrored in memory. Its records are shared: clone one before changing it.
-type Table[T Record] struct {
-	*DiskTable[T]
-	// records is guarded by Store.mutex, and observers by Store.applyMutex.
-	records   map[string]T
-	observers []func(key string, previous, current T)
-}
-
-func newTable[T Record](s *Store, name string, defaultedFields ...protoreflect.Name) *Table[T] {
-	table := &Table[T]{DiskTable: newDiskTable[T](s, name, defaultedFields...), records: map[string]T{}}
-	s.mirrored[name] = table
-	return table
-}
-
-// Get returns nil if there is no record.
-func (t *Table[T]) Get(key string) T {
-	t.store.mutex.RLock()
-	defer t.store.mutex.RUnlock()
-	return t.records[key]
-}
-
-// List returns all records in no particular order.
-func (t *Table[T]) List() []T {
-	t.store.mutex.RLock()
-	defer t.store.mutex.RUnlock()
-	return slices.AppendSeq(make([]T, 0, len(t.records)), maps.Values(t.records))
-}
-
-// ListKeys returns all keys in no particular order.
-func (t *Table[T]) ListKeys() []string {
-	t.store.mutex.RLock()
-	defer t.store.mutex.RUnlock()
-	return slices.Collect(maps.Keys(t.records))
-}
-
-// Observe calls observer for each existing record, and then for each change in
-// store order. previous is nil for a creation and current is nil for a deletion.
-// observer must not block, and must not call View or Observe.
-func (t *Table[T]) Observe(observer func(key string, previous, current T)) {
-	t.store.View(func(int64) {
-		t.observers = append(t.observers, observer)
-		var zero T
-		for key, record := range t.records {
-			observer(key, zero, record)
-		}
-	})
-}
-
-func (t *Table[T]) prepareChange(key string, pair *mvccpb.KeyValue) (change, error) {
-	var previous, current T
-	if pair != nil {
-		var err error
-		if current, err = t.decodeRecord(pair); err != nil {
-			return change{}, err
-		}
-	}
-	return change{
-		writeLocked: func() {
-			previous = t.records[key]
-			if pair == nil {
-				delete(t.records, key)
-			} else {
-				t.records[key] = current
-			}
-		},
-		notify: func() {
-			if previous.GetStoreRevision() == current.GetStoreRevision() {
-				return // A reload of the mirror found the record unchanged.
-			}
-			for _, observer := range t.observers {
-				observer(key, previous, current)
-			}
-		},
-	}, nil
 }

@@ -32,10 +32,13 @@ type total struct {
 	requestCount, wakeCount int64
 	instanceSeconds         float64
 	samples                 []wakeSample
+	// cutoffUnixMillis is, in a sum, a time from which samples has at least projectSampleCount entries, or zero.
+	cutoffUnixMillis int64
 }
 
 func parseRecord(record *controllerv1.UsageRecord) total {
 	result := total{requestCount: record.GetRequestCount(), wakeCount: record.GetWakeCount(), instanceSeconds: record.GetInstanceSeconds()}
+	result.samples = make([]wakeSample, 0, len(record.GetWakeTimesUnixMillis()))
 	for index, sampleTime := range record.GetWakeTimesUnixMillis() {
 		result.samples = append(result.samples, wakeSample{sampleTime, record.WakeLatenciesMicros[index]})
 	}
@@ -62,8 +65,8 @@ func NewLedger(s *store.Store) *Ledger {
 	return l
 }
 
-func (l *Ledger) observeRecord(key string, previousRecord, currentRecord *controllerv1.UsageRecord) {
-	previous, current := parseRecord(previousRecord), parseRecord(currentRecord)
+func (l *Ledger) observeRecord(key string, previousRecord, currentRecord store.EncodedRecord[*controllerv1.UsageRecord]) {
+	previous, current := parseRecord(previousRecord.Decode()), parseRecord(currentRecord.Decode())
 	newSamples := slices.DeleteFunc(current.samples, func(sample wakeSample) bool { return slices.Contains(previous.samples, sample) })
 	project, _ := naming.SplitKey(key)
 	for _, name := range []string{project, ""} {
@@ -71,8 +74,14 @@ func (l *Ledger) observeRecord(key string, previousRecord, currentRecord *contro
 		sum.requestCount += current.requestCount - previous.requestCount
 		sum.wakeCount += current.wakeCount - previous.wakeCount
 		sum.instanceSeconds += current.instanceSeconds - previous.instanceSeconds
-		if sum.samples = append(sum.samples, newSamples...); len(sum.samples) > 2*projectSampleCount {
+		for _, sample := range newSamples {
+			if sample.timeUnixMillis >= sum.cutoffUnixMillis {
+				sum.samples = append(sum.samples, sample)
+			}
+		}
+		if len(sum.samples) > 2*projectSampleCount {
 			sum.samples = selectLatest(sum.samples, projectSampleCount)
+			sum.cutoffUnixMillis = sum.samples[0].timeUnixMillis
 		}
 		l.totals[name] = sum
 	}

@@ -21,8 +21,12 @@ func Open(t testing.TB) *store.Store {
 	return opened
 }
 
+type writableTable[T store.Record] interface {
+	Put(txn *store.Transaction, key string, record T)
+}
+
 // Put writes one record and returns its store revision.
-func Put[T store.Record](t testing.TB, s *store.Store, table *store.Table[T], key string, record T) int64 {
+func Put[T store.Record](t testing.TB, s *store.Store, table writableTable[T], key string, record T) int64 {
 	txn := s.Begin()
 	table.Put(txn, key, record)
 	revision, err := txn.Commit(t.Context())
