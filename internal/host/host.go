@@ -57,6 +57,7 @@ type host struct {
 	logs        *logs.Store
 	snapshots   *snapshots.Store
 	provisioner *provision.Provisioner
+	network     *peers.Network
 	usage       *usage.Meter
 	shell       *admission.Shell
 	agent       *agent.Agent
@@ -82,8 +83,12 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		Apply:    func(update *clusterclient.Update) { h.shell.ApplyUpdate(update) },
 	})
 	h.catalog = catalog.New(h.config.Name)
-	network := peers.NewNetwork(ctx, h.config.Identity, func(name string) string { return h.follower.GetNode(name).GetClusterAddress() })
-	if err := h.openStorage(ctx, dataKey, network); err != nil {
+	h.network = peers.NewNetwork(ctx, peers.Config{
+		Identity:    h.config.Identity,
+		FindAddress: func(name string) string { return h.follower.GetNode(name).GetClusterAddress() },
+		Receive:     h.receiveMessages,
+	})
+	if err := h.openStorage(ctx, dataKey); err != nil {
 		return err
 	}
 	h.usage = usage.NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
@@ -113,7 +118,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		Logs:          h.logs,
 		Usage:         h.usage,
 		ReadClock:     readClock,
-		SendMessage:   network.Send,
+		SendMessage:   h.network.Send,
 		UpdateHolders: func(update home.HolderUpdate) { holders.enqueue(ctx, update) },
 		FreeMemory:    h.snapshots.ShrinkDecrypted,
 		Metrics:       h.metrics,
@@ -132,7 +137,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 	return err
 }
 
-func (h *host) openStorage(ctx context.Context, dataKey *seal.Key, network *peers.Network) (err error) {
+func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	maxDecryptedBytes := h.driver.ReadMemory().TotalBytes / decryptedMemoryDivisor
 	if h.config.MaxDecryptedBytes != nil {
 		maxDecryptedBytes = int64(min(*h.config.MaxDecryptedBytes, math.MaxInt64))
@@ -160,7 +165,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key, network *peer
 		Logs:         h.logs,
 		Catalog:      h.catalog,
 		Controllers:  h.controllers,
-		Peers:        network,
+		Peers:        h.network,
 		FindNode:     h.follower.GetNode,
 		GarbageDelay: h.config.GarbageDelay,
 		Metrics:      h.metrics,

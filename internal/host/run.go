@@ -109,7 +109,7 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 		return err
 	}
 	components.Go(func() error {
-		return node.ServeRPC(componentContext, h.clusterListener, h.config.Identity, h.newRPCHandler())
+		return node.ServeRPC(componentContext, h.clusterListener, h.config.Identity, h.newRPCHandler(), h.network.NewProtocol())
 	})
 	components.Go(func() error { return h.follower.Run(componentContext) })
 	components.Go(func() error { return h.agent.Run(componentContext) })

@@ -46,25 +46,47 @@ func RequireRole(handler http.Handler, allowedRoles ...pki.Role) http.Handler {
 	})
 }
 
+// Protocol is a protocol that shares the RPC port, and that a client selects by ALPN.
+type Protocol struct {
+	Name string
+	// Serve gets a connection from an authenticated node of any role, which is closed when it returns.
+	Serve func(*tls.Conn)
+}
+
 // ServeRPC serves handler over mTLS and HTTP/2 to the cluster's nodes until ctx
 // ends, then closes listener and every connection and returns nil.
-func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity, handler http.Handler) error {
-	tlsConfig := identity.ServerTLS()
-	tlsConfig.NextProtos = []string{"h2"}
-	return ServeHTTP(ctx, tls.NewListener(listener, tlsConfig), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity, handler http.Handler, protocols ...Protocol) error {
+	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
 	}))
+	server.Protocols, server.TLSNextProto = &http.Protocols{}, map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	tlsConfig := identity.ServerTLS()
+	for _, protocol := range protocols {
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, protocol.Name)
+		server.TLSNextProto[protocol.Name] = func(_ *http.Server, connection *tls.Conn, _ http.Handler) { protocol.Serve(connection) }
+	}
+	tlsConfig.NextProtos = append(tlsConfig.NextProtos, "h2")
+	return runServer(ctx, tls.NewListener(listener, tlsConfig), server)
 }
 
 // ServeHTTP serves handler until ctx ends, then closes listener and every connection and returns nil.
 func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{
+	return runServer(ctx, listener, newServer(handler))
+}
+
+func newServer(handler http.Handler) *http.Server {
+	return &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: headerTimeout,
 		// The client pings first, so the server's own ping is only sent to a dead client.
 		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentCalls, SendPingTimeout: 3 * pingInterval, PingTimeout: pingTimeout},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+}
+
+func runServer(ctx context.Context, listener net.Listener, server *http.Server) error {
 	defer server.Close()
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

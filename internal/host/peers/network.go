@@ -4,6 +4,7 @@ package peers
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net/http"
@@ -27,27 +28,37 @@ const (
 
 var errUnknownHost = errors.New("the feed has no address for the host")
 
-// Network is safe for concurrent use. It has a goroutine for a peer only while
-// messages wait for that peer, and its connections close when idle.
+// Config holds the dependencies of a Network.
+type Config struct {
+	Identity *pki.Identity
+	// FindAddress returns the cluster address of a host, or "".
+	FindAddress func(hostName string) string
+	// Receive gets the messages of the authenticated host sender.
+	Receive func(sender string, messages []home.Message)
+}
+
+// Network is safe for concurrent use. Its connections close when idle.
 type Network struct {
-	ctx         context.Context
-	identity    *pki.Identity
-	findAddress func(hostName string) string
+	ctx    context.Context
+	config Config
 
 	mutex       sync.Mutex
 	httpClients map[string]*http.Client
+	connections map[string]*tls.Conn
+	// redialTimes has the hosts of an earlier version, which accept messages only by RPC.
+	redialTimes map[string]time.Time
 	// queues has an entry exactly while a goroutine sends to that host.
 	queues map[string][]home.Message
 }
 
-// NewNetwork returns a network that sends until ctx ends. findAddress returns
-// the cluster address of a host, or "".
-func NewNetwork(ctx context.Context, identity *pki.Identity, findAddress func(hostName string) string) *Network {
+// NewNetwork returns a network that runs until ctx ends.
+func NewNetwork(ctx context.Context, config Config) *Network {
 	return &Network{
 		ctx:         ctx,
-		identity:    identity,
-		findAddress: findAddress,
+		config:      config,
 		httpClients: map[string]*http.Client{},
+		connections: map[string]*tls.Conn{},
+		redialTimes: map[string]time.Time{},
 		queues:      map[string][]home.Message{},
 	}
 }
@@ -56,7 +67,7 @@ func (n *Network) newClient(peer *hostv1.Peer) hostv1connect.PeerServiceClient {
 	n.mutex.Lock()
 	httpClient := n.httpClients[peer.Name]
 	if httpClient == nil {
-		httpClient = node.NewRPCClient(n.identity, pki.RoleHost, peer.Name)
+		httpClient = node.NewRPCClient(n.config.Identity, pki.RoleHost, peer.Name)
 		n.httpClients[peer.Name] = httpClient
 	}
 	n.mutex.Unlock()
@@ -77,7 +88,7 @@ func (n *Network) Send(envelope home.Envelope) {
 	}
 }
 
-// sendQueued keeps one call in flight, which batches what arrives meanwhile.
+// sendQueued batches the messages that arrive during each dial or write.
 func (n *Network) sendQueued(hostName string) {
 	for messages := n.takeQueue(hostName); messages != nil; messages = n.takeQueue(hostName) {
 		if err := n.deliver(hostName, messages); err != nil {
@@ -97,12 +108,16 @@ func (n *Network) takeQueue(hostName string) []home.Message {
 }
 
 func (n *Network) deliver(hostName string, messages []home.Message) error {
-	peer := &hostv1.Peer{Name: hostName, ClusterAddress: n.findAddress(hostName)}
-	if peer.ClusterAddress == "" {
-		return errUnknownHost
-	}
 	batch, err := home.MarshalMessages(messages)
 	if err != nil {
+		return err
+	}
+	peer := &hostv1.Peer{Name: hostName, ClusterAddress: n.config.FindAddress(hostName)}
+	connection, err := n.ensureConnection(peer)
+	if err == nil {
+		return n.writeBatch(hostName, connection, batch)
+	}
+	if !errors.Is(err, errProtocolUnsupported) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, deliverTimeout)

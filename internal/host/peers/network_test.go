@@ -1,13 +1,15 @@
 package peers
 
 import (
+	"context"
+	"io"
 	"net"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
 	"cirrus.example/cirrus/internal/home"
 	"cirrus.example/cirrus/internal/node"
@@ -15,34 +17,114 @@ import (
 	"cirrus.example/cirrus/internal/pki/pkitest"
 )
 
+type delivery struct {
+	sender string
+	shard  uint32
+}
+
+type testHost struct {
+	*Network
+	deliveries chan delivery
+}
+
+// newTestHost returns a host that finds every other host at peerAddress.
+func newTestHost(ctx context.Context, identity *pki.Identity, peerAddress string) *testHost {
+	host := &testHost{deliveries: make(chan delivery, 1<<16)}
+	host.Network = NewNetwork(ctx, Config{
+		Identity:    identity,
+		FindAddress: func(string) string { return peerAddress },
+		Receive: func(sender string, messages []home.Message) {
+			for _, message := range messages {
+				host.deliveries <- delivery{sender, message.Shard}
+			}
+		},
+	})
+	return host
+}
+
+// startServer returns the address that the host listens on, and a channel for the server's result.
+func (h *testHost) startServer(t *testing.T, address string, protocols ...node.Protocol) (string, <-chan error) {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	_, handler := hostv1connect.NewPeerServiceHandler(&Service{Receive: h.config.Receive})
+	result := make(chan error, 1)
+	go func() { result <- node.ServeRPC(h.ctx, listener, h.config.Identity, handler, protocols...) }()
+	return listener.Addr().String(), result
+}
+
+func (h *testHost) sendShard(receiver string, shard uint32) {
+	h.Send(home.Envelope{To: receiver, Message: home.Message{Shard: shard}})
+}
+
 func TestMessagesArriveInOrderFromTheAuthenticatedSender(t *testing.T) {
 	const messageCount = 1000
-	issueIdentity := pkitest.NewIssuer(t)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	received := make(chan uint32, 2*messageCount)
-	_, handler := hostv1connect.NewPeerServiceHandler(&Service{Receive: func(sender string, messages []home.Message) {
-		assert.Equal(t, "sender", sender)
-		for _, message := range messages {
-			received <- message.Shard
-		}
-	}})
-	receiver := issueIdentity(pki.RoleHost, "receiver")
-	go func() { _ = node.ServeRPC(t.Context(), listener, receiver, handler) }()
+	for name, protocolCount := range map[string]int{"receiver of an earlier version": 0, "current receiver": 1} {
+		t.Run(name, func(t *testing.T) {
+			issueIdentity := pkitest.NewIssuer(t)
+			receiver := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "receiver"), "")
+			address, _ := receiver.startServer(t, "127.0.0.1:0", []node.Protocol{receiver.NewProtocol()}[:protocolCount]...)
+			sender := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "sender"), address)
+			for index := range uint32(messageCount) {
+				// The address of "other" now belongs to the receiver, which must not get its messages.
+				sender.sendShard("other", messageCount)
+				sender.sendShard("receiver", index)
+			}
+			for index := range uint32(messageCount) {
+				require.Equal(t, delivery{"sender", index}, <-receiver.deliveries)
+			}
+			require.Eventually(t, func() bool {
+				sender.mutex.Lock()
+				defer sender.mutex.Unlock()
+				return len(sender.queues) == 0
+			}, time.Minute, time.Millisecond)
+			require.Empty(t, receiver.deliveries)
+		})
+	}
+}
 
-	network := NewNetwork(t.Context(), issueIdentity(pki.RoleHost, "sender"), func(string) string { return listener.Addr().String() })
-	for index := range uint32(messageCount) {
-		// The address of "other" now belongs to the receiver, which must not get its messages.
-		network.Send(home.Envelope{To: "other", Message: home.Message{Shard: messageCount}})
-		network.Send(home.Envelope{To: "receiver", Message: home.Message{Shard: index}})
+func TestReplyUsesTheConnectionOfTheSender(t *testing.T) {
+	issueIdentity := pkitest.NewIssuer(t)
+	homeHost := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "home"), "")
+	address, _ := homeHost.startServer(t, "127.0.0.1:0", homeHost.NewProtocol())
+	for shard := range uint32(2) { // The second process of the holder replaces the first, whose connection stays open.
+		holder := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "holder"), address)
+		holder.sendShard("home", shard)
+		require.Equal(t, delivery{"holder", shard}, <-homeHost.deliveries)
+		homeHost.sendShard("holder", shard)
+		require.Equal(t, delivery{"home", shard}, <-holder.deliveries)
 	}
-	for index := range uint32(messageCount) {
-		require.Equal(t, index, <-received)
-	}
+}
+
+func TestSenderReconnectsToARestartedHost(t *testing.T) {
+	issueIdentity := pkitest.NewIssuer(t)
+	ctx, stopReceiver := context.WithCancel(t.Context())
+	receiver := newTestHost(ctx, issueIdentity(pki.RoleHost, "receiver"), "")
+	address, result := receiver.startServer(t, "127.0.0.1:0", receiver.NewProtocol())
+	sender := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "sender"), address)
+	sender.sendShard("receiver", 1)
+	<-receiver.deliveries
+	stopReceiver()
+	require.NoError(t, <-result)
+
+	receiver = newTestHost(t.Context(), receiver.config.Identity, "")
+	receiver.startServer(t, address, receiver.NewProtocol())
 	require.Eventually(t, func() bool {
-		network.mutex.Lock()
-		defer network.mutex.Unlock()
-		return len(network.queues) == 0
+		sender.sendShard("receiver", 2)
+		return len(receiver.deliveries) > 0
 	}, time.Minute, time.Millisecond)
-	require.Empty(t, received)
+}
+
+func TestRouterCannotSendMessages(t *testing.T) {
+	issueIdentity := pkitest.NewIssuer(t)
+	receiver := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "receiver"), "")
+	address, _ := receiver.startServer(t, "127.0.0.1:0", receiver.NewProtocol())
+	router := newTestHost(t.Context(), issueIdentity(pki.RoleRouter, "router"), address)
+	connection, err := router.ensureConnection(&hostv1.Peer{Name: "receiver", ClusterAddress: address})
+	require.NoError(t, err)
+	batch, err := home.MarshalMessages([]home.Message{{Shard: 1}})
+	require.NoError(t, err)
+	// Both calls may fail, because the receiver closes the connection.
+	_ = router.writeBatch("receiver", connection, batch)
+	_, _ = io.Copy(io.Discard, connection)
+	require.Empty(t, receiver.deliveries)
 }

@@ -21,7 +21,7 @@ type Service struct {
 	Receive func(sender string, messages []home.Message)
 }
 
-// Deliver passes escrow messages to Receive.
+// Deliver passes the escrow messages of a host of an earlier version to Receive.
 func (s *Service) Deliver(ctx context.Context, request *connect.Request[hostv1.DeliverRequest]) (*connect.Response[hostv1.DeliverResponse], error) {
 	messages, err := home.UnmarshalMessages(request.Msg.Batch)
 	if err != nil {

@@ -91,7 +91,7 @@ func (c *testCluster) addHost(name string, fake *fakedriver.Driver) *Provisioner
 	})
 	return New(t.Context(), Config{
 		HostName: name, Driver: fake, DataKey: c.dataKey, Snapshots: store, Artifacts: artifacts, Logs: logStore, Catalog: records,
-		Controllers: c, Peers: peers.NewNetwork(t.Context(), identity, nil), GarbageDelay: time.Hour,
+		Controllers: c, Peers: peers.NewNetwork(t.Context(), peers.Config{Identity: identity}), GarbageDelay: time.Hour,
 		FindNode: func(name string) *clusterv1.NodeRecord { return c.nodes[name] },
 	})
 }
