@@ -33,7 +33,8 @@ func (s *shard) addHolders(hostCount int, key string, now time.Duration) {
 			names = append(names, host.Name)
 		}
 	}
-	s.sendHolderUpdate(names, nil, now)
+	s.awaitedHolders = slices.Clone(names)
+	s.sendHolderUpdate(HolderUpdate{Add: names, SpreadingService: key}, now)
 }
 
 // removeUnusedHolders asks the store to remove the holders that are charged no slot.
@@ -61,15 +62,14 @@ func (s *shard) removeUnusedHolders(now time.Duration) {
 			names = append(names, name)
 		}
 	}
-	s.sendHolderUpdate(nil, names, now)
+	s.sendHolderUpdate(HolderUpdate{Remove: names}, now)
 }
 
-func (s *shard) sendHolderUpdate(added, removed []string, now time.Duration) {
-	if len(added)+len(removed) == 0 {
+func (s *shard) sendHolderUpdate(update HolderUpdate, now time.Duration) {
+	if len(update.Add)+len(update.Remove) == 0 {
 		return
 	}
 	s.nextHolderUpdateAt = now + holderUpdateInterval
-	s.escrow.actions.HolderUpdates = append(s.escrow.actions.HolderUpdates, HolderUpdate{
-		Shard: s.record.Index, ShardVersion: s.record.Version, Incarnation: s.escrow.incarnation, Add: added, Remove: removed,
-	})
+	update.Shard, update.ShardVersion, update.Incarnation = s.record.Index, s.record.Version, s.escrow.incarnation
+	s.escrow.actions.HolderUpdates = append(s.escrow.actions.HolderUpdates, update)
 }

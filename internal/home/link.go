@@ -85,7 +85,7 @@ func (s *shard) updateLinks(isTakeover bool, now time.Duration) {
 	}
 	s.links = links
 	if hasChanged || s.linkedVersion != s.record.Version {
-		s.linkedVersion = s.record.Version
+		s.linkedVersion, s.awaitedHolders = s.record.Version, nil
 		s.balanceAll()
 	}
 	if len(s.record.Holders) > 0 {
@@ -105,7 +105,13 @@ func (l *link) applyHostRecord(now time.Duration) {
 		// The old charges stay until the inventory arrives: the process may be the same, with its streams.
 		l.incarnation, l.isCollected, l.pendingGrants = l.host.Incarnation, false, nil
 		l.retransmitInterval, l.silentAt = 0, 0
-		l.retransmit(now)
+		if slices.Contains(l.shard.awaitedHolders, l.host.Name) {
+			// A new holder sends its inventory unprompted. A collect would cost the home a second TLS handshake.
+			l.retransmitInterval = pollRetransmitInterval
+			l.shard.escrow.timers.ScheduleBy(&l.timer, now+l.shard.escrow.config.RecallTimeout)
+		} else {
+			l.retransmit(now)
+		}
 	}
 	switch {
 	case l.host.State == Dead:

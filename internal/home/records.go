@@ -62,4 +62,6 @@ type HolderUpdate struct {
 	Incarnation  int64
 	Add          []string
 	Remove       []string
+	// SpreadingService is the key of the service that needs the hosts of Add.
+	SpreadingService string
 }

@@ -98,7 +98,7 @@ func (s *service) recordOverflow(fullUntil *time.Duration, now time.Duration) {
 		scaler.hostCount, scaler.shrinkAt = 1, now+s.shard.escrow.config.ShrinkDelay
 	}
 	if isNew {
-		s.updateSpread(scaler.hostCount, now)
+		s.updateSpread(now)
 	}
 }
 
@@ -140,7 +140,7 @@ func (s *service) runScaler(now time.Duration) {
 	if now >= scaler.recallUntil && scaler.roundDeadline == 0 && s.sumDemand() <= budget-budget/standbyGrantDivisor {
 		scaler.recallUntil, scaler.isRecallTotal = 0, false
 	}
-	s.updateSpread(max(neededCount, scaler.hostCount), now)
+	s.updateSpread(now)
 	mayShed := s.shard.findLoad(escrow.name).isBusy && (scaler.shedder.stepStartedAt != now || len(scaler.shedder.busySteps) > 0)
 	if neededCount == 0 && scaler.hostCount == 0 && scaler.recallUntil == 0 && !mayShed {
 		s.stopScaler()

@@ -34,6 +34,8 @@ type shard struct {
 	links              []*link
 	linkedVersion      int64 // the version of record that links reflects
 	nextHolderUpdateAt time.Duration
+	// awaitedHolders lists the hosts that the last HolderUpdate adds, and that have sent nothing yet.
+	awaitedHolders []string
 }
 
 // listMembers returns the hosts that may have grants, in order of preference.

@@ -8,21 +8,36 @@ import (
 // maxSpreadWithHome is the number of other hosts beyond which the home leaves a spread, because their messages need its CPU.
 const maxSpreadWithHome = 24
 
-// updateSpread selects the hosts, divides the slots among them and polls them.
-func (s *service) updateSpread(preparedCount int, now time.Duration) {
-	s.assignSpread(s.selectSpreadHosts(preparedCount, now), true, now)
+// updateSpread selects the hosts, divides the slots among them anew and polls them.
+func (s *service) updateSpread(now time.Duration) {
+	scaler := s.ledger.scaler
+	scaler.selected = s.selectSpreadHosts(now)
+	for _, account := range s.ledger.accounts {
+		account.isWarming, account.needsWarmUp = false, false // A warm-up may have failed, so it is repeated.
+		account.needsPoll = account.needsPoll || account.grant.Spread != nil
+		if scaler.hostCount == 0 {
+			account.spreadReserve = 0
+		} else if !s.isSilentInSpread(account.link, now) {
+			account.spreadReserve /= 2 // Routers leave a former host of the spread only gradually.
+		}
+	}
+	s.assignShares(scaler.selected, len(scaler.selected), now)
+	s.announceSpread(now)
 }
 
 // extendSpread adds the hosts that have become usable, and sends nothing to the
 // others. A spread of n hosts would otherwise cost n² messages to start.
 func (s *service) extendSpread(now time.Duration) {
-	s.assignSpread(s.selectSpreadHosts(s.ledger.scaler.hostCount, now), false, now)
+	scaler := s.ledger.scaler
+	scaler.selected = s.selectSpreadHosts(now)
+	addedNames := slices.DeleteFunc(slices.Clone(scaler.selected), func(name string) bool { return slices.Contains(scaler.spread, name) })
+	s.assignShares(addedNames, scaler.hostCount, now) // Further hosts may join before the shares are recomputed.
+	s.announceSpread(now)
 }
 
-// selectSpreadHosts returns hosts on distinct machines: its current
-// hosts, then the home, the replicas and the holders. It keeps preparedCount hosts
-// listed, so that a spread that is about to grow does not wait for the store.
-func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []string {
+// selectSpreadHosts returns hosts on distinct machines: its current hosts, then the
+// home, the replicas and the holders. If they are too few, it asks the store for more.
+func (s *service) selectSpreadHosts(now time.Duration) []string {
 	scaler, shard, escrow := s.ledger.scaler, s.shard, s.shard.escrow
 	candidates := append(slices.Clone(scaler.selected), escrow.name)
 	isHome := func(name string) bool { return name == escrow.name }
@@ -40,7 +55,7 @@ func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []stri
 	joiningCount := 0
 	for _, name := range candidates {
 		machine := escrow.hosts[name].Machine
-		if len(names) >= preparedCount || isMachineTaken[machine] {
+		if len(names) >= scaler.hostCount || isMachineTaken[machine] {
 			continue
 		}
 		switch link := shard.findLink(name); {
@@ -57,7 +72,7 @@ func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []stri
 		isMachineTaken[machine] = true
 	}
 	if !s.isSpreadMostlySilent(now) {
-		shard.addHolders(preparedCount-len(names)-joiningCount, s.Record.Key, now)
+		shard.addHolders(scaler.hostCount-len(names)-joiningCount, s.Record.Key, now)
 	}
 	// An evicted host stays until it has a successor, which a small cluster or one without controllers cannot supply.
 	for _, name := range scaler.selected {
@@ -71,13 +86,17 @@ func (s *service) selectSpreadHosts(preparedCount int, now time.Duration) []stri
 
 // isSpreadMostlySilent indicates that the home itself has stalled, so that replacing the hosts would only add to its work.
 func (s *service) isSpreadMostlySilent(now time.Duration) bool {
-	spread, silentCount := s.ledger.getSpread(), 0
+	silentCount := 0
 	for _, link := range s.shard.links {
-		if link.host.isAvailable() && link.isSilent(now) && slices.Contains(spread, link.host.Name) {
+		if s.isSilentInSpread(link, now) {
 			silentCount++
 		}
 	}
-	return silentCount > max(2, len(spread)/2)
+	return silentCount > max(2, len(s.ledger.getSpread())/2)
+}
+
+func (s *service) isSilentInSpread(link *link, now time.Duration) bool {
+	return link.host.isAvailable() && link.isSilent(now) && slices.Contains(s.ledger.getSpread(), link.host.Name)
 }
 
 // inheritSpread continues the spread of an earlier home. Without it, a takeover
@@ -104,56 +123,55 @@ func (s *shard) fillSpreads(now time.Duration) {
 	}
 }
 
-// assignSpread divides the spare slots among the selected hosts, and announces
-// those that are warm. A host that must first download the snapshot would
-// otherwise collect waiting requests until they filled the cap.
-func (s *service) assignSpread(selected []string, updatesAllAccounts bool, now time.Duration) {
-	scaler := s.ledger.scaler
-	scaler.selected = selected
+// countSpareSlots returns the slots that no request, standing grant or unresponsive holder occupies.
+func (s *service) countSpareSlots(now time.Duration) int {
 	budget, _ := s.computeBudget()
 	spareSlots := budget - s.sumDemand()
-	var names, silentNames []string
 	for _, account := range s.ledger.accounts {
-		if updatesAllAccounts || account.report.IsWarm || !slices.Contains(selected, account.link.host.Name) {
-			account.isWarming, account.needsWarmUp = false, false
-		}
-		account.needsPoll = account.needsPoll || updatesAllAccounts && account.grant.Spread != nil
-		switch link := account.link; {
-		case scaler.hostCount == 0:
-			account.spreadReserve = 0
-		case link.host.isAvailable() && link.isSilent(now) && slices.Contains(scaler.spread, link.host.Name):
-			// An overloaded home hears nobody in time. Routers detect a host that is really silent.
-			silentNames = append(silentNames, link.host.Name)
-		case updatesAllAccounts:
-			account.spreadReserve /= 2 // Routers leave a former host of the spread only gradually.
-		}
 		if account.link.isResponsive(now) {
 			spareSlots -= account.link.computeStandingGrant(budget)
 		} else {
 			spareSlots -= account.computeCharge(s.Record.Key) - account.report.OpenCount
 		}
 	}
-	shareCount := len(selected)
-	if !updatesAllAccounts {
-		shareCount = scaler.hostCount // Further hosts may join before the shares are recomputed.
-	}
-	for _, name := range selected {
-		if link := s.shard.findLink(name); link != nil {
-			account, isAnnounced := s.ledger.getOrCreateAccount(link), slices.Contains(scaler.spread, name)
-			if !account.report.IsWarm && !isAnnounced {
-				account.isWarming, account.needsWarmUp = true, account.needsWarmUp || !account.isWarming
-				continue
-			}
-			if updatesAllAccounts || !isAnnounced {
-				// Half of the spare slots stay free, so that a change of the spread needs no recall.
-				account.spreadReserve = account.report.OpenCount + (max(0, spareSlots)/shareCount+1)/2
-				account.needsPoll = true
-			}
+	return max(0, spareSlots)
+}
+
+// assignShares gives one of shareCount shares of the spare slots to each warm holder among names, and warms up the others.
+func (s *service) assignShares(names []string, shareCount int, now time.Duration) {
+	spareSlots := s.countSpareSlots(now)
+	for _, name := range names {
+		link := s.shard.findLink(name)
+		if link == nil {
+			continue
 		}
-		names = append(names, name)
+		if account := s.ledger.getOrCreateAccount(link); account.report.IsWarm || slices.Contains(s.ledger.getSpread(), name) {
+			// Half of the spare slots stay free, so that a change of the spread needs no recall.
+			account.spreadReserve = account.report.OpenCount + (spareSlots/shareCount+1)/2
+			account.isWarming, account.needsWarmUp, account.needsPoll = false, false, true
+		} else if !account.isWarming {
+			account.isWarming, account.needsWarmUp = true, true
+		}
 	}
-	names = append(names, silentNames...)
-	if len(names) == 1 && names[0] == s.shard.escrow.name {
+}
+
+// announceSpread tells routers about the selected hosts that are warm. A host that must
+// first download the snapshot would collect waiting requests until they filled the cap.
+func (s *service) announceSpread(now time.Duration) {
+	scaler := s.ledger.scaler
+	names := slices.Clone(scaler.selected)
+	for _, account := range s.ledger.accounts {
+		switch hostName := account.link.host.Name; {
+		case account.isWarming && slices.Contains(names, hostName):
+			names = slices.DeleteFunc(names, func(name string) bool { return name == hostName })
+		case account.isWarming:
+			account.isWarming, account.needsWarmUp = false, false
+		case scaler.hostCount > 0 && s.isSilentInSpread(account.link, now):
+			// An overloaded home hears nobody in time. Routers detect a host that is really silent.
+			names = append(names, hostName)
+		}
+	}
+	if len(names) == 0 || len(names) == 1 && names[0] == s.shard.escrow.name {
 		names = nil
 	}
 	if !slices.Equal(names, scaler.spread) {

@@ -34,6 +34,7 @@ func (u *holderUpdater) enqueue(ctx context.Context, update home.HolderUpdate) {
 	}
 	u.pending[update.Shard] = &clusterv1.HolderChange{
 		Shard: update.Shard, ExpectedStoreRevision: update.ShardVersion, Incarnation: update.Incarnation, Add: update.Add, Remove: update.Remove,
+		SpreadingService: update.SpreadingService,
 	}
 }
 

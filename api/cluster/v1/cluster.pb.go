@@ -402,8 +402,10 @@ type HolderChange struct {
 	Add                   []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
 	Remove                []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
 	Incarnation           int64                  `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The new value of ShardRecord.spreading_service.
+	SpreadingService string `protobuf:"bytes,6,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HolderChange) Reset() {
@@ -469,6 +471,13 @@ func (x *HolderChange) GetIncarnation() int64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *HolderChange) GetSpreadingService() string {
+	if x != nil {
+		return x.SpreadingService
+	}
+	return ""
 }
 
 type UpdateHoldersResponse struct {
@@ -1455,13 +1464,14 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x18RenewCertificateResponse\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\"Q\n" +
 	"\x14UpdateHoldersRequest\x129\n" +
-	"\achanges\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.HolderChangeR\achanges\"\xa8\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.HolderChangeR\achanges\"\xd5\x01\n" +
 	"\fHolderChange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
 	"\x17expected_store_revision\x18\x02 \x01(\x03R\x15expectedStoreRevision\x12\x10\n" +
 	"\x03add\x18\x03 \x03(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x04 \x03(\tR\x06remove\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\"\x17\n" +
+	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\x12+\n" +
+	"\x11spreading_service\x18\x06 \x01(\tR\x10spreadingService\"\x17\n" +
 	"\x15UpdateHoldersResponse\"Q\n" +
 	"\x12GetBootSpecRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +

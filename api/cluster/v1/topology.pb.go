@@ -503,9 +503,11 @@ type ShardRecord struct {
 	// The replicas that have not yet confirmed that they hold the shard's records and snapshots.
 	Joining []string `protobuf:"bytes,10,rep,name=joining,proto3" json:"joining,omitempty"`
 	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
-	Leaving       string `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving string `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// The key of the service that the last change of holders added hosts for, if any. They download its files at once.
+	SpreadingService string `protobuf:"bytes,12,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -597,6 +599,13 @@ func (x *ShardRecord) GetJoining() []string {
 func (x *ShardRecord) GetLeaving() string {
 	if x != nil {
 		return x.Leaving
+	}
+	return ""
+}
+
+func (x *ShardRecord) GetSpreadingService() string {
+	if x != nil {
+		return x.SpreadingService
 	}
 	return ""
 }
@@ -826,7 +835,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf8\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -837,7 +846,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\aholders\x18\a \x03(\tR\aholders\x12\x18\n" +
 	"\ajoining\x18\n" +
 	" \x03(\tR\ajoining\x12\x18\n" +
-	"\aleaving\x18\v \x01(\tR\aleaving\"\xa8\x01\n" +
+	"\aleaving\x18\v \x01(\tR\aleaving\x12+\n" +
+	"\x11spreading_service\x18\f \x01(\tR\x10spreadingService\"\xa8\x01\n" +
 	"\rWitnessRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x127\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1d.cirrus.cluster.v1.WitnessSetR\acurrent\x127\n" +

@@ -11,6 +11,14 @@ import (
 // ApplyUpdate loads records from the feed. When it returns, the gate uses them,
 // so a deploy may be acknowledged.
 func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
+	var spreadingKeys []string
+	for _, record := range update.Shards {
+		if key := record.SpreadingService; key != "" {
+			if _, known := s.config.Catalog.FindService(key); known == nil {
+				spreadingKeys = append(spreadingKeys, key)
+			}
+		}
+	}
 	// The catalog goes first, so that it has every revision that the gate can restore.
 	replicatedKeys := s.config.Catalog.Apply(update)
 	converted := hostcore.Update{ShardCount: update.Cluster.GetShardCount(), DroppedShards: update.DroppedShards}
@@ -26,6 +34,9 @@ func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
 		converted.Services = append(converted.Services, hostcore.ConvertService(record))
 	}
 	s.CallCore(func(core *hostcore.Core, now time.Duration) { core.Apply(converted, now) })
+	for _, key := range spreadingKeys {
+		s.config.Provisioner.PrefetchForSpread(key)
+	}
 	if len(update.Shards)+len(update.Services)+len(update.DroppedShards) > 0 {
 		s.config.Provisioner.HandleCatalogChange(replicatedKeys)
 		s.config.Driver.SetDormantServiceCount(s.config.Catalog.CountHomeServices())
