@@ -3,12 +3,8 @@ package promise
 import (
 	"cmp"
 	"math"
-	"net/http"
 	"slices"
 	"time"
-
-	"cirrus.example/cirrus/bench/history"
-	"cirrus.example/cirrus/bench/workload"
 )
 
 // releaseDelay is how long a slot may stay in use after its client has disconnected.
@@ -29,54 +25,32 @@ func (c *checker) computeCertainPeriod(r *request) (start, end int64) {
 
 // checkCap checks the first half of promise 4, with a lower bound of the number of open requests.
 func (c *checker) checkCap(service *service) {
-	type change struct {
+	type event struct {
 		time    int64
 		delta   int
 		request *request
 	}
-	var changes []change
+	var events []event
 	for _, r := range service.requests {
 		if start, end := c.computeCertainPeriod(r); start < end {
-			changes = append(changes, change{start, 1, r}, change{end, -1, r})
+			events = append(events, event{start, 1, r}, event{end, -1, r})
 		}
 	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.time, b.time), a.delta-b.delta) })
-	openCount, peakCount := 0, 0
-	for _, change := range changes {
-		openCount += change.delta
-		peakCount = max(peakCount, openCount)
-		if change.delta > 0 && openCount > service.maxConcurrency {
-			c.report.addViolation(OverAdmission, change.request.Record, "%d open at %s with a cap of %d", openCount, formatTime(change.time), service.maxConcurrency)
+	slices.SortFunc(events, func(a, b event) int { return cmp.Or(cmp.Compare(a.time, b.time), a.delta-b.delta) })
+	openCount, isAtCap := 0, false
+	for _, event := range events {
+		if openCount += event.delta; event.delta < 0 {
+			continue
+		}
+		service.peakOpenCount = max(service.peakOpenCount, openCount)
+		// The last of the open requests to get its slot got it in this period. A lower cap closes nothing.
+		_, highestCap := c.computeCapRange(service, event.request.StartTime, max(event.request.StartTime, event.time))
+		isAtCap = isAtCap || openCount >= highestCap
+		if openCount > highestCap {
+			c.report.addViolation(OverAdmission, event.request.Record, "%d open at %s with a cap of %d", openCount, formatTime(event.time), highestCap)
 		}
 	}
-	if peakCount >= service.maxConcurrency {
+	if isAtCap {
 		c.report.Counts[CountServicesAtCap]++
-	}
-}
-
-// checkCapRefusals checks the second half of promise 4, with an upper bound of the number of open requests.
-func (c *checker) checkCapRefusals(service *service) {
-	var startTimes, endTimes []int64
-	for _, r := range service.requests {
-		if r.isRefused() || r.Outcome == history.ConnectFailed {
-			continue
-		}
-		end := r.EndTime
-		if r.Outcome != history.Complete || r.Kind == workload.KindWebSocket {
-			end += int64(releaseDelay)
-		}
-		startTimes, endTimes = append(startTimes, r.StartTime-int64(c.ClockSkew)), append(endTimes, end+int64(c.ClockSkew))
-	}
-	slices.Sort(startTimes)
-	slices.Sort(endTimes)
-	for _, r := range service.requests {
-		if r.Status != http.StatusTooManyRequests {
-			continue
-		}
-		startedCount, _ := slices.BinarySearch(startTimes, r.EndTime)
-		endedCount, _ := slices.BinarySearch(endTimes, r.StartTime)
-		if openCount := startedCount - endedCount; openCount < service.maxConcurrency && !c.mayHaveChargedSlots(r) {
-			c.report.addViolation(RefusalBelowCap, r.Record, "at most %d open with a cap of %d", openCount, service.maxConcurrency)
-		}
 	}
 }

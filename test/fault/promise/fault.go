@@ -11,10 +11,12 @@ const (
 	sessionRecoveryTime = 2 * time.Second
 	// RecoveryTime is how long after a fault a request can still be refused because of it.
 	RecoveryTime = 15 * time.Second
+	// deathDelay is how long working controllers take to declare a silent host dead, which frees its slots.
+	deathDelay = 38 * time.Second
 )
 
 // Fault is a period in which something was broken on purpose. A fault that
-// names no node, such as a controller's, explains only failed deploys.
+// names no node, such as a controller's, by itself explains only failed deploys.
 type Fault struct {
 	Description string    `json:"description"`
 	Start       time.Time `json:"start"`
@@ -29,18 +31,27 @@ type Fault struct {
 	// which explains refusals but no cut stream.
 	PartitionedRouters []string `json:"partitioned_routers"`
 	PartitionedHosts   []string `json:"partitioned_hosts"`
+	// AffectsControllers is set if a controller was dead, paused or cut off from any node. It can delay the death of hosts.
+	AffectsControllers bool `json:"affects_controllers"`
 }
 
-// hasFault reports whether a matching fault, extended by recoveryTime, overlaps the period from start to end.
-func (c *checker) hasFault(start, end int64, recoveryTime time.Duration, matches func(*Fault) bool) bool {
+// overlaps reports whether fault, extended by recoveryTime, overlaps the period from start to end.
+func (c *checker) overlaps(fault *Fault, start, end int64, recoveryTime time.Duration) bool {
+	hasStarted := fault.Start.Add(-c.ClockSkew).UnixNano() <= end
+	return hasStarted && (fault.End.IsZero() || start <= fault.End.Add(recoveryTime+c.ClockSkew).UnixNano())
+}
+
+func (c *checker) selectFaults(start, end int64, recoveryTime time.Duration) (faults []*Fault) {
 	for index := range c.Faults {
-		fault := &c.Faults[index]
-		hasStarted := fault.Start.Add(-c.ClockSkew).UnixNano() <= end
-		if hasStarted && (fault.End.IsZero() || start <= fault.End.Add(recoveryTime+c.ClockSkew).UnixNano()) && matches(fault) {
-			return true
+		if fault := &c.Faults[index]; c.overlaps(fault, start, end, recoveryTime) {
+			faults = append(faults, fault)
 		}
 	}
-	return false
+	return faults
+}
+
+func (c *checker) hasFault(start, end int64, recoveryTime time.Duration, matches func(*Fault) bool) bool {
+	return slices.ContainsFunc(c.selectFaults(start, end, recoveryTime), matches)
 }
 
 // hasRouterFailed counts from the opening of the connection, since a client finds a dead pooled one only by using it.
@@ -57,23 +68,14 @@ var instanceSuffixPattern = regexp.MustCompile(`-[^-]+-\d+$`)
 
 // hasPathFailed assumes that any host may have had a request whose response names no instance.
 func (c *checker) hasPathFailed(r *request) bool {
-	host := instanceSuffixPattern.ReplaceAllString(r.Instance, "")
-	containsHost := func(hosts []string) bool { return slices.Contains(hosts, host) || (host == "" && len(hosts) > 0) }
+	containsHost := func(hosts []string) bool { return slices.Contains(hosts, r.host) || (r.host == "" && len(hosts) > 0) }
 	return c.hasFault(r.StartTime, r.EndTime, sessionRecoveryTime, func(f *Fault) bool {
 		return slices.Contains(f.FailedRouters, r.Router) || containsHost(f.FailedHosts) ||
 			(slices.Contains(f.PartitionedRouters, r.Router) && containsHost(f.PartitionedHosts))
 	})
 }
 
-// mayBeUnavailable reports whether a fault of a host, or of the request's own router, explains a 503.
-func (c *checker) mayBeUnavailable(r *request) bool {
-	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool {
-		isPartitioned := len(f.PartitionedHosts) > 0 && (len(f.PartitionedRouters) == 0 || slices.Contains(f.PartitionedRouters, r.Router))
-		return isPartitioned || len(f.FailedHosts) > 0 || slices.Contains(f.FailedRouters, r.Router)
-	})
-}
-
-// mayHaveChargedSlots reports whether a failed node may hold slots that no client is using.
-func (c *checker) mayHaveChargedSlots(r *request) bool {
-	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool { return len(f.FailedRouters)+len(f.FailedHosts)+len(f.PartitionedHosts) > 0 })
+// partitionAffects reports whether PartitionedHosts may be unable to admit requests from router.
+func (f *Fault) partitionAffects(router string) bool {
+	return len(f.PartitionedHosts) > 0 && (len(f.PartitionedRouters) == 0 || slices.Contains(f.PartitionedRouters, router))
 }

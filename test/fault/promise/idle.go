@@ -1,7 +1,6 @@
 package promise
 
 import (
-	"slices"
 	"time"
 
 	"cirrus.example/cirrus/bench/history"
@@ -11,31 +10,16 @@ import (
 // ReleaseTimeout is how long an instance may outlive its idle timeout.
 const ReleaseTimeout = time.Minute
 
-// versionUse holds the periods in which instances of one app version may exist.
+// indexVersionUses returns the periods in which instances of each app version may exist.
 // The process table does not show which of the services that share a version an instance has.
-type versionUse struct {
-	startTimes, endTimes []int64
-}
-
-func (u *versionUse) includes(time int64) bool {
-	if u == nil {
-		return false
-	}
-	startedCount, _ := slices.BinarySearch(u.startTimes, time)
-	endedCount, _ := slices.BinarySearch(u.endTimes, time)
-	return startedCount > endedCount
-}
-
-func (c *checker) indexVersionUses(services []*service) map[string]*versionUse {
-	uses := map[string]*versionUse{}
+func (c *checker) indexVersionUses(services []*service) map[string]*periods {
+	uses := map[string]*periods{}
 	for _, service := range services {
 		addUse := func(version string, record *history.Record) {
 			if uses[version] == nil {
-				uses[version] = &versionUse{}
+				uses[version] = &periods{}
 			}
-			use := uses[version]
-			use.startTimes = append(use.startTimes, record.StartTime-int64(c.ClockSkew))
-			use.endTimes = append(use.endTimes, record.EndTime+int64(service.idleTimeout+ReleaseTimeout+c.ClockSkew))
+			uses[version].add(record.StartTime-int64(c.ClockSkew), record.EndTime+int64(service.idleTimeout+ReleaseTimeout+c.ClockSkew))
 		}
 		versions := map[string]bool{service.initialVersion: true}
 		for _, deploy := range service.deploys {
@@ -56,10 +40,6 @@ func (c *checker) indexVersionUses(services []*service) map[string]*versionUse {
 			}
 		}
 	}
-	for _, use := range uses {
-		slices.Sort(use.startTimes)
-		slices.Sort(use.endTimes)
-	}
 	return uses
 }
 
@@ -76,7 +56,8 @@ func (c *checker) checkIdleInstances(services []*service) {
 		}
 		c.report.Counts[CountProcesses] += len(sample.Processes)
 		for _, process := range sample.Processes {
-			if age := time.Duration(sample.Time - process.StartTime); age > ReleaseTimeout && !uses[process.AppVersion].includes(sample.Time) {
+			use := uses[process.AppVersion]
+			if age := time.Duration(sample.Time - process.StartTime); age > ReleaseTimeout && (use == nil || use.countOverlaps(sample.Time, sample.Time) == 0) {
 				c.report.addViolation(UnreleasedInstance, nil, "%s: process %d on %s has app version %q and is %s old",
 					formatTime(sample.Time), process.PID, sample.Machine, process.AppVersion, age.Round(time.Second))
 			}

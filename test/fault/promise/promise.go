@@ -27,6 +27,8 @@ type Evidence struct {
 	// there are any, must come from every host.
 	Observations []observe.Observation
 	Faults       []Fault
+	// Changes of one service must be in order and not overlap. Such a service must have no deploy in Records.
+	Changes []Change
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration
 }
@@ -39,11 +41,16 @@ type service struct {
 	initialVersion string
 	requests       []*request
 	deploys        []*history.Record
+	changes        []Change
+	// peakOpenCount is a lower bound, which checkCap sets.
+	peakOpenCount int
 }
 
 // request is a request or stream, as its client and the app saw it.
 type request struct {
 	*history.Record
+	// host is empty if the response names no instance.
+	host             string
 	deliveryCount    int
 	deliveryTime     int64
 	appOpenUntilTime int64
@@ -53,11 +60,14 @@ type checker struct {
 	Evidence
 	report       *Report
 	hasAppEvents bool
+	// hosts and routers hold those that delivered a response.
+	hosts, routers map[string]bool
+	outages        map[outageKey]*outage
 }
 
 // Check returns an error if the evidence is malformed, and otherwise its verdict.
 func Check(evidence Evidence) (*Report, error) {
-	c := &checker{Evidence: evidence, report: newReport()}
+	c := &checker{Evidence: evidence, report: newReport(), hosts: map[string]bool{}, routers: map[string]bool{}, outages: map[outageKey]*outage{}}
 	services, err := c.groupByService()
 	if err != nil {
 		return nil, err
@@ -65,8 +75,9 @@ func Check(evidence Evidence) (*Report, error) {
 	for _, service := range services {
 		c.checkResults(service)
 		c.checkDeploys(service)
+		c.checkTraffic(service)
 		c.checkCap(service)
-		c.checkCapRefusals(service)
+		c.checkRefusals(service)
 	}
 	c.checkProgress(services)
 	c.checkIdleInstances(services)
@@ -97,9 +108,19 @@ func (c *checker) groupByService() ([]*service, error) {
 		case record.Kind == workload.KindDeploy:
 			service.deploys = append(service.deploys, record)
 		default:
-			requests[record.ID] = &request{Record: record}
-			service.requests = append(service.requests, requests[record.ID])
+			added := &request{Record: record, host: instanceSuffixPattern.ReplaceAllString(record.Instance, "")}
+			service.requests, requests[record.ID] = append(service.requests, added), added
+			if added.hasAppResponse() {
+				c.hosts[added.host], c.routers[added.Router] = true, true
+			}
 		}
+	}
+	for _, change := range c.Changes {
+		service := servicesByName[change.Service]
+		if service == nil || len(service.deploys) > 0 {
+			return nil, fmt.Errorf("change of service %q: the service must be in the workload and have no deploy in the histories", change.Service)
+		}
+		service.changes = append(service.changes, change)
 	}
 	for _, event := range c.Observations {
 		switch request := requests[event.ID]; {

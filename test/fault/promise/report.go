@@ -1,6 +1,7 @@
 package promise
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -42,6 +43,8 @@ type Report struct {
 	// Counts says how much evidence of each kind was checked.
 	Counts   map[string]int
 	examples map[Rule][]string
+	// serviceCounts divides ViolationCounts by service.
+	serviceCounts map[Rule]map[string]int
 }
 
 // Keys of Report.Counts. The others are "outcome " and an outcome or error code.
@@ -56,11 +59,17 @@ const (
 
 func newReport() *Report {
 	counts := map[string]int{CountDeliveries: 0, CountDeploys: 0, CountServicesAtCap: 0, CountProcesses: 0}
-	return &Report{ViolationCounts: map[Rule]int{}, Counts: counts, examples: map[Rule][]string{}}
+	return &Report{ViolationCounts: map[Rule]int{}, Counts: counts, examples: map[Rule][]string{}, serviceCounts: map[Rule]map[string]int{}}
 }
 
 // addViolation takes the operation that shows the violation, or nil.
 func (r *Report) addViolation(rule Rule, record *history.Record, format string, arguments ...any) {
+	if record != nil {
+		if r.serviceCounts[rule] == nil {
+			r.serviceCounts[rule] = map[string]int{}
+		}
+		r.serviceCounts[rule][record.Service]++
+	}
 	if r.ViolationCounts[rule]++; r.ViolationCounts[rule] > maxExamplesPerRule {
 		return
 	}
@@ -76,7 +85,7 @@ func formatTime(unixNanoseconds int64) string {
 	return time.Unix(0, unixNanoseconds).Format("15:04:05.000000")
 }
 
-// String returns the counts, and the first examples of each violated rule.
+// String returns the counts, and the most affected services and first examples of each violated rule.
 func (r *Report) String() string {
 	var text strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(r.Counts)) {
@@ -84,6 +93,11 @@ func (r *Report) String() string {
 	}
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
 		fmt.Fprintf(&text, "%9d  VIOLATIONS of promise %s\n", r.ViolationCounts[rule], rule)
+		counts := r.serviceCounts[rule]
+		services := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+		for _, service := range services[:min(len(services), maxExamplesPerRule)] {
+			fmt.Fprintf(&text, "%11s%d in service %s\n", "", counts[service], service)
+		}
 		for _, example := range r.examples[rule] {
 			fmt.Fprintf(&text, "%11s%s\n", "", example)
 		}

@@ -60,15 +60,20 @@ func (c *checker) checkDelivery(r *request) {
 	}
 }
 
-func (c *checker) checkPlatformError(r *request) {
+func (r *request) isValidError() bool {
 	expectedDelivery := "none"
 	if r.Status == http.StatusBadGateway {
 		expectedDelivery = "unknown"
 	}
+	return r.Status == errorStatuses[r.ErrorCode] && r.Delivery == expectedDelivery && r.RetryAfter != ""
+}
+
+// checkPlatformError leaves the causes of 429 and 503 to checkRefusals.
+func (c *checker) checkPlatformError(r *request) {
 	switch {
-	case r.Status != errorStatuses[r.ErrorCode] || r.Delivery != expectedDelivery || r.RetryAfter == "":
+	case !r.isValidError():
 		c.report.addViolation(InvalidError, r.Record, "%s", r.ErrorCode)
-	case r.Status == http.StatusBadGateway && !c.hasPathFailed(r), r.Status == http.StatusServiceUnavailable && !c.mayBeUnavailable(r):
+	case r.Status == http.StatusBadGateway && !c.hasPathFailed(r):
 		c.report.addViolation(UnexplainedError, r.Record, "%s", r.ErrorCode)
 	}
 }

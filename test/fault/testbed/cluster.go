@@ -60,6 +60,8 @@ type Options struct {
 type Cluster struct {
 	API                                   *client.Client
 	Machines, Controllers, Routers, Hosts []*Machine
+	// Changes tells the checker of the caps and traffic splits that the test has set.
+	Changes []promise.Change
 
 	t             *testing.T
 	options       Options

@@ -56,6 +56,7 @@ func (c *Cluster) beginFault(description string, machines []*Machine, entries ..
 // failMachines applies fail to each machine, and returns a fault whose repair applies undo.
 func (c *Cluster) failMachines(verb string, machines []*Machine, fail, undo func(*Machine)) *Fault {
 	entry := &promise.Fault{FailedRouters: listRouterAddresses(machines), FailedHosts: listNames(selectRole(machines, pki.RoleHost))}
+	entry.AffectsControllers = len(selectRole(machines, pki.RoleController)) > 0
 	fault := c.beginFault(fmt.Sprint(verb, " ", listNames(machines)), machines, entry)
 	for _, machine := range machines {
 		fail(machine)
@@ -188,8 +189,11 @@ func (c *Cluster) dropPackets(arrow string, directions [][2][]*Machine) *Fault {
 // describePartition tells the checker what the hosts of side have lost. A minority of controllers explains nothing.
 func (c *Cluster) describePartition(side, otherSide []*Machine) []*promise.Fault {
 	hosts := listNames(selectRole(side, pki.RoleHost))
-	entries := []*promise.Fault{{}}
-	if len(selectRole(otherSide, pki.RoleHost)) > 0 || 2*len(selectRole(otherSide, pki.RoleController)) > len(c.Controllers) {
+	entries := []*promise.Fault{{AffectsControllers: len(selectRole(side, pki.RoleController)) > 0}}
+	hasLostMajority := 2*len(selectRole(otherSide, pki.RoleController)) > len(c.Controllers)
+	// To a side with all controllers, the hosts of otherSide are like failed hosts, which have their own entry.
+	hasAllControllers := len(Exclude(c.Controllers, side...)) == 0
+	if hasLostMajority || len(selectRole(otherSide, pki.RoleHost)) > 0 && !hasAllControllers {
 		entries[0].PartitionedHosts = hosts
 	}
 	if routers := listRouterAddresses(otherSide); len(routers) > 0 {

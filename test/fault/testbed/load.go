@@ -113,7 +113,7 @@ func (c *Cluster) Finish() *promise.Report {
 	}
 	c.SampleInstances()
 
-	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records}
+	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes}
 	for _, fault := range c.faults {
 		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)
 		evidence.Faults = append(evidence.Faults, *fault)
