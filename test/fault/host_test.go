@@ -94,7 +94,7 @@ func TestHostReachesOnlyRouters(t *testing.T) {
 	wakes := cluster.RunBurst(testbed.NewBurst("wake-once", workload.KindRequest, reaped, 1))
 	require.NotEmpty(t, selectRecords(wakes, func(r *history.Record) bool { return strings.HasPrefix(r.Instance, home.Name) }))
 
-	partition := cluster.Partition([]*testbed.Machine{home}, slices.Concat(cluster.Controllers, testbed.Exclude(cluster.Hosts, home)))
+	partition := partitionFromAllButRouters(cluster, home)
 	time.Sleep(selectSize(survivalPeriod, 2*time.Minute))
 	harness.WaitUntil(t, "the idle instances have exited", func() bool {
 		return !slices.ContainsFunc(cluster.SampleInstances(), func(process observe.Process) bool { return strings.HasPrefix(process.AppVersion, reaped.Name) })
