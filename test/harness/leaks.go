@@ -149,7 +149,8 @@ func countGoroutines(t testing.TB, node clusterfile.Node) goroutineCounts {
 				outermost, _, _ = strings.Cut(fields[2], "+")
 			}
 		}
-		if outermost != "" {
+		// The reader of an escrow connection counts against goroutinesPerPeer, like that of an RPC connection.
+		if outermost != "" && !strings.Contains(record, "peers.(*Network).readBatches") {
 			counts[outermost] += count
 		}
 	}
