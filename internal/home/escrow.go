@@ -140,9 +140,10 @@ func (e *Escrow) Receive(sender string, message Message, now time.Duration) {
 		shard.receiveFromHome(sender, message, now)
 	case KindInventory, KindReport:
 		link := shard.findLink(sender)
-		if link == nil {
-			shard.awaitedHolders = slices.DeleteFunc(shard.awaitedHolders, func(name string) bool { return name == sender })
-		} else if message.Ballot == shard.promise && message.HolderIncarnation == link.incarnation {
+		if link == nil && !slices.Contains(shard.earlySenders, sender) {
+			shard.earlySenders = append(shard.earlySenders, sender)
+		}
+		if link != nil && message.Ballot == shard.promise && message.HolderIncarnation == link.incarnation {
 			link.receiveReports(message, now)
 		}
 	}

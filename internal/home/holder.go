@@ -10,6 +10,10 @@ import (
 // wait for slots. The home polls for all other lost reports.
 const demandRepeatInterval = 200 * time.Millisecond
 
+// reportIntervalPerHost, times the hosts of a spread, is the least time between a holder's unprompted
+// reports. Otherwise each request would cost the home a message just when slots are short.
+const reportIntervalPerHost = time.Millisecond
+
 func (s *shard) receiveFromHome(sender string, message Message, now time.Duration) {
 	if message.HolderIncarnation != s.escrow.incarnation || s.escrow.getOrCreateHost(s.escrow.name).Incarnation != s.escrow.incarnation {
 		return
@@ -33,6 +37,7 @@ func (s *shard) receiveFromHome(sender string, message Message, now time.Duratio
 		if grant.Sequence > service.appliedSequence {
 			service.applyGrant(grant, now)
 		}
+		service.isReportDue = true
 		service.NoteUsage()
 	}
 }
@@ -75,6 +80,15 @@ func (s *shard) queueReport(service *service, now time.Duration) {
 	if !s.isLoaded || s.homeName == "" || s.homeName == s.escrow.name {
 		return
 	}
+	if hostCount := len(service.GetGrant().Spread); hostCount > 0 {
+		if now < s.nextReportAt && !service.isReportDue {
+			service.isReportDeferred = true
+			s.escrow.timers.ScheduleBy(&s.timer, s.nextReportAt)
+			return
+		}
+		s.nextReportAt = now + time.Duration(hostCount)*reportIntervalPerHost
+	}
+	service.isReportDue, service.isReportDeferred = false, false
 	if len(s.pendingReports) == 0 {
 		s.escrow.sendingShards = append(s.escrow.sendingShards, s)
 	}
@@ -109,9 +123,11 @@ func (s *shard) sendReports(kind Kind, reports []Report, spreads map[string][]st
 	}})
 }
 
-func (s *shard) repeatDemand() {
+// sendDueReports sends the deferred reports, and repeats those of services whose requests wait for slots.
+func (s *shard) sendDueReports() {
 	for _, service := range s.services {
-		if service.GetUsage().QueueLength > 0 {
+		if service.isReportDeferred || service.GetUsage().QueueLength > 0 {
+			service.isReportDue = true
 			service.NoteUsage()
 		}
 	}

@@ -33,7 +33,6 @@ func (s *shard) addHolders(hostCount int, key string, now time.Duration) {
 			names = append(names, host.Name)
 		}
 	}
-	s.awaitedHolders = slices.Clone(names)
 	s.sendHolderUpdate(HolderUpdate{Add: names, SpreadingService: key}, now)
 }
 

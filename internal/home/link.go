@@ -14,6 +14,8 @@ const (
 	// pollRetransmitInterval applies while no request waits for the answer. A slow home
 	// would otherwise multiply its messages to the hosts of a spread.
 	pollRetransmitInterval = 300 * time.Millisecond
+	// maxPromptedHolders is the number of holders up to which the home sends each a collect at once.
+	maxPromptedHolders = 8
 )
 
 // link is the home's state for one holder of one shard.
@@ -85,7 +87,7 @@ func (s *shard) updateLinks(isTakeover bool, now time.Duration) {
 	}
 	s.links = links
 	if hasChanged || s.linkedVersion != s.record.Version {
-		s.linkedVersion, s.awaitedHolders = s.record.Version, nil
+		s.linkedVersion, s.earlySenders = s.record.Version, nil
 		s.balanceAll()
 	}
 	if len(s.record.Holders) > 0 {
@@ -105,13 +107,7 @@ func (l *link) applyHostRecord(now time.Duration) {
 		// The old charges stay until the inventory arrives: the process may be the same, with its streams.
 		l.incarnation, l.isCollected, l.pendingGrants = l.host.Incarnation, false, nil
 		l.retransmitInterval, l.silentAt = 0, 0
-		if slices.Contains(l.shard.awaitedHolders, l.host.Name) {
-			// A new holder sends its inventory unprompted. A collect would cost the home a second TLS handshake.
-			l.retransmitInterval = pollRetransmitInterval
-			l.shard.escrow.timers.ScheduleBy(&l.timer, now+l.shard.escrow.config.RecallTimeout)
-		} else {
-			l.retransmit(now)
-		}
+		l.startCollection(now)
 	}
 	switch {
 	case l.host.State == Dead:
@@ -125,6 +121,19 @@ func (l *link) applyHostRecord(now time.Duration) {
 		}
 		l.isBounded = true
 	}
+}
+
+// startCollection asks for the inventory. A holder also sends it unprompted, and if both
+// hosts dial, the home has two TLS handshakes. So a home with many holders first waits for them.
+func (l *link) startCollection(now time.Duration) {
+	shard, name := l.shard, l.host.Name
+	if len(shard.record.Holders) <= maxPromptedHolders || slices.Contains(shard.record.Replicas, name) || slices.Contains(shard.earlySenders, name) {
+		l.retransmit(now)
+		return
+	}
+	recallTimeout := shard.escrow.config.RecallTimeout
+	l.retransmitInterval, l.silentAt = pollRetransmitInterval/2, now+recallTimeout
+	shard.escrow.timers.ScheduleBy(&l.timer, now+recallTimeout/2)
 }
 
 // close forgets the holder's accounts.

@@ -22,13 +22,25 @@ const minimumRecallDuration = 250 * time.Millisecond
 
 func (l *ledger) isRecalling() bool { return l.scaler != nil && l.scaler.recallUntil != 0 }
 
+// tryEndRecall ends the recall if slots are plentiful. It must be tried between any two rounds:
+// without reserves every request is queued, so under load one round follows another.
+func (s *service) tryEndRecall(now time.Duration) (hasEnded bool) {
+	scaler := s.ledger.scaler
+	if budget, _ := s.computeBudget(); now < scaler.recallUntil || s.sumDemand() > budget-budget/standbyGrantDivisor {
+		return false
+	}
+	scaler.recallUntil, scaler.isRecallTotal = 0, false
+	s.NoteUsage()
+	return true
+}
+
 // runProbeRounds finishes the current round if it can, and starts the next while
 // a request needs a verdict. Rounds without a responsive holder finish at once,
 // and two of them decide every queued request.
 func (s *service) runProbeRounds(now time.Duration) {
 	scaler := s.ledger.scaler
 	for range 3 {
-		if scaler.roundDeadline != 0 && !s.finishRound(now) || !s.needsVerdict(now) {
+		if scaler.roundDeadline != 0 && !s.finishRound(now) || s.tryEndRecall(now) || !s.needsVerdict(now) {
 			return
 		}
 		scaler.roundDeadline = now + s.shard.escrow.config.RecallTimeout

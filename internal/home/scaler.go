@@ -20,6 +20,8 @@ const (
 	minimumSlotsPerHost = 8
 	// saturatedBurstFactor extends BurstDuration near the cap, where the home already has all the instances that the cap can use.
 	saturatedBurstFactor = 3
+	// maxBurstArrivalDuration replaces BurstDuration while requests still arrive faster than one host serves them.
+	maxBurstArrivalDuration = 750 * time.Millisecond
 	// overflowExclusion is how long a host that redirected a request is no spread target.
 	overflowExclusion = 3 * time.Second
 )
@@ -127,7 +129,7 @@ func (s *service) runScaler(now time.Duration) {
 	if neededCount == 0 {
 		scaler.burstStartedAt = now
 	}
-	if allowedCount := min(neededCount, s.computeHostLimit(now)); allowedCount > max(1, scaler.hostCount) {
+	if allowedCount := min(neededCount, s.computeHostLimit(latestRate, now)); allowedCount > max(1, scaler.hostCount) {
 		scaler.hostCount = allowedCount
 	} else if now >= scaler.shrinkAt && neededCount < scaler.hostCount {
 		scaler.hostCount = neededCount
@@ -136,9 +138,8 @@ func (s *service) runScaler(now time.Duration) {
 		scaler.shrinkAt = now + escrow.config.ShrinkDelay
 	}
 
-	budget, _ := s.computeBudget()
-	if now >= scaler.recallUntil && scaler.roundDeadline == 0 && s.sumDemand() <= budget-budget/standbyGrantDivisor {
-		scaler.recallUntil, scaler.isRecallTotal = 0, false
+	if scaler.recallUntil != 0 && scaler.roundDeadline == 0 {
+		s.tryEndRecall(now)
 	}
 	s.updateSpread(now)
 	mayShed := s.shard.findLoad(escrow.name).isBusy && (scaler.shedder.stepStartedAt != now || len(scaler.shedder.busySteps) > 0)
@@ -153,10 +154,12 @@ func (s *service) runScaler(now time.Duration) {
 }
 
 // computeHostLimit returns the hosts that the service may use while its load may be a short burst.
-func (s *service) computeHostLimit(now time.Duration) int {
+func (s *service) computeHostLimit(latestRate float64, now time.Duration) int {
 	scaler, config := s.ledger.scaler, &s.shard.escrow.config
 	burstDuration := config.BurstDuration
-	if scaler.recallUntil != 0 {
+	if latestRate > float64(config.RequestRatePerHost) {
+		burstDuration = min(burstDuration, maxBurstArrivalDuration)
+	} else if scaler.recallUntil != 0 {
 		burstDuration *= saturatedBurstFactor
 	}
 	if s.CountArrivalsSinceWake() >= config.BurstRequestCount || now-scaler.burstStartedAt >= burstDuration {

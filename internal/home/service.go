@@ -22,6 +22,8 @@ type service struct {
 	minimumDemand   int
 	hasOverflowed   bool
 	isDirty         bool
+	// A report is deferred until shard.nextReportAt, unless it is due.
+	isReportDue, isReportDeferred bool
 }
 
 // NoteUsage schedules the service for the next Flush.

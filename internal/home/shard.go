@@ -26,6 +26,7 @@ type shard struct {
 	// The state of a holder.
 	needsInventory bool
 	pendingReports []Report
+	nextReportAt   time.Duration
 	// sequenceFloor is the highest grant applied to a row that has been unloaded.
 	// New rows start from it, so that a duplicate is not applied a second time.
 	sequenceFloor uint64
@@ -34,8 +35,8 @@ type shard struct {
 	links              []*link
 	linkedVersion      int64 // the version of record that links reflects
 	nextHolderUpdateAt time.Duration
-	// awaitedHolders lists the hosts that the last HolderUpdate adds, and that have sent nothing yet.
-	awaitedHolders []string
+	// earlySenders has the hosts whose messages arrived before the record that lists them, and were dropped.
+	earlySenders []string
 }
 
 // listMembers returns the hosts that may have grants, in order of preference.
@@ -149,7 +150,7 @@ func (s *shard) runTimer(now time.Duration) {
 	if s.isHome {
 		s.removeUnusedHolders(now)
 	} else {
-		s.repeatDemand()
+		s.sendDueReports()
 	}
 }
 

@@ -122,6 +122,26 @@ func TestSpreadOfBusyHostsCostsItsHomeFewMessages(t *testing.T) {
 	require.Less(t, rate, 6.0)
 }
 
+func TestRecallOfASpreadEndsUnderLoad(t *testing.T) {
+	s, _ := startWideSpread(t)
+	s.runOpenLoop(4000, 520*time.Microsecond, time.Second) // Twice the cap.
+	s.interceptMessage = func(_ home.Envelope, deliver func()) bool {
+		s.schedule(20*time.Millisecond, deliver) // The recall has made the home slow.
+		return true
+	}
+	s.runOpenLoop(6000, 520*time.Microsecond, 20*time.Millisecond)
+	messageCount := s.statistics[MessageCount]
+	s.runOpenLoop(2000, 520*time.Microsecond, 20*time.Millisecond)
+	require.Less(t, int(s.statistics[MessageCount]-messageCount), 100, "messages in one second below the cap")
+}
+
+func TestLastingLoadSpreadsBeforeTheBurstLimits(t *testing.T) {
+	s := startScriptWithOptions(t, newSettings(1000), func(o *options) { o.hostCount, o.escrow.RequestRatePerHost = 12, 200 })
+	requests := s.runOpenLoop(1500, time.Millisecond, 20*time.Millisecond)
+	s.waitForResults()
+	require.GreaterOrEqual(t, len(countByHost(requests[1400:])), 5)
+}
+
 func TestEvictionsDoNotSendASpreadBackToItsReplicas(t *testing.T) {
 	s := startSheddingScript(t)
 	s.runOnSmallMachines(4000, 8*time.Second, nil)
