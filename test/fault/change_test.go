@@ -90,7 +90,9 @@ func changeAcrossFault(t *testing.T, cluster *testbed.Cluster, inject injector) 
 	applyChange(t, cluster, serviceChange{4, map[string]int32{"r2": 100}})
 	applyChange(t, cluster, serviceChange{16, map[string]int32{"r1": 60, "r2": 40}})
 	applyChange(t, cluster, serviceChange{24, map[string]int32{"r3": 100}})
-	time.Sleep(changePeriod) // A router that started moments ago cannot report what it has open.
+	// The next change then adds no revision, so it is committed while the home still has the old cap.
+	// One that adds a revision first waits for the home's snapshot, until the home is fenced.
+	applyChange(t, cluster, serviceChange{24, map[string]int32{"r1": 20, "r2": 20, "r3": 60}})
 
 	fault := inject(cluster, cluster.FindHome("changed-0"))
 	applyChange(t, cluster, serviceChange{4, map[string]int32{"r1": 40, "r2": 60}})
