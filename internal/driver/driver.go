@@ -95,9 +95,9 @@ type Instance interface {
 	// close-delimited response from a truncated one. It may block briefly.
 	IsCrashing() bool
 
-	// ReadCPUTimes returns how long the app's present threads have run, and how
-	// long they have waited for a CPU. It may block briefly.
-	ReadCPUTimes() (runTime, waitTime time.Duration)
+	// HasRunnableThread reports whether a thread of the app runs or waits for a
+	// CPU. It may block briefly, and calls must not overlap.
+	HasRunnableThread() bool
 
 	// Stop sends SIGTERM, and SIGKILL after gracePeriod; zero kills at once. It
 	// does not block, and may be called repeatedly.

@@ -29,6 +29,8 @@ type Request struct {
 	// IsOverloaded means that the loop cannot keep up with the service's
 	// requests, so the Admitter should reject this one with no_capacity.
 	IsOverloaded bool
+	// IsCounted means that CountArrival has already added the request to the demand.
+	IsCounted bool
 }
 
 // Owner is the session that carries a lease's bytes. It is immutable.

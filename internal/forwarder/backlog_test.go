@@ -47,9 +47,7 @@ func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 	f.performCall(getHead).requireComplete(t, "ok")
 	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
 	require.Less(t, int(f.leaseCount.Load()), len(calls)/2, "queued requests hold leases")
-	for _, started := range calls {
-		started.waitForEnd().requireComplete(t, "ok")
-	}
+	countCompleted(t, calls)
 }
 
 func TestPostponedRequestsAreCountedOnceAndShedOnArrival(t *testing.T) {
@@ -61,52 +59,26 @@ func TestPostponedRequestsAreCountedOnceAndShedOnArrival(t *testing.T) {
 	require.EqualValues(t, len(calls), f.arrivalCount.Load())
 }
 
-func TestOverloadRejectsTheNewestRequestsOfTheBackloggedService(t *testing.T) {
+func TestBacklogReturnsExpiredRequestsToTheRouter(t *testing.T) {
 	f, calls := startBurst(t, "hot", 3000)
-	newest := calls[len(calls)-1]
-	f.waitForPong()
-	isOtherServiceShed := false
-	for _, worker := range f.server.workers {
-		worker.loop.Call(func() {
-			worker.backlog.detector.backlogTime = burstDuration
-			isOtherServiceShed = isOtherServiceShed || worker.backlog.shedArrival("app")
-			for range calls {
-				worker.backlog.shedArrival("hot")
-			}
-		})
-	}
-	require.False(t, isOtherServiceShed)
-	rejection := newest.waitForEnd().rejection
-	require.Equal(t, failure.NoCapacity, rejection.Code)
-	require.Equal(t, session.RetryLater, rejection.Retry)
-	completedCount := 0
+	completedCount := countCompleted(t, calls)
+	require.GreaterOrEqual(t, completedCount, MinQueueLength)
+	require.Less(t, completedCount, len(calls)/2)
+	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
+	require.EqualValues(t, len(calls), f.arrivalCount.Load())
+	require.Zero(t, f.leaseCount.Load())
+}
+
+// countCompleted requires that every other call was shed.
+func countCompleted(t *testing.T, calls []*call) (completedCount int) {
 	for _, started := range calls {
 		if ended := started.waitForEnd(); ended.rejection.Code == failure.None {
 			ended.requireComplete(t, "ok")
 			completedCount++
+		} else {
+			require.Equal(t, failure.NoCapacity, ended.rejection.Code)
+			require.Equal(t, session.RetryLater, ended.rejection.Retry)
 		}
 	}
-	require.GreaterOrEqual(t, completedCount, maxStartsPerRound)
-	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
-}
-
-func TestOverloadDetectorIgnoresBurstsAndPauses(t *testing.T) {
-	var detector overloadDetector
-	now := time.Minute
-	runAtThousandPerSecond := func(duration time.Duration) {
-		for end := now + duration; now < end; {
-			now += 10 * time.Millisecond
-			detector.recordRound(10, now)
-		}
-	}
-	detector.recordRound(1, now) // after a pause of one minute
-	runAtThousandPerSecond(burstDuration / 2)
-	require.False(t, detector.isOverloaded(100_000))
-
-	runAtThousandPerSecond(time.Minute)
-	require.False(t, detector.isOverloaded(225))
-	require.True(t, detector.isOverloaded(275))
-
-	detector.recordIdle(now + time.Second)
-	require.False(t, detector.isOverloaded(100_000))
+	return completedCount
 }

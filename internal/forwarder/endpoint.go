@@ -33,16 +33,15 @@ type Endpoint struct {
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
 
-	// unansweredCount counts the leases that have had no response head.
-	unansweredCount atomic.Int32
-	// minResponseTime is the shortest time from an ACQUIRE to its response head, or zero.
-	minResponseTime atomic.Int64
-	queueDetector   *QueueDetector
+	queue    queueTracker
+	baseline *BaselineTracker
 
 	// Counts of HTTP/1.1 connections, over all loops.
 	openCount      atomic.Int32
 	keptAliveCount atomic.Int32 // open, and have completed an exchange
 	provenCapacity atomic.Int32 // the highest keptAliveCount so far
+	// slowResponseTime is a decaying maximum of the response times on kept-alive connections.
+	slowResponseTime atomic.Int64
 
 	mutex    sync.Mutex
 	pools    []*idlePool // one for each loop that has used the endpoint
@@ -50,8 +49,8 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
-func NewEndpoint(instance Instance, protocol Protocol, queueDetector *QueueDetector) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, queueDetector: queueDetector}
+func NewEndpoint(instance Instance, protocol Protocol, baseline *BaselineTracker) *Endpoint {
+	return &Endpoint{instance: instance, protocol: protocol, baseline: baseline}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -67,16 +66,19 @@ func (e *Endpoint) EndOverlap() time.Duration {
 	return time.Duration(e.overlapDuration.Load())
 }
 
-// CountUnanswered returns the leases that have had no response head.
-func (e *Endpoint) CountUnanswered() int { return int(e.unansweredCount.Load()) }
+// CountQueued returns the leases without a response head that are newer than every lease with one.
+func (e *Endpoint) CountQueued() int { return e.queue.countQueued() }
 
-// GetMinResponseTime returns the shortest time that a request took until its response head, or zero.
-func (e *Endpoint) GetMinResponseTime() time.Duration { return time.Duration(e.minResponseTime.Load()) }
+// ComputeQueueDelay returns how long one of those leases has waited at the time now of reactor.ReadClock.
+func (e *Endpoint) ComputeQueueDelay(now time.Duration) time.Duration {
+	return e.queue.computeDelay(now)
+}
 
-// recordResponseTime may lose a concurrent update, which a later response repeats.
+// recordResponseTime may lose a concurrent update. It writes nothing while responses are fast.
 func (e *Endpoint) recordResponseTime(duration time.Duration) {
-	if minimum := e.GetMinResponseTime(); minimum == 0 || duration < minimum {
-		e.minResponseTime.Store(max(1, int64(duration)))
+	previous := time.Duration(e.slowResponseTime.Load())
+	if max(previous, duration) > maxShedInterval/2 {
+		e.slowResponseTime.Store(int64(max(duration, previous-previous/32)))
 	}
 }
 

@@ -42,19 +42,18 @@ type exchange struct {
 	upstream upstream
 	early    *earlyRequest
 	// postponed is set while the request waits in the backlog for its admission.
-	postponed *session.Acquire
+	postponed *Request
 	// timer sends a deferred LEASED, and then enforces the deadline.
 	timer     reactor.Timer
 	leased    session.Leased
 	startTime time.Duration
 	deadline  time.Duration // counted from startTime; zero means none
+	ticket    requestTicket // zero unless the request has an endpoint and no response head
 
 	state            exchangeState
 	headCount        uint8
 	mayDeferLeased   bool
 	isLeasedDeferred bool
-	isUnanswered     bool // counted by the endpoint
-	isReference      bool // for the endpoint's QueueDetector
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -68,24 +67,21 @@ type earlyRequest struct {
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
 	e.service = acquire.Service
-	backlog := &e.router.backlog
-	if isOverloaded := backlog.shedArrival(e.service); isOverloaded || backlog.canAdmitNow(e.service) {
-		e.requestLease(acquire, isOverloaded)
+	request := Request{Acquire: *acquire, Owner: &e.router.owner}
+	if e.router.backlog.canAdmitNow(e.service) {
+		e.requestLease(request)
 		return
 	}
-	postponed := *acquire
-	postponed.IsThrottled, postponed.HeldCount = true, 0 // so that Acquire does not count it again
-	if e.router.admitter.CountArrival(acquire) {
-		e.requestLease(&postponed, true)
+	if request.IsCounted, request.IsOverloaded = true, e.router.admitter.CountArrival(acquire); request.IsOverloaded {
+		e.requestLease(request)
 		return
 	}
-	e.postponed = &postponed
-	backlog.pushExchange(e)
+	e.postponed = new(request)
+	e.router.backlog.pushExchange(e)
 }
 
-func (e *exchange) requestLease(acquire *session.Acquire, isOverloaded bool) {
+func (e *exchange) requestLease(request Request) {
 	e.postponed = nil
-	request := Request{Acquire: *acquire, Owner: &e.router.owner, IsOverloaded: isOverloaded}
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(request, e)
 	e.applyDecision(&decision)
@@ -111,8 +107,7 @@ func (e *exchange) applyDecision(decision *Decision) {
 		if e.endpoint = decision.Endpoint; e.endpoint == nil {
 			return
 		}
-		e.isUnanswered, e.isReference = true, e.endpoint.queueDetector.beginRequest()
-		if e.endpoint.unansweredCount.Add(1); e.early == nil {
+		if e.ticket = e.endpoint.beginRequest(e.router.loop.Now()); e.early == nil {
 			return
 		}
 		if e.router.backlog.canStartNow() {
@@ -247,19 +242,17 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 		}
 	}
 	if !head.IsInterim() {
-		e.markAnswered()
-		e.endpoint.recordResponseTime(e.router.loop.Now() - e.startTime)
+		e.markAnswered(true)
 	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
 	return nil
 }
 
-func (e *exchange) markAnswered() {
-	if e.isUnanswered {
-		e.isUnanswered = false
-		e.endpoint.unansweredCount.Add(-1)
-		e.endpoint.queueDetector.endRequest(e.isReference, e.router.loop.Now()-e.startTime-e.leased.WakeDuration)
+func (e *exchange) markAnswered(hasResponse bool) {
+	if e.ticket.queueNumber != 0 {
+		e.endpoint.endRequest(e.ticket, e.router.loop.Now()-e.startTime-e.leased.WakeDuration, hasResponse)
+		e.ticket = requestTicket{}
 	}
 }
 
@@ -323,11 +316,22 @@ func (e *exchange) reject(outcome Outcome, code failure.Code, retry session.Retr
 	e.stream.Reject(&session.Rejection{Code: code, Retry: retry})
 }
 
+// shedLeased returns a leased request to the router, unless that may have dropped its copy of the body.
+func (e *exchange) shedLeased() (isShed bool) {
+	isComplete := e.early.hasEnded || e.early.head.Framing == session.BodyNone || e.early.head.Framing == session.BodyUpgrade
+	if !isComplete || e.early.body.Len() > reactor.ReadSize {
+		return false
+	}
+	e.release(OutcomeRejected)
+	e.stream.Reject(&session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, Holders: e.leased.Holders})
+	return true
+}
+
 // release closes the app connection and then releases the lease, so that the
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
 	e.state = stateFinished
-	e.markAnswered()
+	e.markAnswered(false)
 	e.router.loop.StopTimer(&e.timer)
 	if e.upstream != nil {
 		e.upstream.abort()

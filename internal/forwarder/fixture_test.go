@@ -84,14 +84,14 @@ type fixture struct {
 }
 
 func (f *fixture) CountArrival(acquire *session.Acquire) (shouldShed bool) {
-	if !acquire.IsThrottled {
-		f.arrivalCount.Add(1)
-	}
+	f.arrivalCount.Add(1)
 	return acquire.Service == "surge"
 }
 
 func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
-	f.CountArrival(&request.Acquire)
+	if !request.IsCounted {
+		f.CountArrival(&request.Acquire)
+	}
 	if request.IsOverloaded {
 		return nil, Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater}}
 	}
@@ -118,7 +118,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f := &fixture{t: t, waiters: make(chan Waiter, 16)}
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
-	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol, &QueueDetector{}), Deadline: time.Hour}
+	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol, &BaselineTracker{}), Deadline: time.Hour}
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
 	group, err := reactor.NewGroup(2)

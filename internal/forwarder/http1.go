@@ -19,6 +19,7 @@ import (
 const (
 	minShedInterval = 10 * time.Millisecond
 	maxShedInterval = 250 * time.Millisecond
+	maxShedDelay    = time.Second
 )
 
 var (
@@ -86,7 +87,10 @@ func dialApp(pool *idlePool) (*appConn, error) {
 func (c *appConn) OnTimer() {
 	loop, endpoint := c.pool.worker.loop, c.pool.endpoint
 	if endpoint.openCount.Load() > max(endpoint.provenCapacity.Load(), 1) {
-		endpoint.shedIdleConnections()
+		// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
+		if endpoint.provenCapacity.Load() <= 1 || loop.Now()-c.idleSince >= min(2*time.Duration(endpoint.slowResponseTime.Load()), maxShedDelay) {
+			endpoint.shedIdleConnections()
+		}
 		loop.StartTimer(&c.shedTimer, min(loop.Now()-c.idleSince, maxShedInterval), c)
 	}
 }
@@ -196,6 +200,9 @@ func (c *appConn) forwardHead(data []byte) (length int, err error) {
 	head := formatResponseHead(worker.scratch[:0], response, c.isHeadMethod)
 	worker.scratch = head.Text
 	if !response.IsInterim() {
+		if c.wasKeptAlive {
+			c.pool.endpoint.recordResponseTime(worker.loop.Now() - c.exchange.startTime)
+		}
 		c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
 		// An app that wrongly sends a body where none is allowed would corrupt the next response.
 		maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)

@@ -54,7 +54,9 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 // CountArrivals adds request to the demand, and reports whether Acquire would shed it.
 func (g *Gate) CountArrivals(service *Service, request *Request, now time.Duration) (shouldShed bool) {
 	count := uint64(1)
-	if request.IsThrottled {
+	if request.IsCounted {
+		count = 0
+	} else if request.IsThrottled {
 		count = uint64(request.HeldCount)
 	}
 	service.arrivalCount += count

@@ -65,6 +65,8 @@ type Request struct {
 	// IsThrottled makes the request count as HeldCount arrivals, which a router has held back.
 	IsThrottled bool
 	HeldCount   uint32
+	// IsCounted means that CountArrivals has already been called for the request.
+	IsCounted bool
 }
 
 // Status is the kind of a Decision.

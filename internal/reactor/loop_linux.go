@@ -14,6 +14,9 @@ const ReadSize = 64 << 10
 
 var clockOrigin = time.Now()
 
+// ReadClock returns the current time on the clock of Loop.Now.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }
+
 // eventSource is a descriptor registered with a loop.
 type eventSource interface{ handleEvents(events uint32) }
 

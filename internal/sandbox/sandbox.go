@@ -43,6 +43,8 @@ type Sandbox struct {
 	releasePermit           func()
 	isRestored, isConnected atomic.Bool
 
+	threadDirectories []string // as HasRunnableThread last listed them
+
 	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
 	mutex     sync.RWMutex
 	hasExited bool

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
 
 // TaskStatus describes one process or thread of a sandbox.
@@ -26,16 +26,27 @@ func (s *Sandbox) ListProcesses() map[int]TaskStatus { return s.listTasks("[0-9]
 // ListThreads is ListProcesses for threads.
 func (s *Sandbox) ListThreads() map[int]TaskStatus { return s.listTasks("[0-9]*/task/*") }
 
-// ReadCPUTimes sums the time that the present threads have spent on a CPU and in a run queue.
-func (s *Sandbox) ReadCPUTimes() (runTime, waitTime time.Duration) {
-	for _, directory := range s.listTaskDirectories("[0-9]*/task/*") {
-		var threadRunTime, threadWaitTime time.Duration
-		contents, _ := os.ReadFile(directory + "/schedstat") // empty if the thread has been reaped
-		if _, err := fmt.Sscan(string(contents), &threadRunTime, &threadWaitTime); err == nil {
-			runTime, waitTime = runTime+threadRunTime, waitTime+threadWaitTime
-		}
+// HasRunnableThread reports whether a thread runs or waits for a CPU. Calls must not overlap.
+func (s *Sandbox) HasRunnableThread() bool {
+	isRunnable := func(directory string) bool {
+		stat, err := readTaskStat(directory)
+		return err == nil && stat[0] == "R"
 	}
-	return runTime, waitTime
+	// Listing costs more than reading, and the thread that was found last time is the most likely.
+	index := slices.IndexFunc(s.threadDirectories, isRunnable)
+	if index < 0 {
+		previous := s.threadDirectories
+		slices.Sort(previous)
+		s.threadDirectories = s.listTaskDirectories("[0-9]*/task/*")
+		index = slices.IndexFunc(s.threadDirectories, func(directory string) bool {
+			_, wasRead := slices.BinarySearch(previous, directory)
+			return !wasRead && isRunnable(directory)
+		})
+	}
+	if index > 0 {
+		s.threadDirectories[0], s.threadDirectories[index] = s.threadDirectories[index], s.threadDirectories[0]
+	}
+	return index >= 0
 }
 
 // ListExecutableNames returns the base names of the executables that the sandbox's processes run.

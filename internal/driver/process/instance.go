@@ -96,8 +96,8 @@ func (i *instance) Restored() <-chan struct{} { return i.restored }
 // AbortRestore implements driver.Instance.
 func (i *instance) AbortRestore() { i.sandbox.AbortRestore() }
 
-// ReadCPUTimes implements driver.Instance.
-func (i *instance) ReadCPUTimes() (runTime, waitTime time.Duration) { return i.sandbox.ReadCPUTimes() }
+// HasRunnableThread implements driver.Instance.
+func (i *instance) HasRunnableThread() bool { return i.sandbox.HasRunnableThread() }
 
 // Exited implements driver.Instance.
 func (i *instance) Exited() <-chan struct{} { return i.exited }

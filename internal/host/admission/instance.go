@@ -22,7 +22,7 @@ type instance struct {
 	id         gate.InstanceID
 	serviceKey string
 	revision   naming.Revision
-	detector   *sharedDetector
+	baseline   *sharedBaseline
 	// stop ends the context of runInstance.
 	stop context.CancelFunc
 
@@ -35,10 +35,8 @@ type instance struct {
 
 	// Guarded by Shell.mutex.
 	unmeteredRequestCount uint64
-	// leaseCount is cumulative, and sampledAnswerCount is how many had been answered at the last sample.
-	leaseCount, sampledAnswerCount int
-	meteredUntil                   time.Duration
-	isLeasable                     bool // written only by runInstance
+	meteredUntil          time.Duration
+	isLeasable            bool // written only by runInstance
 }
 
 func (s *Shell) formatInstanceName(id gate.InstanceID) string {
@@ -47,7 +45,7 @@ func (s *Shell) formatInstanceName(id gate.InstanceID) string {
 
 func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 	ctx, stop := context.WithCancel(s.ctx)
-	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, detector: s.retainDetectorLocked(action.Service), stop: stop}
+	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, baseline: s.retainBaselineLocked(action.Service), stop: stop}
 	s.instances[started.id] = started
 	if !s.isMonitoringLoad {
 		s.isMonitoringLoad = true
@@ -98,6 +96,9 @@ func (s *Shell) markLeasable(i *instance) {
 	now := s.lockCore()
 	defer s.unlockCore(now)
 	i.isLeasable, i.meteredUntil = true, now
+	if l := s.limiters[i.serviceKey]; l != nil {
+		l.instances = append(l.instances, i)
+	}
 	s.core.FinishRestore(i.id, failure.None, now)
 }
 
@@ -106,8 +107,8 @@ func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
 	now := s.lockCore()
 	defer s.unlockCore(now)
 	delete(s.instances, i.id)
-	if i.detector.instanceCount--; i.detector.instanceCount == 0 {
-		delete(s.detectors, i.serviceKey)
+	if i.baseline.instanceCount--; i.baseline.instanceCount == 0 {
+		delete(s.baselines, i.serviceKey)
 	}
 	if i.isLeasable {
 		s.meterInstanceLocked(i, now)

@@ -37,12 +37,13 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		IsOverloaded: request.IsOverloaded || s.isAtLimitLocked(request.Service),
 		IsThrottled:  request.IsThrottled,
 		HeldCount:    request.HeldCount,
+		IsCounted:    request.IsCounted,
 	}, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
 	}
 	result := s.convertDecisionLocked(&decision)
-	if len(s.waiters) >= minBacklogLimit || result.Endpoint != nil && result.Endpoint.CountUnanswered() >= minBacklogLimit {
+	if len(s.waiters) >= minMonitoredCount || result.Endpoint != nil && result.Endpoint.CountQueued() >= minMonitoredCount {
 		s.startSaturationMonitorLocked()
 	}
 	s.unlockCore(now)
@@ -83,7 +84,6 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
-		leased.leaseCount++
 		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased = session.Leased{
 			Revision:     decision.Revision,

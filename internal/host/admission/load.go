@@ -46,7 +46,7 @@ func (s *Shell) monitorLoad() {
 		if isRunning = len(s.instances) > 0 || load == gate.LoadFull; !isRunning {
 			s.isMonitoringLoad, load = false, gate.LoadNormal
 		}
-		if s.core.SetLoad(load, now); cpu.isBusy && s.core.GetTotals().LeaseCount >= minBacklogLimit {
+		if s.core.SetLoad(load, now); cpu.isBusy && s.core.GetTotals().LeaseCount >= minMonitoredCount {
 			s.startSaturationMonitorLocked()
 		}
 		s.unlockCore(now)
@@ -55,6 +55,7 @@ func (s *Shell) monitorLoad() {
 
 type cpuMonitor struct {
 	idleSeconds, totalSeconds float64
+	sampleCount               int
 	isBusy                    bool
 }
 
@@ -88,4 +89,5 @@ func (m *cpuMonitor) addSample(timesByCPU map[int64]procfs.CPUStat, allowedCPUs 
 		m.isBusy = utilization > busyUtilization || m.isBusy && utilization > normalUtilization
 	}
 	m.idleSeconds, m.totalSeconds = idle, total
+	m.sampleCount++
 }

@@ -44,7 +44,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
 		protocol = forwarder.ProtocolH2C
 	}
-	i.endpoint = forwarder.NewEndpoint(i.process, protocol, i.detector.QueueDetector)
+	i.endpoint = forwarder.NewEndpoint(i.process, protocol, &i.baseline.BaselineTracker)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
 		s.endProcess(i, 0)
 	}

@@ -72,8 +72,8 @@ type Shell struct {
 	routerIndexes    map[string]uint64
 	isMonitoringLoad bool
 	// limiters is nil unless monitorSaturation runs.
-	limiters  map[string]*limiter
-	detectors map[string]*sharedDetector
+	limiters  map[string]*monitoredService
+	baselines map[string]*sharedBaseline
 }
 
 // New returns a shell that admits nothing until its core has records and an admission deadline.
@@ -89,7 +89,7 @@ func New(config Config) (*Shell, error) {
 		core:           core,
 		waiters:        map[gate.LeaseID]forwarder.Waiter{},
 		instances:      map[gate.InstanceID]*instance{},
-		detectors:      map[string]*sharedDetector{},
+		baselines:      map[string]*sharedBaseline{},
 		routerIndexes:  map[string]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())

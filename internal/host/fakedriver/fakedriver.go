@@ -139,5 +139,5 @@ func (i *Instance) Exit(err error) {
 	})
 }
 
-// ReadCPUTimes implements driver.Instance.
-func (i *Instance) ReadCPUTimes() (runTime, waitTime time.Duration) { return 0, 0 }
+// HasRunnableThread implements driver.Instance.
+func (i *Instance) HasRunnableThread() bool { return false }

@@ -126,6 +126,8 @@ func (a *admission) tryNextHost() {
 		return
 	}
 	switch host, isRedirected := a.selectHost(); {
+	case host != nil && !a.wasThrottled && len(a.triedHosts) == 0 && e.dispatcher.ensureSession(host).isLagging():
+		e.dispatcher.ensureThrottle(e.service).holdArrival(a)
 	case host != nil:
 		a.acquire(host, isRedirected)
 	case a.refusalCode != failure.None:
@@ -190,6 +192,8 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 	if isOptimistic {
 		open.optimisticDeadline = min(open.optimisticDeadline, d.loop.Now()+overdueDelay)
 		a.sendRequest()
+	} else if open.unconfirmedCount++; open.unconfirmedCount >= maxUnconfirmedCount {
+		open.sendProbe()
 	}
 }
 
@@ -207,6 +211,12 @@ func (a *admission) handleLease(leased *session.Leased) {
 	if leased.IsRestoring {
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
+	if a.window != nil && !a.window.throttle.isOverloadReported {
+		// Without an overload, the window must not limit an app that is merely slow.
+		a.window.recordAnswer()
+		a.releaseWindow()
+	}
+	e.session.unconfirmedCount = 0
 	a.endRetrying()
 	d.updateSpread(e.service, e.session.host, leased.Holders)
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
@@ -223,7 +233,9 @@ func (a *admission) handleRejection(rejection *session.Rejection) {
 	e.isSent = false
 	e.closeStream()
 	if rejection.Retry == session.RetryLater && !a.request.isDropped && a.reserveBuffer() {
-		e.dispatcher.updateSpread(e.service, host, rejection.Holders)
+		if len(rejection.Holders) > 0 { // They may be those of an old lease, so they end no spread.
+			e.dispatcher.updateSpread(e.service, host, rejection.Holders)
+		}
 		e.dispatcher.ensureThrottle(e.service).holdRejected(a, host)
 		return
 	}

@@ -19,6 +19,10 @@ const (
 	minRedialInterval = 100 * time.Millisecond
 	// extraSessionIdleTimeout closes a session that was opened beyond Config.SessionBudget.
 	extraSessionIdleTimeout = time.Minute
+	// A host is pinged after maxUnconfirmedCount ACQUIREs without a lease, and is
+	// lagging if it has not answered within lagTimeout.
+	maxUnconfirmedCount = 4
+	lagTimeout          = 50 * time.Millisecond
 )
 
 // hostState is what one loop knows about one host.
@@ -26,6 +30,8 @@ type hostState struct {
 	session *hostSession // takes new requests; nil if there is none
 	// redialTime is zero unless the last session failed and no later one has connected.
 	redialTime time.Duration
+	// overloadEndTime is the latest throttle.overloadEndTime of the host's services.
+	overloadEndTime time.Duration
 }
 
 // hostSession is a session with the exchanges that have a stream on it.
@@ -44,8 +50,11 @@ type hostSession struct {
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
-	// isProbed means that the ping of sendProbe is unanswered.
-	isProbed bool
+	// isProbed means that the ping that sendProbe sent at probeTime is unanswered.
+	isProbed  bool
+	probeTime time.Duration
+	// unconfirmedCount counts the ACQUIREs without request bytes since the latest lease or probe.
+	unconfirmedCount int
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -155,9 +164,13 @@ func (s *hostSession) trackReset(service string) {
 
 func (s *hostSession) sendProbe() {
 	if !s.isProbed {
-		s.isProbed = true
+		s.isProbed, s.probeTime, s.unconfirmedCount = true, s.dispatcher.loop.Now(), 0
 		s.client.Ping(func() { s.isProbed = false })
 	}
+}
+
+func (s *hostSession) isLagging() bool {
+	return s.isProbed && s.dispatcher.loop.Now()-s.probeTime > lagTimeout
 }
 
 func (s *hostSession) OnConnected(session.Hello) {

@@ -184,7 +184,7 @@ func startHost(t testing.TB, identity *pki.Identity, appPort int) *scriptedHost 
 	host := &scriptedHost{appPort: appPort, record: &clusterv1.NodeRecord{
 		Name: identity.Name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, SessionAddress: listener.Addr().String(),
 	}}
-	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1, &forwarder.QueueDetector{})
+	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1, &forwarder.BaselineTracker{})
 	server, err := forwarder.New(forwarder.Config{TLS: identity.ServerTLS(pki.RoleRouter), Hello: session.Hello{Name: identity.Name}, Admitter: host, LoopCount: 1})
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -47,6 +47,39 @@ func TestBusyServiceWithoutAHostIsRefusedBeforeTheFailoverTimeout(t *testing.T) 
 	(<-first).requireRefusal(t, failure.Unavailable)
 }
 
+func TestLaggingHostIsNotFloodedAndLongPollsAreNotLimitedAfterwards(t *testing.T) {
+	t.Parallel()
+	const earlyCount, lateCount = 20, 200
+	release := make(chan struct{})
+	f := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
+		<-release
+		writeOK(w, r)
+	}, func(f *fixture) { f.dispatch.SessionTimeouts.Silence = time.Minute })
+	defer close(release)
+	resume, client := f.hosts[0].pauseLoop(t), f.newClient("http1")
+	client.startRequests("app", earlyCount)
+	f.waitForMetric("open_requests", earlyCount)
+	time.Sleep(100 * time.Millisecond)
+	client.startRequests("app", lateCount)
+	f.waitForMetric("open_requests", earlyCount+lateCount)
+	require.Greater(t, f.readMetric("throttled_requests_total"), lateCount/4.0)
+	resume()
+	f.waitForCount(&f.appCalls, earlyCount+lateCount)
+}
+
+func TestLastingOverloadOfOneServiceShortensTheWaitOfAnother(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.FailoverTimeout = time.Hour })
+	f.hosts[0].rejectAll(failure.NoCapacity, session.RetryLater)
+	client := f.newClient("http1")
+	single := client.startRequests("other", 1)
+	for len(single) == 0 {
+		client.startRequests("app", 5)
+		time.Sleep(25 * time.Millisecond)
+	}
+	(<-single).requireRefusal(t, failure.NoCapacity)
+}
+
 func TestThrottleRefusalKeepsAPinnedConnectionOpen(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.FailoverTimeout = 200 * time.Millisecond })
