@@ -60,6 +60,14 @@ func ValidateDigest(digest string) error {
 	return nil
 }
 
+// ParseDigest returns the binary form of digest, which takes half the memory.
+func ParseDigest(digest string) (hash [sha256.Size]byte, err error) {
+	if err = ValidateDigest(digest); err == nil {
+		_, err = hex.Decode(hash[:], []byte(digest))
+	}
+	return hash, err
+}
+
 // EncodeBlob returns the form in which content is transferred and stored.
 func EncodeBlob(content []byte) []byte {
 	return getEncoder().EncodeAll(content, nil)

@@ -22,8 +22,8 @@ type Driver interface {
 	BuildSnapshot(ctx context.Context, spec BuildSpec) error
 
 	// OpenSnapshot reads the whole file at path and verifies its version, class
-	// and checksums. It returns ErrCorruptSnapshot on a mismatch. path must name
-	// the same file until the Snapshot is closed, and may be /proc/self/fd/N.
+	// and checksums. It returns ErrCorruptSnapshot on a mismatch. path may be
+	// /proc/self/fd/N.
 	OpenSnapshot(path string) (Snapshot, error)
 
 	// Restore starts an instance. It returns as soon as the instance accepts
@@ -154,6 +154,9 @@ type BuildSpec struct {
 // RestoreSpec describes the instance to start.
 type RestoreSpec struct {
 	Snapshot Snapshot // from OpenSnapshot of the same driver
+	// SnapshotPath names the file that OpenSnapshot verified. A Snapshot does not
+	// retain it, since a path is larger than all else that it holds.
+	SnapshotPath string
 	// ArtifactDirectory has the same contents as at the build, at any path. It
 	// must exist until the instance exits.
 	ArtifactDirectory string

@@ -112,7 +112,7 @@ func buildSnapshot(t testing.TB, d *process.Driver, spec driver.BuildSpec) drive
 	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
 	snapshot, err := d.OpenSnapshot(spec.OutputPath)
 	require.NoError(t, err)
-	return driver.RestoreSpec{Snapshot: snapshot, ArtifactDirectory: spec.ArtifactDirectory}
+	return driver.RestoreSpec{Snapshot: snapshot, SnapshotPath: spec.OutputPath, ArtifactDirectory: spec.ArtifactDirectory}
 }
 
 // wakeApp restores an instance, returns its first response and the time until then, and stops it.

@@ -52,7 +52,7 @@ func benchmarkServer(b *testing.B, command []string) {
 				}
 				return s.prepareRestore(variant.source, restore.Options{Mode: variant.mode})
 			})
-			b.ReportMetric(float64(variant.source.Size())/(1<<20), "image-MiB")
+			b.ReportMetric(float64(variant.source.ProgramSection().End)/(1<<20), "image-MiB")
 			b.ReportMetric(float64(variant.source.WorkingSetSection().Size())/(1<<20), "set-MiB")
 		})
 	}

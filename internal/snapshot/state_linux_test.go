@@ -100,7 +100,7 @@ func TestMonotonicClockContinuesAndWallClockIsCurrent(t *testing.T) {
 	saved := bootScenario(t, "report_clocks").saveImage()
 	// The image is restored as if it came from a host with another uptime.
 	for _, monotonic := range []time.Duration{time.Second, 1000 * 24 * time.Hour} {
-		saved.Summary().Monotonic = int64(monotonic)
+		saved.Monotonic = int64(monotonic)
 		start := time.Now()
 		var appMonotonic, appWallClock int64
 		_, err := fmt.Sscan(restoreImage(t, saved, plan.Mapped).getBody("/check"), &appMonotonic, &appWallClock)

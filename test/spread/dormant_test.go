@@ -39,25 +39,39 @@ func measureHostHeap(b *testing.B, cluster *harness.Cluster) (mean float64) {
 	return mean
 }
 
+func measureSettledHeap(b *testing.B, cluster *harness.Cluster) float64 {
+	heapBytes := measureHostHeap(b, cluster)
+	for earlierBytes := 0.0; math.Abs(heapBytes-earlierBytes) > maxDriftBytes; {
+		earlierBytes, heapBytes = heapBytes, measureHostHeap(b, cluster)
+	}
+	return heapBytes
+}
+
+func wakeEachService(b *testing.B, cluster *harness.Cluster, group workload.Group) {
+	for index := range group.Count {
+		require.Equal(b, "true", cluster.GetAppInfo(b, group.FormatService(index)).ResponseHeader.Get("Cirrus-Wake"))
+	}
+}
+
 // BenchmarkDormantMemory measures three hosts, each of which is a replica of every service. Run it with -benchtime 1x.
+//
+// It doubles the number of services, so that each hash table grows exactly once.
+// The counts leave those tables 61% full, which is their mean over all sizes.
 func BenchmarkDormantMemory(b *testing.B) {
-	cluster := harness.StartCluster(b, harness.Options{Controllers: 1, Routers: 1})
-	digest, err := cluster.API.UploadDirectory(b.Context(), "", harness.BuildTestApp(b), nil)
-	require.NoError(b, err)
-	deployer, previousBytes := &load.Deployer{API: cluster.API, ArtifactDigest: digest}, 0.0
-	for index, group := range []workload.Group{
-		{Name: "warm-up", Count: 3000, Images: 100},
-		{Name: "shared-image", Count: 10_000, Images: 1},
-		{Name: "own-image", Count: 300, Images: 300},
-	} {
-		require.NoError(b, deployer.DeployAll(b.Context(), []workload.Group{group}))
-		heapBytes := measureHostHeap(b, cluster)
-		for earlierBytes := 0.0; math.Abs(heapBytes-earlierBytes) > maxDriftBytes; {
-			earlierBytes, heapBytes = heapBytes, measureHostHeap(b, cluster)
-		}
-		if index > 0 {
-			b.ReportMetric((heapBytes-previousBytes)/float64(group.Count), group.Name+"-B/replica")
-		}
-		previousBytes = heapBytes
+	for _, group := range []workload.Group{{Name: "shared-image", Count: 5000, Images: 1}, {Name: "own-image", Count: 625, Images: 625}} {
+		b.Run(group.Name, func(b *testing.B) {
+			cluster := harness.StartCluster(b, harness.Options{Controllers: 1, Routers: 1})
+			digest, err := cluster.API.UploadDirectory(b.Context(), "", harness.BuildTestApp(b), nil)
+			require.NoError(b, err)
+			deployer := &load.Deployer{API: cluster.API, ArtifactDigest: digest}
+			group.Settings = map[string]string{"idle-timeout": "10ms"}
+			var heapBytes []float64
+			for _, group.Name = range []string{"baseline", "measured"} {
+				require.NoError(b, deployer.DeployAll(b.Context(), []workload.Group{group}))
+				wakeEachService(b, cluster, group)
+				heapBytes = append(heapBytes, measureSettledHeap(b, cluster))
+			}
+			b.ReportMetric((heapBytes[1]-heapBytes[0])/float64(group.Count), "B/replica")
+		})
 	}
 }

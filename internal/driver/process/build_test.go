@@ -90,7 +90,7 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 	require.NoError(t, err)
 	var instances []driver.Instance
 	for range 2 {
-		instances = append(instances, restoreSnapshot(t, other, driver.RestoreSpec{Snapshot: opened, ArtifactDirectory: artifactCopy}))
+		instances = append(instances, restoreSnapshot(t, other, driver.RestoreSpec{Snapshot: opened, SnapshotPath: spec.OutputPath, ArtifactDirectory: artifactCopy}))
 	}
 	require.NoError(t, opened.Close())
 	for _, restored := range instances {
@@ -119,7 +119,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 	contents, err := os.ReadFile(spec.OutputPath)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(spec.OutputPath))
-	_, err = d.Restore(t.Context(), driver.RestoreSpec{Snapshot: opened, ArtifactDirectory: spec.ArtifactDirectory})
+	_, err = d.Restore(t.Context(), driver.RestoreSpec{Snapshot: opened, SnapshotPath: spec.OutputPath, ArtifactDirectory: spec.ArtifactDirectory})
 	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
 
 	contents[len(contents)/2] ^= 1

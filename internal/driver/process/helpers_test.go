@@ -83,7 +83,7 @@ func buildSnapshot(t testing.TB, d *Driver, spec driver.BuildSpec) driver.Restor
 	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
 	opened, err := d.OpenSnapshot(spec.OutputPath)
 	require.NoError(t, err)
-	return driver.RestoreSpec{Snapshot: opened, ArtifactDirectory: spec.ArtifactDirectory, Limits: spec.Limits}
+	return driver.RestoreSpec{Snapshot: opened, SnapshotPath: spec.OutputPath, ArtifactDirectory: spec.ArtifactDirectory, Limits: spec.Limits}
 }
 
 func restoreSnapshot(t testing.TB, d *Driver, spec driver.RestoreSpec) driver.Instance {

@@ -61,7 +61,7 @@ func (i *instance) supervise(sink driver.LogSink) {
 	}
 	i.mutex.Unlock()
 	close(i.exited)
-	i.snapshot.removeInstance()
+	i.snapshot.layer.removeInstance()
 }
 
 func (i *instance) waitRestored(ctx context.Context) error {
@@ -76,12 +76,12 @@ func (i *instance) waitRestored(ctx context.Context) error {
 }
 
 func (i *instance) newClient() appClient {
-	return appClient{i.sandbox, i.snapshot.image.ListenAddress(), i.snapshot.manifest.UsesH2C}
+	return appClient{i.sandbox, i.snapshot.metadata.ListenAddress(), i.snapshot.manifest.UsesH2C}
 }
 
 // Connect implements driver.Instance.
 func (i *instance) Connect() (int, error) {
-	socket, err := i.sandbox.Connect(i.snapshot.image.ListenAddress())
+	socket, err := i.sandbox.Connect(i.snapshot.metadata.ListenAddress())
 	if errors.Is(err, sandbox.ErrExited) {
 		return -1, driver.ErrInstanceExited
 	} else if err != nil {

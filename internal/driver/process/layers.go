@@ -8,8 +8,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"unique"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +29,7 @@ type layerStore struct {
 	// snapshot that the host keeps off the disk may contain secrets, and so may its layer.
 	memoryLink string
 	mutex      sync.Mutex // guards the creation of memoryLink
+	layerCount atomic.Uint64
 }
 
 // newLayerStore removes the layers of an earlier driver.
@@ -41,19 +45,19 @@ func newLayerStore(stateDirectory string) (*layerStore, error) {
 }
 
 // extractLayer returns a new directory with the layer of the snapshot at snapshotPath.
-func (s *layerStore) extractLayer(archive io.Reader, snapshotPath string) (string, error) {
+func (s *layerStore) extractLayer(archive io.Reader, snapshotPath string) (*extractedLayer, error) {
 	parent, err := s.selectParent(snapshotPath)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	directory, err := os.MkdirTemp(parent, "")
-	if err != nil {
-		return "", err
+	extracted := &extractedLayer{parent: unique.Make(parent), number: s.layerCount.Add(1)}
+	if err := os.Mkdir(extracted.formatPath(), 0o700); err != nil {
+		return nil, err
 	}
-	if err := layer.Extract(archive, directory); err != nil {
-		return "", errors.Join(err, os.RemoveAll(directory))
+	if err := layer.Extract(archive, extracted.formatPath()); err != nil {
+		return nil, errors.Join(err, extracted.close())
 	}
-	return directory, nil
+	return extracted, nil
 }
 
 // createTemporaryFile creates the snapshot file at outputPath, and returns the
@@ -94,4 +98,51 @@ func (s *layerStore) removeAll() (err error) {
 		err = os.RemoveAll(directory)
 	}
 	return errors.Join(err, os.RemoveAll(s.memoryLink), os.RemoveAll(s.diskDirectory))
+}
+
+// extractedLayer is a directory that exists until its snapshot is closed and has
+// no instance. The methods that count those accept nil.
+type extractedLayer struct {
+	parent unique.Handle[string]
+	number uint64
+
+	mutex         sync.Mutex
+	instanceCount int32
+	isClosed      bool
+}
+
+func (l *extractedLayer) formatPath() string {
+	return l.parent.Value() + "/" + strconv.FormatUint(l.number, 10)
+}
+
+func (l *extractedLayer) addInstance() error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isClosed {
+		return errors.New("the snapshot is closed")
+	}
+	l.instanceCount++
+	return nil
+}
+
+func (l *extractedLayer) removeInstance() {
+	_ = l.removeIfUnused(func() { l.instanceCount-- }) // the next start of the driver removes what remains
+}
+
+func (l *extractedLayer) close() error { return l.removeIfUnused(func() { l.isClosed = true }) }
+
+// removeIfUnused first calls update under the mutex.
+func (l *extractedLayer) removeIfUnused(update func()) error {
+	if l == nil {
+		return nil
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if update(); !l.isClosed || l.instanceCount > 0 {
+		return nil
+	}
+	return os.RemoveAll(l.formatPath())
 }

@@ -31,12 +31,12 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 	if !isOwn {
 		return nil, fmt.Errorf("snapshot of type %T was not opened by this driver", spec.Snapshot)
 	}
-	if err := source.addInstance(); err != nil {
+	if err := source.layer.addInstance(); err != nil {
 		return nil, err
 	}
 	box, err := d.startSandbox(ctx, source, spec, mode)
 	if err != nil {
-		source.removeInstance()
+		source.layer.removeInstance()
 		return nil, classifyError(err)
 	}
 	restored := &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{})}
@@ -68,7 +68,7 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 	if err != nil {
 		return nil, err
 	}
-	if err := box.StartRestore(source.image, mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+	if err := box.StartRestore(source.getImage(spec.SnapshotPath), mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
 		box.Discard()
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 // runAfterRestoreHook precedes the first request. It waits for the restore only if
 // the service has a hook.
 func (i *instance) runAfterRestoreHook(ctx context.Context) error {
-	manifest := &i.snapshot.manifest
+	manifest := i.snapshot.manifest
 	if manifest.AfterRestorePath == "" {
 		return nil
 	}

@@ -9,9 +9,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/intern"
 	"cirrus.example/cirrus/internal/sandbox"
 	"cirrus.example/cirrus/internal/sandbox/layer"
 	"cirrus.example/cirrus/internal/snapshot/image"
@@ -36,13 +36,9 @@ func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error
 
 // snapshot implements driver.Snapshot.
 type snapshot struct {
-	image          *image.Image
-	manifest       manifest
-	layerDirectory string // empty if the boot layer is
-
-	mutex         sync.Mutex
-	instanceCount int
-	isClosed      bool
+	metadata *image.Metadata
+	manifest *manifest       // shared between snapshots
+	layer    *extractedLayer // nil if the boot layer is empty
 }
 
 // OpenSnapshot implements driver.Driver.
@@ -67,14 +63,15 @@ func (d *Driver) openSnapshot(path string) (*snapshot, error) {
 	}
 	defer attachment.Close()
 
-	opened := &snapshot{image: verified}
+	var decoded manifest
 	reader := bufio.NewReader(attachment)
 	line, err := reader.ReadBytes('\n')
-	if err != nil || json.Unmarshal(line, &opened.manifest) != nil || opened.manifest.Version != sandboxVersion {
+	if err != nil || json.Unmarshal(line, &decoded) != nil || decoded.Version != sandboxVersion {
 		return nil, fmt.Errorf("%w: %s has no manifest of version %d", driver.ErrCorruptSnapshot, path, sandboxVersion)
 	}
-	if verified.AttachmentSize() > int64(len(line)) {
-		if opened.layerDirectory, err = d.layers.extractLayer(reader, path); err != nil {
+	opened := &snapshot{metadata: verified.Metadata, manifest: intern.ShareValue(decoded)}
+	if attachment.Size() > int64(len(line)) {
+		if opened.layer, err = d.layers.extractLayer(reader, path); err != nil {
 			return nil, fmt.Errorf("extract the files written during boot: %w", err)
 		}
 	}
@@ -92,41 +89,16 @@ func classifyError(err error) error {
 	return err
 }
 
+func (s *snapshot) getImage(path string) *image.Image {
+	return &image.Image{Path: path, Metadata: s.metadata}
+}
+
 func (s *snapshot) listLayers(artifactDirectory string) []string {
-	if s.layerDirectory == "" {
+	if s.layer == nil {
 		return []string{artifactDirectory}
 	}
-	return []string{s.layerDirectory, artifactDirectory}
-}
-
-func (s *snapshot) addInstance() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed {
-		return errors.New("the snapshot is closed")
-	}
-	s.instanceCount++
-	return nil
-}
-
-func (s *snapshot) removeInstance() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.instanceCount--
-	_ = s.removeUnusedLayerLocked() // the next start of the driver removes what remains
+	return []string{s.layer.formatPath(), artifactDirectory}
 }
 
 // Close implements driver.Snapshot.
-func (s *snapshot) Close() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isClosed = true
-	return s.removeUnusedLayerLocked()
-}
-
-func (s *snapshot) removeUnusedLayerLocked() error {
-	if !s.isClosed || s.instanceCount > 0 {
-		return nil
-	}
-	return os.RemoveAll(s.layerDirectory)
-}
+func (s *snapshot) Close() error { return s.layer.close() }

@@ -62,7 +62,7 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, pat
 		}
 		initPID, err := trial.sandbox.ReadInitPID()
 		if err == nil {
-			err = workingset.Optimize(trial.snapshot.image, initPID, b.spec.OutputPath)
+			err = workingset.Optimize(trial.snapshot.getImage(checkpointPath), initPID, b.spec.OutputPath)
 		}
 		if err != nil && trial.IsCrashing() {
 			return describeTrialExit(trial)
@@ -87,7 +87,7 @@ func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspe
 		return err
 	}
 	defer source.Close()
-	spec := driver.RestoreSpec{Snapshot: source, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+	spec := driver.RestoreSpec{Snapshot: source, SnapshotPath: path, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
 	trial, err := b.driver.restoreInstance(ctx, spec, mode)
 	if err != nil {
 		return attributeToApp(err)

@@ -32,6 +32,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.output = s.config.Logs.NewWriter(i.serviceKey, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
 		Snapshot:          i.files.Snapshot.Snapshot,
+		SnapshotPath:      i.files.Snapshot.Path,
 		ArtifactDirectory: i.files.Artifact.Path,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,

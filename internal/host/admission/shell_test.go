@@ -5,6 +5,7 @@ import (
 	"errors"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -88,7 +89,7 @@ func deployService(shell *Shell, serviceKey string, idleTimeout time.Duration) {
 	shell.ApplyUpdate(&clusterclient.Update{Services: []*clusterv1.ServiceRecord{{
 		StoreRevision: 3, Generation: 3, CreateRevision: 3, CapVersion: 1, Key: serviceKey, MaxConcurrency: 1000,
 		Revisions: []*clusterv1.RevisionRecord{{
-			Revision: 1, SnapshotKey: "5a", ArtifactDigest: "a7", InstanceConcurrency: 100,
+			Revision: 1, SnapshotKey: strings.Repeat("5a", 32), ArtifactDigest: strings.Repeat("a7", 32), InstanceConcurrency: 100,
 			IdleTimeoutNanos: int64(idleTimeout), DeadlineNanos: int64(time.Hour),
 		}},
 		Traffic: []*clusterv1.TrafficTarget{{Revision: 1, Percent: 100}},

@@ -4,17 +4,22 @@
 package catalog
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"unique"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/clusterclient"
 	"cirrus.example/cirrus/internal/naming"
 )
 
-// Settings is the part of a revision that many revisions and services share.
+// Settings is what a restore needs to know about a revision.
 type Settings struct {
 	SnapshotKey    string
 	ArtifactDigest string
@@ -23,12 +28,29 @@ type Settings struct {
 	Protocol       clusterv1.AppProtocol
 }
 
-// Revision is one retained revision of a service.
+// Revision is one retained revision of a service, in a compact form.
 type Revision struct {
-	Number     naming.Revision
-	Settings   unique.Handle[Settings]
-	HasTraffic bool
+	Number naming.Revision
+
+	snapshotKey, artifactDigest [sha256.Size]byte
+	shared                      unique.Handle[sharedFields]
 }
+
+// sharedFields is the part of a revision that is equal in many services.
+type sharedFields struct {
+	settings   Settings // without the hashes
+	hasTraffic bool
+}
+
+// GetSettings returns the revision's settings.
+func (r *Revision) GetSettings() Settings {
+	settings := r.shared.Value().settings
+	settings.SnapshotKey, settings.ArtifactDigest = hex.EncodeToString(r.snapshotKey[:]), hex.EncodeToString(r.artifactDigest[:])
+	return settings
+}
+
+// HasTraffic reports whether the revision is one of the service's traffic targets.
+func (r *Revision) HasTraffic() bool { return r.shared.Value().hasTraffic }
 
 type shard struct {
 	record   *clusterv1.ShardRecord
@@ -89,21 +111,23 @@ func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) 
 }
 
 func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
-	revisions := make([]Revision, len(record.Revisions))
-	for index, revision := range record.Revisions {
-		revisions[index] = Revision{
-			Number: naming.Revision(revision.Revision),
-			Settings: unique.Make(Settings{
-				SnapshotKey:    revision.SnapshotKey,
-				ArtifactDigest: revision.ArtifactDigest,
-				MemoryBytes:    revision.MemoryBytes,
-				CPUMillicores:  int(revision.CpuMillicores),
-				Protocol:       revision.Protocol,
-			}),
-			HasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
-				return target.Revision == revision.Revision
-			}),
+	revisions := make([]Revision, 0, len(record.Revisions))
+	for _, revision := range record.Revisions {
+		snapshotKey, keyError := artifact.ParseDigest(revision.SnapshotKey)
+		artifactDigest, digestError := artifact.ParseDigest(revision.ArtifactDigest)
+		if err := errors.Join(keyError, digestError); err != nil {
+			slog.Error("ignoring a revision with an invalid snapshot_key or artifact_digest", "service", record.Key, "revision", revision.Revision, "error", err)
+			continue
 		}
+		revisions = append(revisions, Revision{
+			Number: naming.Revision(revision.Revision), snapshotKey: snapshotKey, artifactDigest: artifactDigest,
+			shared: unique.Make(sharedFields{
+				settings: Settings{MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol},
+				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
+					return target.Revision == revision.Revision
+				}),
+			}),
+		})
 	}
 	return revisions
 }
@@ -141,7 +165,7 @@ func (c *Catalog) FindRevision(serviceKey string, number naming.Revision) (setti
 	revisions, _ := c.FindService(serviceKey)
 	for _, revision := range revisions {
 		if revision.Number == number {
-			return revision.Settings.Value(), true
+			return revision.GetSettings(), true
 		}
 	}
 	return Settings{}, false
@@ -183,7 +207,7 @@ func (c *Catalog) VisitRevisions(visit func(serviceKey string, settings Settings
 		c.mutex.RLock()
 		for serviceKey, revisions := range entry.services {
 			for _, revision := range revisions {
-				visit(serviceKey, revision.Settings.Value())
+				visit(serviceKey, revision.GetSettings())
 			}
 		}
 		c.mutex.RUnlock()

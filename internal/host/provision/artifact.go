@@ -61,7 +61,7 @@ func (p *Provisioner) findBaseArtifact(serviceKey string) (base dircache.Handle,
 	revisions, _ := p.config.Catalog.FindService(serviceKey)
 	revisions = slices.SortedFunc(slices.Values(revisions), func(a, b catalog.Revision) int { return cmp.Compare(b.Number, a.Number) })
 	for _, revision := range revisions {
-		if base, isFound = p.config.Artifacts.Find(formatArtifactKey(serviceKey, revision.Settings.Value().ArtifactDigest)); isFound {
+		if base, isFound = p.config.Artifacts.Find(formatArtifactKey(serviceKey, revision.GetSettings().ArtifactDigest)); isFound {
 			break
 		}
 	}

@@ -12,7 +12,7 @@ func (p *Provisioner) PrefetchForSpread(serviceKey string) {
 	revisions, _ := p.config.Catalog.FindService(serviceKey)
 	var downloads errgroup.Group
 	for _, revision := range revisions {
-		if settings := revision.Settings.Value(); revision.HasTraffic {
+		if settings := revision.GetSettings(); revision.HasTraffic() {
 			downloads.Go(func() error { return p.PrefetchArtifact(p.ctx, serviceKey, settings.ArtifactDigest) })
 			downloads.Go(func() error {
 				_, err := p.waitForSnapshot(p.ctx, Request{

@@ -90,10 +90,10 @@ func (p *Provisioner) runPrefetchWorker() {
 func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
 	revisions, shard := p.config.Catalog.FindService(serviceKey)
 	for _, revision := range revisions {
-		if !revision.HasTraffic || !p.config.Catalog.IsReplica(shard) {
+		if !revision.HasTraffic() || !p.config.Catalog.IsReplica(shard) {
 			continue
 		}
-		settings := revision.Settings.Value()
+		settings := revision.GetSettings()
 		files, err := p.Acquire(p.ctx, Request{
 			ServiceKey: serviceKey, Revision: revision.Number, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
 		})

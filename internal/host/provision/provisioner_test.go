@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,7 +33,7 @@ import (
 	"cirrus.example/cirrus/internal/seal"
 )
 
-var testRequest = Request{ServiceKey: "web", Revision: 1, SnapshotKey: "5a", ArtifactDigest: "a7"}
+var testRequest = Request{ServiceKey: "web", Revision: 1, SnapshotKey: strings.Repeat("5a", 32), ArtifactDigest: strings.Repeat("a7", 32)}
 
 // testCluster is a set of provisioners that replicate one service, and their controller.
 type testCluster struct {
@@ -85,7 +86,7 @@ func (c *testCluster) addHost(name string, fake *fakedriver.Driver) *Provisioner
 		Shards:  []*clusterv1.ShardRecord{{Replicas: []string{"a", "b", "c"}, Joining: []string{"c"}}},
 		Services: []*clusterv1.ServiceRecord{{
 			Key:       "web",
-			Revisions: []*clusterv1.RevisionRecord{{Revision: 1, SnapshotKey: "5a", ArtifactDigest: "a7"}},
+			Revisions: []*clusterv1.RevisionRecord{{Revision: 1, SnapshotKey: testRequest.SnapshotKey, ArtifactDigest: testRequest.ArtifactDigest}},
 			Traffic:   []*clusterv1.TrafficTarget{{Revision: 1, Percent: 100}},
 		}},
 	})
@@ -138,7 +139,7 @@ func TestDownloadSkipsASourceWithACorruptCopy(t *testing.T) {
 	cluster := newTestCluster(t)
 	corrupt, intact, empty := cluster.addHost("a", &fakedriver.Driver{}), cluster.addHost("b", &fakedriver.Driver{}), cluster.addHost("c", &fakedriver.Driver{})
 	acquireAndRelease(t, intact)
-	require.NoError(t, corrupt.config.Snapshots.Create("5a", nil, func(path string) error { return os.WriteFile(path, []byte("damaged"), 0o600) }))
+	require.NoError(t, corrupt.config.Snapshots.Create(testRequest.SnapshotKey, nil, func(path string) error { return os.WriteFile(path, []byte("damaged"), 0o600) }))
 	require.False(t, acquireAndRelease(t, empty).HasBooted)
 }
 
@@ -185,11 +186,11 @@ func TestOnlyOldUnreferencedFilesAreCollected(t *testing.T) {
 	provisioner.config.Catalog.Apply(&clusterclient.Update{Services: []*clusterv1.ServiceRecord{{Key: "web", Deleted: true}}})
 	require.NoError(t, provisioner.collectGarbage(time.Now()))
 	require.DirExists(t, artifactPath)
-	require.NoError(t, provisioner.verifySnapshot("5a"))
+	require.NoError(t, provisioner.verifySnapshot(testRequest.SnapshotKey))
 
 	require.NoError(t, provisioner.collectGarbage(time.Now().Add(2*time.Hour)))
 	require.NoDirExists(t, artifactPath)
-	require.ErrorIs(t, provisioner.verifySnapshot("5a"), snapshots.ErrNotFound)
+	require.ErrorIs(t, provisioner.verifySnapshot(testRequest.SnapshotKey), snapshots.ErrNotFound)
 }
 
 func TestJoiningReplicaConfirmsOnlyWithTheFiles(t *testing.T) {
@@ -198,6 +199,6 @@ func TestJoiningReplicaConfirmsOnlyWithTheFiles(t *testing.T) {
 	provisioner.Run(ctx, func(shardIndexes ...uint32) {
 		defer cancel()
 		require.Equal(t, []uint32{0}, shardIndexes)
-		require.NoError(t, provisioner.verifySnapshot("5a"))
+		require.NoError(t, provisioner.verifySnapshot(testRequest.SnapshotKey))
 	})
 }

@@ -13,72 +13,86 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/fileversion"
 	"cirrus.example/cirrus/internal/seal"
 )
 
 // maxUnusedDecryptedCount bounds descriptors when snapshots are small.
 const maxUnusedDecryptedCount = 1024
 
-// Handle is a counted reference to a verified snapshot.
+// Handle is one reference to a verified snapshot.
 type Handle struct {
-	Key      string
-	Snapshot driver.Snapshot
+	*entry
+	Key string
+	// Path names the file with the plain snapshot.
+	Path string
 	// Secrets holds the values of the app's secrets, for the redaction of its output.
 	Secrets []string
-	// HasLastRestoreFailed is maintained by the handle's users.
-	HasLastRestoreFailed atomic.Bool
 
 	store     *Store
-	version   fileVersion
-	decrypted *os.File // nil unless the file is sealed
-
-	// Guarded by store.mutex.
-	referenceCount int
-	touched        time.Time
-	unusedElement  *list.Element
+	binaryKey binaryKey
+	size      int64
 }
 
-// fileVersion changes whenever a file is written or replaced, so one stat call
-// shows whether an earlier verification still holds.
-type fileVersion struct {
-	inode      uint64
-	size       int64
-	changeTime unix.Timespec
+// entry is all that the store keeps of a snapshot without a handle.
+type entry struct {
+	Snapshot driver.Snapshot
+	// HasLastRestoreFailed is maintained by the users of the handles.
+	HasLastRestoreFailed atomic.Bool
+
+	// Guarded by Store.mutex.
+	referenceCount   int32
+	touchedUnixNanos int64
+
+	fileVersion uint64
+	decrypted   *decryptedCopy // nil unless the file is sealed
 }
 
-func (s *Store) readVersion(key string) (fileVersion, error) {
+type decryptedCopy struct {
+	file          *os.File
+	secrets       []string
+	size          int64
+	unusedElement *list.Element // guarded by Store.mutex
+}
+
+func (s *Store) readVersion(key string) (version uint64, size int64, err error) {
 	var status unix.Stat_t
-	err := unix.Stat(s.formatPath(key), &status)
-	return fileVersion{status.Ino, status.Size, status.Ctim}, err
+	err = unix.Stat(s.formatPath(key), &status)
+	return fileversion.Compute(&status), status.Size, err
 }
 
 // tryAcquire returns the snapshot if it is verified and unchanged since, or nil.
 // It is on the wake path and makes one system call.
-func (s *Store) tryAcquire(key string) *Handle {
-	version, err := s.readVersion(key)
+func (s *Store) tryAcquire(key string, parsedKey binaryKey) *Handle {
+	version, size, err := s.readVersion(key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	handle := s.verified[key]
-	if handle == nil || err != nil || version != handle.version {
-		s.forgetLocked(key)
+	found := s.verified[parsedKey]
+	if found == nil || err != nil || version != found.fileVersion {
+		s.forgetLocked(parsedKey)
 		return nil
 	}
-	s.removeFromUnusedLocked(handle)
-	handle.referenceCount++
+	s.removeFromUnusedLocked(found.decrypted)
+	found.referenceCount++
+	handle := &Handle{entry: found, Key: key, Path: s.formatPath(key), store: s, binaryKey: parsedKey, size: size}
+	if found.decrypted != nil {
+		handle.Path, handle.Secrets = found.decrypted.file.Name(), found.decrypted.secrets
+	}
 	return handle
 }
 
 // Acquire returns the snapshot, after decrypting and verifying it if needed.
 func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
-	if err := validateKey(key); err != nil {
+	parsedKey, err := parseKey(key)
+	if err != nil {
 		return nil, err
 	}
 	for {
-		if handle := s.tryAcquire(key); handle != nil {
+		if handle := s.tryAcquire(key, parsedKey); handle != nil {
 			return handle, nil
 		}
 		select {
-		case result := <-s.loads.DoChan(key, func() (any, error) { return nil, s.load(key) }):
+		case result := <-s.loads.DoChan(key, func() (any, error) { return nil, s.load(key, parsedKey) }):
 			if result.Err != nil {
 				return nil, result.Err
 			}
@@ -88,15 +102,15 @@ func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 	}
 }
 
-func (s *Store) load(key string) error {
-	version, err := s.readVersion(key)
-	handle := &Handle{store: s, Key: key, version: version}
+func (s *Store) load(key string, parsedKey binaryKey) error {
+	version, size, err := s.readVersion(key)
+	loaded := &entry{fileVersion: version}
 	if err == nil {
-		err = handle.verify()
+		loaded.Snapshot, loaded.decrypted, err = s.verifyFile(key, size)
 	}
 	switch {
 	case errors.Is(err, driver.ErrCorruptSnapshot) || errors.Is(err, seal.ErrCorruptFile):
-		return errors.Join(ErrNotFound, handle.RemoveCorrupt(err))
+		return errors.Join(ErrNotFound, s.removeCorrupt(key, version, err))
 	case errors.Is(err, os.ErrNotExist):
 		return ErrNotFound
 	case err != nil:
@@ -104,54 +118,59 @@ func (s *Store) load(key string) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.forgetLocked(key)
-	s.verified[key] = handle
+	s.forgetLocked(parsedKey)
+	s.verified[parsedKey] = loaded
 	// No trim follows, or a snapshot above the bound could never be acquired.
-	s.addToUnusedLocked(handle)
+	s.addToUnusedLocked(parsedKey, loaded.decrypted)
 	return nil
 }
 
-func (h *Handle) verify() (err error) {
-	path := h.store.formatPath(h.Key)
+func (s *Store) verifyFile(key string, size int64) (snapshot driver.Snapshot, decrypted *decryptedCopy, err error) {
+	path := s.formatPath(key)
 	stored, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer stored.Close()
 	if seal.IsSealedFile(stored) {
-		if h.decrypted, err = createMemoryFile(); err != nil {
-			return err
+		decrypted = &decryptedCopy{size: size}
+		if decrypted.file, err = createMemoryFile(); err != nil {
+			return nil, nil, err
 		}
-		path = h.decrypted.Name()
-		if err = h.store.config.DataKey.OpenFile(h.decrypted, stored, h.Key); err == nil {
-			h.Secrets, err = removeSecrets(h.decrypted)
+		path = decrypted.file.Name()
+		if err = s.config.DataKey.OpenFile(decrypted.file, stored, key); err == nil {
+			decrypted.secrets, err = removeSecrets(decrypted.file)
 		}
 	}
 	if err == nil {
-		h.Snapshot, err = h.store.config.Verifier.OpenSnapshot(path)
+		snapshot, err = s.config.Verifier.OpenSnapshot(path)
 	}
-	if err != nil && h.decrypted != nil {
-		h.decrypted.Close()
+	if err != nil && decrypted != nil {
+		decrypted.file.Close()
 	}
-	return err
+	return snapshot, decrypted, err
 }
 
 // Size returns the size of the stored file in bytes.
-func (h *Handle) Size() int64 { return h.version.size }
+func (h *Handle) Size() int64 { return h.size }
 
 // Touch restarts the snapshot's age for Collect.
 func (h *Handle) Touch() {
 	h.store.mutex.Lock()
 	defer h.store.mutex.Unlock()
-	h.touched = time.Now()
+	h.touchedUnixNanos = time.Now().UnixNano()
 }
 
 // RemoveCorrupt deletes the snapshot's file, unless another has replaced it.
 func (h *Handle) RemoveCorrupt(cause error) error {
-	slog.Warn("deleting a corrupt snapshot", "snapshot", h.Key, "error", cause)
-	return h.store.removeIf(h.Key, func(*Handle) bool {
-		version, err := h.store.readVersion(h.Key)
-		return err != nil || version == h.version
+	return h.store.removeCorrupt(h.Key, h.fileVersion, cause)
+}
+
+func (s *Store) removeCorrupt(key string, corruptVersion uint64, cause error) error {
+	slog.Warn("deleting a corrupt snapshot", "snapshot", key, "error", cause)
+	return s.removeIf(key, func(*entry) bool {
+		version, _, err := s.readVersion(key)
+		return err != nil || version == corruptVersion
 	})
 }
 
@@ -169,22 +188,22 @@ func (h *Handle) release(shouldEvictFirst bool) {
 	if h.referenceCount--; h.referenceCount > 0 {
 		return
 	}
-	if s.verified[h.Key] != h {
+	if s.verified[h.binaryKey] != h.entry {
 		go h.close()
 		return
 	}
-	s.addToUnusedLocked(h)
-	if shouldEvictFirst && h.unusedElement != nil {
-		s.unusedDecrypted.MoveToFront(h.unusedElement)
+	s.addToUnusedLocked(h.binaryKey, h.decrypted)
+	if shouldEvictFirst && h.decrypted != nil {
+		s.unusedDecrypted.MoveToFront(h.decrypted.unusedElement)
 	}
 	s.trimLocked(s.config.MaxDecryptedBytes)
 }
 
 // close can free hundreds of megabytes, so callers that hold the mutex start it on a goroutine.
-func (h *Handle) close() {
-	h.Snapshot.Close()
-	if h.decrypted != nil {
-		h.decrypted.Close()
+func (e *entry) close() {
+	e.Snapshot.Close()
+	if e.decrypted != nil {
+		e.decrypted.file.Close()
 	}
 }
 
@@ -197,33 +216,33 @@ func (s *Store) ShrinkDecrypted() {
 
 func (s *Store) trimLocked(maxBytes int64) {
 	for s.unusedDecryptedBytes > maxBytes || s.unusedDecrypted.Len() > maxUnusedDecryptedCount {
-		s.forgetLocked(s.unusedDecrypted.Front().Value.(*Handle).Key)
+		s.forgetLocked(s.unusedDecrypted.Front().Value.(binaryKey))
 	}
 }
 
-func (s *Store) forgetLocked(key string) {
-	handle := s.verified[key]
-	if handle == nil {
+func (s *Store) forgetLocked(key binaryKey) {
+	found := s.verified[key]
+	if found == nil {
 		return
 	}
 	delete(s.verified, key)
-	s.removeFromUnusedLocked(handle)
-	if handle.referenceCount == 0 {
-		go handle.close()
+	s.removeFromUnusedLocked(found.decrypted)
+	if found.referenceCount == 0 {
+		go found.close()
 	}
 }
 
-func (s *Store) addToUnusedLocked(handle *Handle) {
-	if handle.decrypted != nil {
-		handle.unusedElement = s.unusedDecrypted.PushBack(handle)
-		s.unusedDecryptedBytes += handle.Size()
+func (s *Store) addToUnusedLocked(key binaryKey, decrypted *decryptedCopy) {
+	if decrypted != nil {
+		decrypted.unusedElement = s.unusedDecrypted.PushBack(key)
+		s.unusedDecryptedBytes += decrypted.size
 	}
 }
 
-func (s *Store) removeFromUnusedLocked(handle *Handle) {
-	if handle.unusedElement != nil {
-		s.unusedDecrypted.Remove(handle.unusedElement)
-		s.unusedDecryptedBytes -= handle.Size()
-		handle.unusedElement = nil
+func (s *Store) removeFromUnusedLocked(decrypted *decryptedCopy) {
+	if decrypted != nil && decrypted.unusedElement != nil {
+		s.unusedDecrypted.Remove(decrypted.unusedElement)
+		s.unusedDecryptedBytes -= decrypted.size
+		decrypted.unusedElement = nil
 	}
 }

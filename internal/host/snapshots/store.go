@@ -9,12 +9,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
+	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/atomicfile"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/seal"
@@ -48,8 +48,8 @@ type Store struct {
 	hasClassChanged bool
 
 	mutex                sync.Mutex
-	verified             map[string]*Handle
-	unusedDecrypted      list.List // of *Handle, least recently used first
+	verified             map[binaryKey]*entry
+	unusedDecrypted      list.List // of binaryKey, least recently used first
 	unusedDecryptedBytes int64
 }
 
@@ -57,7 +57,7 @@ type Store struct {
 // other classes, which a change of kernel, CPU or format has made useless.
 func Open(config Config) (*Store, error) {
 	class := config.Verifier.CompatibilityClass()
-	store := &Store{config: config, classDirectory: filepath.Join(config.Directory, class), verified: map[string]*Handle{}}
+	store := &Store{config: config, classDirectory: filepath.Join(config.Directory, class), verified: map[binaryKey]*entry{}}
 	if err := atomicfile.MkdirAll(store.classDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("open snapshot store: %w", err)
 	}
@@ -77,11 +77,15 @@ func Open(config Config) (*Store, error) {
 // HasClassChanged reports whether Open deleted the snapshots of another class.
 func (s *Store) HasClassChanged() bool { return s.hasClassChanged }
 
-func validateKey(key string) error {
-	if key == "" || strings.Trim(key, "0123456789abcdef") != "" {
-		return fmt.Errorf("snapshot_key %q is not lowercase hexadecimal", key)
+// binaryKey is the first half of a key. A collision would only repeat a verification.
+type binaryKey [16]byte
+
+func parseKey(key string) (binaryKey, error) {
+	parsedKey, err := artifact.ParseDigest(key)
+	if err != nil {
+		return binaryKey{}, fmt.Errorf("snapshot_key: %w", err)
 	}
-	return nil
+	return binaryKey(parsedKey[:]), nil
 }
 
 func (s *Store) formatPath(key string) string { return s.classDirectory + "/" + key }
@@ -90,26 +94,26 @@ func (s *Store) formatPath(key string) string { return s.classDirectory + "/" + 
 // true. touched is the later of the file's creation and the last Handle.Touch.
 // isGarbage runs for every snapshot, under the store's mutex.
 func (s *Store) Collect(isGarbage func(key string, touched time.Time) bool) error {
-	entries, err := os.ReadDir(s.classDirectory)
-	for _, entry := range entries {
-		info, statError := entry.Info()
+	files, err := os.ReadDir(s.classDirectory)
+	for _, file := range files {
+		info, statError := file.Info()
 		if statError != nil {
 			continue
 		}
-		key, touched := entry.Name(), info.ModTime()
-		err = errors.Join(err, s.removeIf(key, func(handle *Handle) bool {
-			if handle != nil && handle.touched.After(touched) {
-				touched = handle.touched
+		key, touched := file.Name(), info.ModTime()
+		err = errors.Join(err, s.removeIf(key, func(found *entry) bool {
+			if found != nil && found.touchedUnixNanos > touched.UnixNano() {
+				touched = time.Unix(0, found.touchedUnixNanos)
 			}
-			return isGarbage(key, touched) && (handle == nil || handle.referenceCount == 0)
+			return isGarbage(key, touched) && (found == nil || found.referenceCount == 0)
 		}))
 	}
 	return err
 }
 
 // removeIf deletes the file of key if shouldRemove, which runs under the mutex
-// and receives the file's verified handle or nil, is true.
-func (s *Store) removeIf(key string, shouldRemove func(*Handle) bool) error {
+// and receives the file's entry or nil, is true.
+func (s *Store) removeIf(key string, shouldRemove func(*entry) bool) error {
 	// With the file open, its blocks are freed at Close, outside the mutex.
 	file, err := os.Open(s.formatPath(key))
 	if err == nil {
@@ -117,10 +121,11 @@ func (s *Store) removeIf(key string, shouldRemove func(*Handle) bool) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !shouldRemove(s.verified[key]) {
+	parsedKey, _ := parseKey(key) // A file with an invalid name has no entry.
+	if !shouldRemove(s.verified[parsedKey]) {
 		return nil
 	}
-	s.forgetLocked(key)
+	s.forgetLocked(parsedKey)
 	if err := os.Remove(s.formatPath(key)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}

@@ -12,12 +12,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/seal"
 )
 
 const testSnapshotSize = 10_000
+
+var (
+	keyA = artifact.ComputeDigest([]byte("a"))
+	keyB = artifact.ComputeDigest([]byte("b"))
+	keyC = artifact.ComputeDigest([]byte("c"))
+	keyD = artifact.ComputeDigest([]byte("d"))
+)
 
 func openTestStore(t *testing.T, directory string, verifier *fakedriver.Driver) *Store {
 	dataKey, err := seal.NewKey(make([]byte, seal.KeySize))
@@ -44,26 +52,26 @@ func TestSnapshotIsVerifiedOnceUntilItsFileChanges(t *testing.T) {
 	for _, secrets := range [][]string{nil, {"hunter2"}} {
 		verifier := &fakedriver.Driver{}
 		store := openTestStore(t, t.TempDir(), verifier)
-		createSnapshot(t, store, "a1", secrets...)
-		acquireSnapshot(t, store, "a1").Release()
-		acquireSnapshot(t, store, "a1").Release()
+		createSnapshot(t, store, keyA, secrets...)
+		acquireSnapshot(t, store, keyA).Release()
+		acquireSnapshot(t, store, keyA).Release()
 		require.EqualValues(t, 1, verifier.VerifyCount.Load())
 
-		require.NoError(t, os.Truncate(store.formatPath("a1"), testSnapshotSize/2))
-		_, err := store.Acquire(t.Context(), "a1")
+		require.NoError(t, os.Truncate(store.formatPath(keyA), testSnapshotSize/2))
+		_, err := store.Acquire(t.Context(), keyA)
 		require.ErrorIs(t, err, ErrNotFound)
-		require.NoFileExists(t, store.formatPath("a1"))
+		require.NoFileExists(t, store.formatPath(keyA))
 	}
 }
 
 func TestSecretsAreEncryptedOnDiskAndSurviveTransfer(t *testing.T) {
 	source, target := openTestStore(t, t.TempDir(), &fakedriver.Driver{}), openTestStore(t, t.TempDir(), &fakedriver.Driver{})
-	createSnapshot(t, source, "a1", "hunter2", "line 1\nline 2")
+	createSnapshot(t, source, keyA, "hunter2", "line 1\nline 2")
 	var exported bytes.Buffer
-	require.NoError(t, source.Export("a1", &exported))
-	require.NoError(t, target.Import("a1", &exported))
+	require.NoError(t, source.Export(keyA, &exported))
+	require.NoError(t, target.Import(keyA, &exported))
 	for _, store := range []*Store{source, target} {
-		require.Equal(t, []string{"hunter2", "line 1\nline 2"}, acquireSnapshot(t, store, "a1").Secrets)
+		require.Equal(t, []string{"hunter2", "line 1\nline 2"}, acquireSnapshot(t, store, keyA).Secrets)
 		paths, err := filepath.Glob(store.config.Directory + "/*/*")
 		require.NoError(t, err)
 		require.Len(t, paths, 1)
@@ -77,19 +85,21 @@ func TestUnusedDecryptedSnapshotsAreEvictedInOrderOfUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		verifier := &fakedriver.Driver{}
 		store := openTestStore(t, t.TempDir(), verifier)
-		for _, key := range []string{"a", "b", "c", "d"} {
+		for _, key := range []string{keyA, keyB, keyC, keyD} {
 			createSnapshot(t, store, key, "hunter2")
 		}
-		defer acquireSnapshot(t, store, "a").Release()
-		for _, key := range []string{"b", "c", "b", "d"} {
+		defer acquireSnapshot(t, store, keyA).Release()
+		for _, key := range []string{keyB, keyC, keyB, keyD} {
 			acquireSnapshot(t, store, key).Release()
 		}
 		synctest.Wait()
 		require.EqualValues(t, 3, verifier.OpenCount.Load())
-		require.NotContains(t, store.verified, "c")
+		evictedKey, err := parseKey(keyC)
+		require.NoError(t, err)
+		require.NotContains(t, store.verified, evictedKey)
 
-		acquireSnapshot(t, store, "c").ReleaseForEviction()
-		require.NotContains(t, store.verified, "c")
+		acquireSnapshot(t, store, keyC).ReleaseForEviction()
+		require.NotContains(t, store.verified, evictedKey)
 
 		store.ShrinkDecrypted()
 		synctest.Wait()
@@ -99,29 +109,29 @@ func TestUnusedDecryptedSnapshotsAreEvictedInOrderOfUse(t *testing.T) {
 
 func TestCollectSkipsSnapshotsInUse(t *testing.T) {
 	store := openTestStore(t, t.TempDir(), &fakedriver.Driver{})
-	createSnapshot(t, store, "a")
-	createSnapshot(t, store, "b")
-	acquireSnapshot(t, store, "a")
+	createSnapshot(t, store, keyA)
+	createSnapshot(t, store, keyB)
+	acquireSnapshot(t, store, keyA)
 	require.NoError(t, store.Collect(func(string, time.Time) bool { return true }))
-	require.FileExists(t, store.formatPath("a"))
-	require.NoFileExists(t, store.formatPath("b"))
+	require.FileExists(t, store.formatPath(keyA))
+	require.NoFileExists(t, store.formatPath(keyB))
 }
 
 func TestChangeOfCompatibilityClassDiscardsSnapshots(t *testing.T) {
 	directory := t.TempDir()
 	before := openTestStore(t, directory, &fakedriver.Driver{Class: "1"})
-	createSnapshot(t, before, "a")
-	acquireSnapshot(t, openTestStore(t, directory, &fakedriver.Driver{Class: "1"}), "a")
-	_, err := openTestStore(t, directory, &fakedriver.Driver{Class: "2"}).Acquire(t.Context(), "a")
+	createSnapshot(t, before, keyA)
+	acquireSnapshot(t, openTestStore(t, directory, &fakedriver.Driver{Class: "1"}), keyA)
+	_, err := openTestStore(t, directory, &fakedriver.Driver{Class: "2"}).Acquire(t.Context(), keyA)
 	require.ErrorIs(t, err, ErrNotFound)
-	require.NoFileExists(t, before.formatPath("a"))
+	require.NoFileExists(t, before.formatPath(keyA))
 }
 
 func TestKeyCannotNameAnotherFile(t *testing.T) {
 	store := openTestStore(t, t.TempDir(), &fakedriver.Driver{})
 	for _, key := range []string{"", "../a", "a/../b"} {
-		require.ErrorContains(t, store.Export(key, &bytes.Buffer{}), "not lowercase hexadecimal")
-		require.ErrorContains(t, store.Import(key, &bytes.Buffer{}), "not lowercase hexadecimal")
+		require.ErrorContains(t, store.Export(key, &bytes.Buffer{}), "lowercase hexadecimal")
+		require.ErrorContains(t, store.Import(key, &bytes.Buffer{}), "lowercase hexadecimal")
 	}
 }
 

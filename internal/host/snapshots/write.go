@@ -39,7 +39,7 @@ func (s *Store) Create(key string, secrets []string, build func(outputPath strin
 // Export writes the stored file of key, compressed. It does not verify the
 // file, because the receiver's Acquire does.
 func (s *Store) Export(key string, output io.Writer) error {
-	if err := validateKey(key); err != nil {
+	if _, err := parseKey(key); err != nil {
 		return err
 	}
 	file, err := os.Open(s.formatPath(key))
@@ -64,7 +64,7 @@ func (s *Store) Import(key string, input io.Reader) error {
 }
 
 func (s *Store) writeFile(key string, write func(*os.File) error) error {
-	if err := validateKey(key); err != nil {
+	if _, err := parseKey(key); err != nil {
 		return err
 	}
 	// An operator may delete these directories at any time, since snapshots are recomputable.

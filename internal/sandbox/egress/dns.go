@@ -3,7 +3,6 @@
 package egress
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -11,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 )
 
@@ -64,18 +64,33 @@ func (r resolver) dialServer(ctx context.Context) (connection *net.TCPConn, err 
 	return connection, err
 }
 
+// receiveQuery holds no buffer while it waits, since a host has many idle sandboxes.
+func (e *Endpoint) receiveQuery() (query []byte, client net.Addr, err error) {
+	socket, err := e.nameServer.(*net.UDPConn).SyscallConn()
+	if err == nil {
+		err = socket.Read(func(descriptor uintptr) (isReadable bool) {
+			_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK)
+			return !errors.Is(err, unix.EAGAIN)
+		})
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	query = make([]byte, maxQueryBytes)
+	length, client, err := e.nameServer.ReadFrom(query)
+	return query[:length], client, err
+}
+
 func (e *Endpoint) receiveQueries() {
 	limiter := rate.NewLimiter(transfersPerSecond, transfersPerSecond)
-	buffer := make([]byte, maxQueryBytes)
 	for {
-		length, client, err := e.nameServer.ReadFrom(buffer)
+		query, client, err := e.receiveQuery()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			time.Sleep(errorRetryDelay)
 			continue
 		}
-		query := bytes.Clone(buffer[:length])
 		// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
 		e.startTransfer(func(ctx context.Context) {
 			for _, server := range e.proxy.resolver.servers {

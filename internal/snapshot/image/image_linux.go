@@ -4,6 +4,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"net/netip"
 	"os"
@@ -11,29 +12,32 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/fileversion"
+	"cirrus.example/cirrus/internal/intern"
 )
 
-// Image is the handle of a verified image file. It is small, holds no
-// descriptor, and is safe for concurrent use.
+// Image is the handle of a verified image file. It holds no descriptor, and is
+// safe for concurrent use.
 type Image struct {
-	path     string
-	header   header
-	summary  Summary
-	verified atomic.Pointer[fileIdentity]
+	Path string
+	*Metadata
 }
 
-// fileIdentity changes whenever a file is replaced or written to.
-type fileIdentity struct {
-	device, inode uint64
-	size          int64
-	changeTime    unix.Timespec
+// Metadata is what a restore needs to know before it reads the file. A host
+// keeps one for each dormant snapshot, so all else stays in the file.
+type Metadata struct {
+	Monotonic, Boottime int64
+
+	// shared has no clock values, so that most images have an equal one.
+	shared          *Summary
+	workingSetStart uint64
+	program         Range
+	headerHash      uint64
+	fileVersion     atomic.Uint64 // at the last verification
 }
 
-func getFileIdentity(descriptor int) (fileIdentity, error) {
-	var status unix.Stat_t
-	err := unix.Fstat(descriptor, &status)
-	return fileIdentity{status.Dev, status.Ino, status.Size, status.Ctim}, err
-}
+var hashSeed = maphash.MakeSeed()
 
 // Open reads the whole file at path and verifies its version, class and
 // checksums. The error wraps ErrCorrupt or ErrIncompatible where they apply.
@@ -43,27 +47,40 @@ func Open(path string) (*Image, error) {
 		return nil, fmt.Errorf("open snapshot image: %w", err)
 	}
 	defer file.Close()
-	image := &Image{path: path}
-	identity, err := getFileIdentity(int(file.Fd()))
-	if err == nil {
-		image.header, err = verifyContent(file, identity.size)
+	var (
+		status  unix.Stat_t
+		fields  header
+		summary Summary
+	)
+	if err = unix.Fstat(int(file.Fd()), &status); err == nil {
+		fields, err = verifyContent(file, status.Size)
 	}
 	if err == nil {
-		err = decodeSection(file, image.header.Summary, &image.summary)
+		err = decodeSection(file, fields.Summary, &summary)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	image.verified.Store(&identity)
-	return image, nil
+	metadata := &Metadata{
+		Monotonic: summary.Monotonic, Boottime: summary.Boottime,
+		workingSetStart: fields.WorkingSet.Start, program: fields.Program, headerHash: maphash.Comparable(hashSeed, fields),
+	}
+	summary.Monotonic, summary.Boottime = 0, 0
+	metadata.shared = intern.ShareValue(summary)
+	metadata.fileVersion.Store(fileversion.Compute(&status))
+	return &Image{path, metadata}, nil
 }
 
-func verifyContent(file io.ReaderAt, size int64) (header, error) {
+func readHeader(file io.ReaderAt, size int64) (header, error) {
 	var page [headerSize]byte
 	if _, err := file.ReadAt(page[:], 0); err != nil {
 		return header{}, fmt.Errorf("%w: read header: %w", ErrCorrupt, err)
 	}
-	fields, err := decodeHeader(&page, uint64(size))
+	return decodeHeader(&page, uint64(size))
+}
+
+func verifyContent(file io.ReaderAt, size int64) (header, error) {
+	fields, err := readHeader(file, size)
 	if err != nil {
 		return fields, err
 	}
@@ -93,75 +110,93 @@ func decodeSection(file io.ReaderAt, section Range, value any) error {
 // content as before.
 func (i *Image) OpenFile() (*os.File, error) {
 	// os.Open would spend five more system calls on registering with the poller.
-	descriptor, err := unix.Open(i.path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	descriptor, err := unix.Open(i.Path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, &os.PathError{Op: "open snapshot image", Path: i.path, Err: err}
+		return nil, &os.PathError{Op: "open snapshot image", Path: i.Path, Err: err}
 	}
-	file := os.NewFile(uintptr(descriptor), i.path)
-	identity, err := getFileIdentity(descriptor)
-	if err == nil && identity != *i.verified.Load() {
+	file := os.NewFile(uintptr(descriptor), i.Path)
+	var status unix.Stat_t
+	err = unix.Fstat(descriptor, &status)
+	if version := fileversion.Compute(&status); err == nil && version != i.fileVersion.Load() {
 		var current header
-		if current, err = verifyContent(file, identity.size); err == nil && current != i.header {
+		if current, err = verifyContent(file, status.Size); err == nil && maphash.Comparable(hashSeed, current) != i.headerHash {
 			err = fmt.Errorf("%w: the file was replaced by a different image", ErrCorrupt)
 		}
 		if err == nil {
-			i.verified.Store(&identity)
+			i.fileVersion.Store(version)
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", i.path, err), file.Close())
+		return nil, errors.Join(fmt.Errorf("open %s: %w", i.Path, err), file.Close())
 	}
 	return file, nil
 }
 
+func (i *Image) openWithHeader() (*os.File, header, error) {
+	file, err := i.OpenFile()
+	if err != nil {
+		return nil, header{}, err
+	}
+	var fields header
+	info, err := file.Stat()
+	if err == nil {
+		fields, err = readHeader(file, info.Size())
+	}
+	if err != nil {
+		return nil, header{}, errors.Join(err, file.Close())
+	}
+	return file, fields, nil
+}
+
 // ReadState decodes and validates the saved state.
 func (i *Image) ReadState() (*State, error) {
-	file, err := i.OpenFile()
+	file, fields, err := i.openWithHeader()
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	state := &State{}
-	if err := decodeSection(file, i.header.State, state); err != nil {
+	if err := decodeSection(file, fields.State, state); err != nil {
 		return nil, err
 	}
-	if err := state.Validate(i.header.Program.Start); err != nil {
+	if err := state.Validate(fields.Program.Start); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return state, nil
 }
 
-// OpenAttachment returns a reader of what Writer.WriteAttachment stored.
-func (i *Image) OpenAttachment() (io.ReadCloser, error) {
-	file, err := i.OpenFile()
-	if err != nil {
-		return nil, err
-	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{newSectionReader(file, i.header.Attachment), file}, nil
+// Attachment reads what Writer.WriteAttachment stored.
+type Attachment struct {
+	*io.SectionReader
+	io.Closer
 }
 
-// AttachmentSize returns the size of the attachment in bytes.
-func (i *Image) AttachmentSize() int64 { return int64(i.header.Attachment.Size()) }
+// OpenAttachment returns the attachment, which the caller closes.
+func (i *Image) OpenAttachment() (Attachment, error) {
+	file, fields, err := i.openWithHeader()
+	if err != nil {
+		return Attachment{}, err
+	}
+	return Attachment{newSectionReader(file, fields.Attachment), file}, nil
+}
 
-// Size returns the size of the file in bytes.
-func (i *Image) Size() int64 { return int64(i.header.FileSize) }
-
-// Summary returns the summary, which the caller must not modify.
-func (i *Image) Summary() *Summary { return &i.summary }
+// Summary returns the summary, whose slices the caller must not modify.
+func (m *Metadata) Summary() *Summary {
+	summary := *m.shared
+	summary.Monotonic, summary.Boottime = m.Monotonic, m.Boottime
+	return &summary
+}
 
 // ListenAddress returns the address to connect to in the sandbox's network
 // namespace.
-func (i *Image) ListenAddress() netip.AddrPort { return i.summary.Listener.DialAddress() }
+func (m *Metadata) ListenAddress() netip.AddrPort { return m.shared.Listener.DialAddress() }
 
 // ProgramSection returns the position of the precompiled program in the file.
-func (i *Image) ProgramSection() Range { return i.header.Program }
+func (m *Metadata) ProgramSection() Range { return m.program }
 
 // WorkingSetSection returns the part of the file that every restore reads. It
-// includes the program.
-func (i *Image) WorkingSetSection() Range { return i.header.WorkingSet }
+// ends with the program.
+func (m *Metadata) WorkingSetSection() Range { return Range{m.workingSetStart, m.program.End} }
 
 // EvictFromPageCache writes the file back and drops its unmapped pages.
 func (i *Image) EvictFromPageCache() error {

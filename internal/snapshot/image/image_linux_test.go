@@ -40,14 +40,14 @@ func TestEveryDamagedByteAndTruncationIsDetected(t *testing.T) {
 }
 
 func TestOtherVersionsAndClassesAreIncompatible(t *testing.T) {
-	path, content := writeSampleImage(t, "data")
-	opened, err := Open(path)
+	_, content := writeSampleImage(t, "data")
+	original, err := readHeader(bytes.NewReader(content), int64(len(content)))
 	require.NoError(t, err)
 	for expected, modify := range map[string]func(*header){
 		"format version": func(fields *header) { fields.Version++ },
 		"kernel class":   func(fields *header) { copy(fields.Class[:], "other") },
 	} {
-		fields := opened.header
+		fields := original
 		modify(&fields)
 		page, err := encodeHeader(fields)
 		require.NoError(t, err)

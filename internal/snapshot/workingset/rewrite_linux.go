@@ -46,7 +46,7 @@ func rewriteImage(source *image.Image, state *image.State, outputPath string) er
 	}
 
 	if err := writer.WriteAttachment(func(output io.Writer) error {
-		_, err := io.CopyN(output, attachment, source.AttachmentSize())
+		_, err := io.CopyN(output, attachment, attachment.Size())
 		return err
 	}); err != nil {
 		return err
