@@ -16,9 +16,10 @@ import (
 
 // imagePreparations holds, for each value of --images, the function that puts an image file in that state.
 var imagePreparations = map[string]func(path string) error{
-	"cached":  func(string) error { return nil },
-	"evicted": evictFile,
-	"absent":  os.Remove,
+	"cached":      func(string) error { return nil },
+	"evicted":     evictFile,
+	"all-evicted": evictWithArtifacts,
+	"absent":      os.Remove,
 }
 
 // findNewestImage returns the path of the latest deploy's image on the host that ran an instance.
@@ -40,6 +41,16 @@ func findNewestImage(clusterDirectory, instanceName string) (newestPath string, 
 		return "", fmt.Errorf("the host of instance %q has no image", instanceName)
 	}
 	return newestPath, nil
+}
+
+// evictWithArtifacts evicts an image and every deployed file of its host.
+func evictWithArtifacts(imagePath string) error {
+	return errors.Join(evictFile(imagePath), filepath.WalkDir(filepath.Join(imagePath, "../../../artifacts"), func(path string, entry os.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		return evictFile(path)
+	}))
 }
 
 // evictFile returns once no page of the file is cached. The kernel skips the

@@ -53,12 +53,12 @@ func newWakeCommand() *cobra.Command {
 	flags.IntVar(&b.wakeCount, "wakes", 100, "wakes per app and image state")
 	flags.IntVar(&b.execCount, "execs", 20, "cold execs per app")
 	flags.Int32Var(&b.warmupCount, "warmup", 0, "warm-up requests before the snapshot")
-	flags.StringSliceVar(&b.imageStates, "images", []string{"cached"}, "states of the image before each wake: cached, evicted (from the page cache) or absent (from the host)")
+	flags.StringSliceVar(&b.imageStates, "images", []string{"cached"}, "states of the image before each wake: cached, evicted (from the page cache), all-evicted (with the app's files) or absent (from the host)")
 	flags.BoolVar(&b.measuresRouting, "routing", false, "also time an awake app through the router, and directly; the difference is the cost of routing")
 	return b.wrap(command, func(ctx context.Context, _ []string) (err error) {
 		for _, state := range b.imageStates {
 			if imagePreparations[state] == nil {
-				return fmt.Errorf("--images %q must be cached, evicted or absent", state)
+				return fmt.Errorf("--images %q must be cached, evicted, all-evicted or absent", state)
 			}
 		}
 		if b.cluster, err = b.startCirrus(ctx); err != nil {

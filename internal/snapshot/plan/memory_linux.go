@@ -48,6 +48,9 @@ func (c *compiler) restoreMemory(process *image.Process) {
 			c.restoreMapping(mapping, 0, descriptor)
 		}
 		c.closeDescriptor(descriptor)
+		if c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting {
+			c.limitFileReadahead(mappingsBySource[key], process.ReadSet)
+		}
 	}
 	c.restoreAdvice(process.Mappings)
 	for index := range process.Mappings {
@@ -89,23 +92,7 @@ func (c *compiler) restoreMapping(mapping *image.Mapping, sourceFlags int, sourc
 	}
 	mapGap(mapping.End)
 	if c.mode == Mapped {
-		c.limitReadahead(mapping.Segments)
-	}
-}
-
-// limitReadahead makes a fault in a large, evicted part of the image read 2 MiB
-// folios. It would otherwise wait while the device's whole readahead window is
-// allocated page by page (journal 152).
-func (c *compiler) limitReadahead(segments []image.Segment) {
-	const minRangeSize = 2 << 20 // a call for each smaller range would slow cached wakes
-	var ranges []image.Range
-	for _, segment := range segments {
-		ranges = image.AppendRange(ranges, segment.Range, 0)
-	}
-	for _, pages := range ranges {
-		if pages.Size() >= minRangeSize {
-			c.CallOptional("read large folios", unix.SYS_MADVISE, pages.Start, pages.Size(), unix.MADV_HUGEPAGE)
-		}
+		c.limitImageReadahead(mapping.Segments)
 	}
 }
 

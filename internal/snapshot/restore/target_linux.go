@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -157,6 +158,20 @@ func (t *Target) compileToMemory() (*os.File, uint64, error) {
 	return file, uint64(len(code)), nil
 }
 
+// isStoredProgram is false if another release compiled the image's program, so
+// that its addresses do not match the descriptions in program.
+func (t *Target) isStoredProgram(program *stub.Program) bool {
+	file, err := t.image.OpenFile()
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	code, assembleErr := program.Assemble(plan.LoadAddress)
+	stored := make([]byte, len(code))
+	_, err = file.ReadAt(stored, int64(t.image.ProgramSection().Start))
+	return assembleErr == nil && err == nil && bytes.Equal(code, stored)
+}
+
 // Wait blocks until the restore reports success, which it does before any app
 // code runs. Otherwise it returns the step that failed, and the caller kills pid
 // 1. The error wraps image.ErrIncompatible if a file that the app uses is missing
@@ -173,7 +188,7 @@ func (t *Target) Wait(ctx context.Context) error {
 		return fmt.Errorf("restore: the app was killed or timed out (check its memory and process limits): %w", err)
 	}
 	if failure, isStep := errors.AsType[*stub.StepError](err); isStep && failure.Address >= plan.LoadAddress {
-		if program, compileErr := t.compileProgram(); compileErr == nil {
+		if program, compileErr := t.compileProgram(); compileErr == nil && (t.mode != plan.Mapped || t.isStoredProgram(program)) {
 			program.DescribeError(failure, plan.LoadAddress)
 		}
 		if errors.Is(failure, plan.ErrnoChangedFile) || errors.Is(failure, unix.ENOENT) {
