@@ -17,6 +17,8 @@ const (
 	// than maxSampleAge is refreshed before it is used.
 	refreshAge   = 50 * time.Millisecond
 	maxSampleAge = time.Second
+	// refreshDelay keeps a background refresh from competing with the wake that caused it.
+	refreshDelay = 25 * time.Millisecond
 	// restoreEstimateBytes is charged for each restore until the next sample shows its real use.
 	restoreEstimateBytes = 8 << 20
 	// The memory reserve is for the host, the page cache and the growth of running instances.
@@ -58,12 +60,12 @@ func (m *capacityMonitor) chargeMemory(chargeBytes int64) driver.Memory {
 		m.memory, m.sampledAt = m.takeSample(), time.Now()
 	} else if age > refreshAge && !m.isRefreshing {
 		m.isRefreshing = true
-		go func() {
+		time.AfterFunc(refreshDelay, func() {
 			sample := m.takeSample()
 			m.mutex.Lock()
 			defer m.mutex.Unlock()
 			m.memory, m.sampledAt, m.isRefreshing = sample, time.Now(), false
-		}()
+		})
 	}
 	before := m.memory
 	m.memory.HeadroomBytes = max(before.HeadroomBytes-chargeBytes, 0)
