@@ -34,6 +34,9 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		channel.Close()
 		return nil, explainFirstReply(err)
 	}
+	if use == useForRestore {
+		s.raiseCPUWeight()
+	}
 	return &Sandbox{pool: p, slot: s, channel: channel, target: restore.NewTarget(channel), process: noProcess, releasePermit: func() {}}, nil
 }
 

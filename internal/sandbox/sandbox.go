@@ -77,6 +77,7 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 // app's directory. When it returns, connections to the app queue in its listener.
 func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
 	s.releasePermit = s.pool.permits.acquire()
+	s.scheduleCPUWeightReset()
 	prologue := stub.NewProgram()
 	descriptors, err := s.addMountApp(prologue, layers)
 	if err != nil {

@@ -5,6 +5,9 @@ package process
 import (
 	"fmt"
 	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -144,4 +147,30 @@ func TestLogFloodIsBounded(t *testing.T) {
 	require.NoError(t, waitForExit(t, restored))
 	require.LessOrEqual(t, float64(deliveredBytes.Load()), (1+time.Since(start).Seconds())*outputBytesPerSecond)
 	require.EqualValues(t, 16<<20, deliveredBytes.Load()+droppedBytes.Load())
+}
+
+func TestWokenInstanceReturnsToTheDefaultCPUWeight(t *testing.T) {
+	d := startDriver(t, Config{})
+	if d.poolConfig.Cgroups == nil {
+		t.Skip("needs writable cgroups")
+	}
+	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{}))
+	pid, err := restored.(*instance).sandbox.ReadInitPID()
+	require.NoError(t, err)
+	memberships, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
+	require.NoError(t, err)
+	groupName := regexp.MustCompile(`cirrus-sandboxes-\w+/(\d+)`).FindStringSubmatch(string(memberships))[1]
+	trees := findCgroupTree(t, pid)
+	waitForWeight := func(expectedFactor int) {
+		require.Eventually(t, func() bool {
+			return slices.ContainsFunc(trees, func(tree string) bool {
+				weight, _ := os.ReadFile(filepath.Join(tree, groupName, "cpu.weight"))
+				shares, _ := os.ReadFile(filepath.Join(tree, groupName, "cpu.shares"))
+				return string(weight) == fmt.Sprintln(100*expectedFactor) || string(shares) == fmt.Sprintln(1024*expectedFactor)
+			})
+		}, testTimeout, pollInterval)
+	}
+	waitForWeight(1)
+	restored.Stop(0)
+	waitForWeight(16) // for the slot's next wake
 }

@@ -1,0 +1,31 @@
+//go:build linux
+
+package sandbox
+
+import "time"
+
+// A wake needs the CPU time of ten or more warm requests, so with an equal share of
+// a busy CPU it waits for all that arrive meanwhile (journal 216). The duration
+// bounds what an app can take from the others in this way.
+const (
+	wakeWeightFactor   = 16
+	wakeWeightDuration = 20 * time.Millisecond
+)
+
+// raiseCPUWeight is for an idle sandbox, so that its wake writes no cgroup file.
+func (s *slot) raiseCPUWeight() {
+	if s.group != nil {
+		_ = s.group.SetCPUWeight(wakeWeightFactor) // only an optimization
+	}
+}
+
+// scheduleCPUWeightReset gives the sandbox the default weight after wakeWeightDuration.
+func (s *Sandbox) scheduleCPUWeightReset() {
+	time.AfterFunc(wakeWeightDuration, func() {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		if !s.hasExited && s.slot.group != nil && s.slot.group.SetCPUWeight(1) != nil {
+			s.scheduleCPUWeightReset() // the host may have been out of descriptors
+		}
+	})
+}
