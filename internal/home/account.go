@@ -7,8 +7,8 @@ import "time"
 type account struct {
 	link *link
 	// grant is the last one sent, and report the last one accepted.
-	grant          Grant
-	report         Report
+	grant          grantState
+	report         reportState
 	reportSequence uint64
 	// offeredSlots is the Slots value of the next grant. It is charged already.
 	offeredSlots int
@@ -58,8 +58,7 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 	if scaler := s.ledger.scaler; scaler != nil && account.reportSequence != 0 && report.ArrivalCount > account.report.ArrivalCount {
 		scaler.remoteArrivals += report.ArrivalCount - account.report.ArrivalCount
 	}
-	report.Service = s.Record.Key // Shares the key's memory.
-	account.report, account.reportSequence, account.offeredSlots = report, sequence, 0
+	account.report, account.reportSequence, account.offeredSlots = report.reportState, sequence, 0
 	if account.isWarming && report.IsWarm {
 		s.extendSpread(now)
 	}
@@ -97,8 +96,8 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 		account.needsWarmUp || account.needsPoll || isUrgentChange(account.grant.Spread, spread)
 	if needsGrant && account.isAcknowledged() {
 		escrow.lastSequence++
-		account.grant = Grant{
-			Service: s.Record.Key, Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion,
+		account.grant = grantState{
+			Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion,
 			Slots: account.offeredSlots, Reserve: reserve, Spread: spread,
 			IsSaturated: account.hasVerdict, IsProbe: account.probe == probeRequested, IsWarmUp: account.needsWarmUp,
 		}
@@ -110,7 +109,7 @@ func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
 		if (spread != nil || account.isWarming) && account.report.QueueLength == 0 && !s.ledger.isRecalling() {
 			link.retransmitInterval = pollRetransmitInterval
 		}
-		link.queueGrant(account.grant)
+		link.queueGrant(Grant{s.Record.Key, account.grant})
 	}
 	if !account.isSettled() {
 		link.scheduleRetransmit(now)

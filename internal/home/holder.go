@@ -57,7 +57,7 @@ func (s *service) applyGrant(grant Grant, now time.Duration) {
 		hostGate.ConfirmSaturation(&s.Service, now)
 	}
 	if grant.IsProbe {
-		s.minimumDemand = hostGate.ProbeDemand(&s.Service)
+		s.minimumDemand = int32(hostGate.ProbeDemand(&s.Service))
 	}
 }
 
@@ -66,12 +66,12 @@ func (s *shard) buildReport(service *service, now time.Duration) Report {
 	if usage.QueueLength > 0 {
 		s.escrow.timers.ScheduleBy(&s.timer, now+demandRepeatInterval)
 	}
-	report := Report{
-		Service: service.Record.Key, GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
+	report := Report{service.Record.Key, reportState{
+		GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
 		Slots: service.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
 		NeedsVerdict: usage.NeedsVerdict, ArrivalCount: usage.ArrivalCount,
-		MinimumDemand: service.minimumDemand, HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
-	}
+		MinimumDemand: int(service.minimumDemand), HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
+	}}
 	service.hasOverflowed = false
 	return report
 }

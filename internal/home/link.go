@@ -236,9 +236,7 @@ func (l *link) retransmit(now time.Duration) {
 	}
 	for _, service := range l.shard.services {
 		if account := service.ledger.findAccount(l); account != nil && !account.isSettled() {
-			grant := account.grant
-			grant.Service = service.Record.Key
-			l.queueGrant(grant)
+			l.queueGrant(Grant{service.Record.Key, account.grant})
 		}
 	}
 }

@@ -62,7 +62,12 @@ type Message struct {
 // Grant changes a holder's share of one service's cap. A holder applies each
 // Sequence at most once and answers every copy. A recall is a Grant with Reserve zero.
 type Grant struct {
-	Service    string `json:"service"`
+	Service string `json:"service"`
+	grantState
+}
+
+// grantState and reportState omit the key, since a home retains them for each dormant service.
+type grantState struct {
 	Sequence   uint64 `json:"sequence"`
 	CapVersion uint64 `json:"cap_version,omitempty"`
 	// Slots raises the holder's grant to this value.
@@ -81,6 +86,10 @@ type Grant struct {
 // the holder never has more than max(Slots, OpenCount) requests open.
 type Report struct {
 	Service string `json:"service"`
+	reportState
+}
+
+type reportState struct {
 	// GrantSequence echoes the last Grant applied.
 	GrantSequence uint64 `json:"grant_sequence,omitempty"`
 	CapVersion    uint64 `json:"cap_version,omitempty"`

@@ -9,9 +9,9 @@ import (
 func TestMessagesSurviveEncoding(t *testing.T) {
 	messages := []Message{
 		{Kind: KindGrant, Shard: 1, Ballot: Ballot{2, 3}, HolderIncarnation: 4, ShardVersion: 5, Grants: []Grant{
-			{"app.project", 1<<63 + 1, 2, 3, 4, []string{"host-1"}, true, true, true},
+			{"app.project", grantState{1<<63 + 1, 2, 3, 4, []string{"host-1"}, true, true, true}},
 		}},
-		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{"app", 1, 2, 3, 4, 5, true, 6, 7, true, true}}},
+		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{"app", reportState{1, 2, 3, 4, 5, true, 6, 7, true, true}}}},
 	}
 	data, err := MarshalMessages(messages)
 	require.NoError(t, err)

@@ -45,7 +45,7 @@ func (s *service) runProbeRounds(now time.Duration) {
 		}
 		scaler.roundDeadline = now + s.shard.escrow.config.RecallTimeout
 		scaler.roundCap = s.Record.Cap
-		s.minimumDemand = s.shard.escrow.gate.ProbeDemand(&s.Service)
+		s.minimumDemand = int32(s.shard.escrow.gate.ProbeDemand(&s.Service))
 		for _, account := range s.ledger.accounts {
 			account.probe = probeRequested
 		}
@@ -73,7 +73,7 @@ func (l *link) hasFailed(now time.Duration) bool {
 // has failed is assumed to use all of its slots.
 func (s *service) finishRound(now time.Duration) bool {
 	scaler := s.ledger.scaler
-	demand := s.minimumDemand
+	demand := int(s.minimumDemand)
 	for _, account := range s.ledger.accounts {
 		switch {
 		case account.probe == probeNone:

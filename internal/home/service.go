@@ -19,7 +19,7 @@ type service struct {
 
 	// appliedSequence and minimumDemand are the holder's results of the last grant and the last probe.
 	appliedSequence uint64
-	minimumDemand   int
+	minimumDemand   int32
 	hasOverflowed   bool
 	isDirty         bool
 	// A report is deferred until shard.nextReportAt, unless it is due.

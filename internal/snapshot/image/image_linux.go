@@ -30,14 +30,16 @@ type Metadata struct {
 	Monotonic, Boottime int64
 
 	// shared has no clock values, so that most images have an equal one.
-	shared          *Summary
-	workingSetStart uint64
-	program         Range
-	headerHash      uint64
-	fileVersion     atomic.Uint64 // at the last verification
+	shared      *Summary
+	fileVersion atomic.Uint64 // at the last verification
+	headerHash  uint32
+	// Positions in the file, in pages.
+	workingSetStart, programStart, programEnd uint32
 }
 
 var hashSeed = maphash.MakeSeed()
+
+func hashHeader(fields header) uint32 { return uint32(maphash.Comparable(hashSeed, fields)) }
 
 // Open reads the whole file at path and verifies its version, class and
 // checksums. The error wraps ErrCorrupt or ErrIncompatible where they apply.
@@ -63,7 +65,8 @@ func Open(path string) (*Image, error) {
 	}
 	metadata := &Metadata{
 		Monotonic: summary.Monotonic, Boottime: summary.Boottime,
-		workingSetStart: fields.WorkingSet.Start, program: fields.Program, headerHash: maphash.Comparable(hashSeed, fields),
+		headerHash: hashHeader(fields), workingSetStart: uint32(fields.WorkingSet.Start / PageSize),
+		programStart: uint32(fields.Program.Start / PageSize), programEnd: uint32(fields.Program.End / PageSize),
 	}
 	summary.Monotonic, summary.Boottime = 0, 0
 	metadata.shared = intern.ShareValue(summary)
@@ -119,7 +122,7 @@ func (i *Image) OpenFile() (*os.File, error) {
 	err = unix.Fstat(descriptor, &status)
 	if version := fileversion.Compute(&status); err == nil && version != i.fileVersion.Load() {
 		var current header
-		if current, err = verifyContent(file, status.Size); err == nil && maphash.Comparable(hashSeed, current) != i.headerHash {
+		if current, err = verifyContent(file, status.Size); err == nil && hashHeader(current) != i.headerHash {
 			err = fmt.Errorf("%w: the file was replaced by a different image", ErrCorrupt)
 		}
 		if err == nil {
@@ -192,11 +195,15 @@ func (m *Metadata) Summary() *Summary {
 func (m *Metadata) ListenAddress() netip.AddrPort { return m.shared.Listener.DialAddress() }
 
 // ProgramSection returns the position of the precompiled program in the file.
-func (m *Metadata) ProgramSection() Range { return m.program }
+func (m *Metadata) ProgramSection() Range {
+	return Range{uint64(m.programStart) * PageSize, uint64(m.programEnd) * PageSize}
+}
 
 // WorkingSetSection returns the part of the file that every restore reads. It
 // ends with the program.
-func (m *Metadata) WorkingSetSection() Range { return Range{m.workingSetStart, m.program.End} }
+func (m *Metadata) WorkingSetSection() Range {
+	return Range{uint64(m.workingSetStart) * PageSize, m.ProgramSection().End}
+}
 
 // EvictFromPageCache writes the file back and drops its unmapped pages.
 func (i *Image) EvictFromPageCache() error {
