@@ -60,6 +60,7 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 	}
 	account.report, account.reportSequence, account.offeredSlots = report.reportState, sequence, 0
 	if account.isWarming && report.IsWarm {
+		account.link.load.isBusy, account.link.load.warmUpUntil = false, now+cpuSampleDelay
 		s.extendSpread(now)
 	}
 	s.NoteUsage()

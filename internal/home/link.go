@@ -166,7 +166,7 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 	if isInventory || l.silentAt != 0 && now >= l.silentAt {
 		l.shard.balanceAll()
 	}
-	l.silentAt, l.load.isBusy = 0, message.IsBusy
+	l.silentAt, l.load.isBusy = 0, message.IsBusy && now >= l.load.warmUpUntil
 	// If the host record already bounds the holder, an earlier home may have reused its slots.
 	canRecover := isInventory && !l.isBounded
 	if isInventory {

@@ -22,6 +22,9 @@ const (
 	saturatedBurstFactor = 3
 	// maxBurstArrivalDuration replaces BurstDuration while requests still arrive faster than one host serves them.
 	maxBurstArrivalDuration = 750 * time.Millisecond
+	// Above maxMeasurableLoad times one host's rate, routers already hold requests that the home has not
+	// counted. The first spread is then doubled, which also drains the backlog that its start leaves.
+	maxMeasurableLoad = 4
 	// overflowExclusion is how long a host that redirected a request is no spread target.
 	overflowExclusion = 3 * time.Second
 )
@@ -185,6 +188,9 @@ func (s *service) computeNeededHosts() int {
 	rateLoad := s.ledger.scaler.requestRate / float64(escrow.config.RequestRatePerHost)
 	instanceLoad := float64(s.sumDemand()) / float64(s.getConcurrency()*escrow.config.InstancesPerHost)
 	neededCount := max(int(math.Ceil(max(rateLoad, instanceLoad))), s.ledger.scaler.shedder.computeNeededHosts())
+	if s.ledger.scaler.hostCount == 0 && rateLoad > maxMeasurableLoad {
+		neededCount *= 2
+	}
 	neededCount = min(neededCount, escrow.config.MaxSpreadHosts, s.Record.Cap/minimumSlotsPerHost)
 	if neededCount <= 1 {
 		return 0

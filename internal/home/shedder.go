@@ -10,6 +10,8 @@ import (
 const (
 	// sheddingInterval leaves time for a change of the spread to show in the hosts' CPU samples.
 	sheddingInterval = 500 * time.Millisecond
+	// cpuSampleDelay is how long after the end of some work a host may still report that it is busy.
+	cpuSampleDelay = 300 * time.Millisecond
 	// A service is heavy at heavyRate requests per second and host, or at
 	// heavyOpenCount open requests per host that turn over at heavyOpenRate.
 	heavyRate, heavyOpenCount, heavyOpenRate = 50, 4, 4
@@ -22,6 +24,8 @@ const (
 // loadState is what a home knows about the load of one host, which may be itself.
 type loadState struct {
 	isBusy bool
+	// Until warmUpUntil, the host's CPU sample may cover its downloads, and is ignored.
+	warmUpUntil time.Duration
 	// The host is no spread target before fullUntil, and no host of its machine is before evictedUntil.
 	fullUntil, evictedUntil time.Duration
 }
