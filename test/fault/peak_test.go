@@ -88,15 +88,19 @@ func computeQuantile(values []float64, quantile float64) float64 {
 	return values[int(quantile*float64(len(values)))]
 }
 
-func TestPeakSuddenLoad(t *testing.T) {
-	const seconds = 5
-	records, start := runCPUBoundLoad(t, 12, 1, 0, 3600, seconds*time.Second)
+func logFirstAnswers(t *testing.T, records []*history.Record, start time.Time) {
 	firstAnswers := map[string]time.Duration{}
 	for _, r := range selectRecords(records, func(r *history.Record) bool { return !r.HasFailed() }) {
 		host, delay := hostNamePattern.FindString(r.Instance), time.Unix(0, r.FirstByteTime).Sub(start).Round(time.Millisecond)
 		firstAnswers[host] = min(cmp.Or(firstAnswers[host], delay), delay)
 	}
 	t.Logf("figure: first answer of each host after %v", slices.Sorted(maps.Values(firstAnswers)))
+}
+
+func TestPeakSuddenLoad(t *testing.T) {
+	const seconds = 5
+	records, start := runCPUBoundLoad(t, 12, 1, 0, 3600, seconds*time.Second)
+	logFirstAnswers(t, records, start)
 	for second := range seconds {
 		logLatency(t, fmt.Sprint("second ", second+1), records, start.Add(time.Duration(second)*time.Second), time.Second)
 	}

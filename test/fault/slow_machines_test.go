@@ -40,24 +40,73 @@ func logPeriods(t *testing.T, records []*history.Record, start time.Time, period
 	}
 }
 
-func TestSlowMachinesSuddenLoad(t *testing.T) {
-	const duration = 8 * time.Second
-	group := newGroup("hot", 1, "20000", "2s")
-	cluster := startSlowCluster(t, 72, group)
-	traffic := newPoissonTraffic(workload.KindRequest, group.Name, 10000)
+func newHotTraffic(group workload.Group, rate float64) workload.Traffic {
+	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
 	traffic.NewConnectionFraction, traffic.MaxConnections, traffic.AppDelayMillis = 0, 18000, workload.Distribution{Median: 20, Max: 20}
-	start := time.Now()
-	stop := cluster.StartTraffic(cluster.Routers, traffic)
-	time.Sleep(duration)
-	records := stop()
-	logPeriods(t, records, start, time.Second, duration)
-	require.Zero(t, len(selectRecords(records, (*history.Record).HasFailed)), "failed requests")
+	return traffic
 }
 
-// The busiest service has 6,700 requests/s. Only requests that had reached a lost host may fail.
+// runSuddenLoad takes the dormant service of group to rate, and returns the failed requests.
+func runSuddenLoad(t *testing.T, cluster *testbed.Cluster, group workload.Group, rate float64) []*history.Record {
+	const duration = 8 * time.Second
+	start := time.Now()
+	stop := cluster.StartTraffic(cluster.Routers, newHotTraffic(group, rate))
+	time.Sleep(duration)
+	records := stop()
+	logFirstAnswers(t, records, start)
+	logPeriods(t, records, start, time.Second, duration)
+	return selectRecords(records, (*history.Record).HasFailed)
+}
+
+func TestSlowMachinesSuddenLoad(t *testing.T) {
+	group := newGroup("hot", 1, "20000", "2s")
+	require.Zero(t, len(runSuddenLoad(t, startSlowCluster(t, 72, group), group, 10000)), "failed requests")
+}
+
+// A burst could fill this cap, so the service may not spread at once. Half a second of requests exceeds the cap.
+func TestSlowMachinesSmallCap(t *testing.T) {
+	group := newGroup("hot", 1, "5000", "2s")
+	for _, record := range runSuddenLoad(t, startSlowCluster(t, 72, group), group, 10000) {
+		require.Equal(t, "concurrency_limit", record.ErrorCode)
+	}
+}
+
+// Without controllers the service has only its replicas. The rate is more than one of them can serve.
+func TestSlowMachinesPausedControllers(t *testing.T) {
+	group := newGroup("hot", 1, "20000", "2s")
+	cluster := startSlowCluster(t, 72, group)
+	defer time.AfterFunc(4*time.Second, cluster.Pause(cluster.Controllers...).Repair).Stop()
+	require.Zero(t, len(runSuddenLoad(t, cluster, group, 1800)), "failed requests")
+}
+
+// 5,000 requests in 100 ms start no more instances than the cap can use.
+func TestSlowMachinesFlood(t *testing.T) {
+	const maxInstanceCount = 1000/100 + 1
+	group := newGroup("hot", 1, "1000", "20s")
+	cluster := startSlowCluster(t, 72, group)
+	traffic := newHotTraffic(group, 0)
+	traffic.Arrival = workload.Arrival{Type: "burst", Count: 5000}
+	traffic.Arrival.Window.Duration = 100 * time.Millisecond
+	start := time.Now()
+	stop := cluster.StartTraffic(cluster.Routers, traffic)
+	time.Sleep(time.Second)
+	records := stop()
+	instances := map[string]bool{}
+	for _, record := range logLatency(t, "flood", records, start, time.Second) {
+		if record.HasFailed() {
+			require.Equal(t, "concurrency_limit", record.ErrorCode)
+		} else {
+			instances[record.Instance] = true
+		}
+	}
+	t.Logf("figure: %d instances", len(instances))
+	require.LessOrEqual(t, len(instances), maxInstanceCount)
+}
+
+// The busiest service has 6,700 or 9,500 requests/s. Only requests that had reached a lost host may fail.
 func TestSlowMachinesFaults(t *testing.T) {
 	const ramp, period = 10 * time.Second, 12 * time.Second
-	for name, lostReplicaCount := range map[string]int{"holders": 0, "home": 1} {
+	for name, scenario := range map[string]struct{ rate, lostReplicaCount int }{"holders": {12000, 0}, "home": {12000, 1}, "busy": {17000, 0}} {
 		t.Run(name, func(t *testing.T) {
 			group := newActiveGroup()
 			cluster := startSlowCluster(t, 72, group)
@@ -65,10 +114,10 @@ func TestSlowMachinesFaults(t *testing.T) {
 			zone := listZone(cluster, replicas[1])
 			healthyRouters := testbed.Exclude(cluster.Routers, zone...)
 			start := time.Now()
-			stop := cluster.StartTraffic(healthyRouters[1:], newSkewedTraffic(group, 12000, ramp))
+			stop := cluster.StartTraffic(healthyRouters[1:], newSkewedTraffic(group, float64(scenario.rate), ramp))
 			time.Sleep(ramp + loadPeriod)
 
-			lostHosts := slices.Concat(replicas[:lostReplicaCount], testbed.Exclude(cluster.Hosts, replicas...))[:4]
+			lostHosts := slices.Concat(replicas[:scenario.lostReplicaCount], testbed.Exclude(cluster.Hosts, replicas...))[:4]
 			outage := cluster.PowerOff(append(lostHosts, healthyRouters[0], testbed.Exclude(cluster.Controllers, zone...)[0])...)
 			time.Sleep(period)
 			partitionStart := time.Now()
