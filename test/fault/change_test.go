@@ -53,10 +53,12 @@ func (c serviceChange) send(ctx context.Context, api *client.Client, service str
 
 func newChangedGroup() workload.Group { return newGroup("changed", 4, "16", "1s") }
 
-// newChangeOptions gives each service a demand of about 45 open streams, which is above all its caps.
+// newChangeOptions gives changed-0 a demand of about 50 open streams, which is above all its caps.
+// changed-3 has about 8, so its replicas still have their standing grants when the cap falls below that.
 func newChangeOptions() testbed.Options {
 	group := newChangedGroup()
-	streams := newPoissonTraffic(workload.KindEvents, group.Name, 40*float64(group.Count))
+	streams := newPoissonTraffic(workload.KindEvents, group.Name, 80)
+	streams.Popularity = workload.Popularity{Type: "zipf", Exponent: 1.5}
 	streams.MessageCount = workload.Distribution{Median: 7, Sigma: 1, Max: 200}
 	streams.MessageIntervalMillis = workload.Distribution{Median: 100, Max: 100}
 	return testbed.Options{Workload: &workload.Workload{Groups: []workload.Group{group}, Traffic: []workload.Traffic{newHeldStreams(group, 2, 100), streams}}}
