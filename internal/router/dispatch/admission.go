@@ -31,6 +31,9 @@ const (
 	// silenceGracePeriod is how much longer a request stays on a silent session
 	// when leaving at once has not helped. A slow host then gets time to answer.
 	silenceGracePeriod = time.Second
+	// slowHostGracePeriod replaces it, and the failover, if both hosts keep falling silent and
+	// returning. They are then overloaded, and would only see requests that have already left.
+	slowHostGracePeriod = 3 * time.Second
 	// resetGracePeriod is how long a host that answers again gets to read the resets that it has missed.
 	resetGracePeriod = 250 * time.Millisecond
 	// maxSameHostRetries bounds the broken instances that one request tries.
@@ -269,11 +272,14 @@ func (e *Exchange) handleSilence() {
 	}
 	a := e.admission
 	a.hasLeftSilentHost = true
-	if host, isRedirected := a.selectHost(); host != nil && a.roundDelay == 0 {
+	switch host, isRedirected := a.selectHost(); {
+	case e.session.isSlow() && (host == nil || e.dispatcher.ensureSession(host).isSlow()):
+		a.scheduleRound(slowHostGracePeriod)
+	case host != nil && a.roundDelay == 0:
 		a.failOver(host, isRedirected)
-		return
+	default:
+		a.scheduleRound(silenceGracePeriod)
 	}
-	a.scheduleRound(silenceGracePeriod)
 }
 
 // failOver also pings the replicas, so that a second silent host costs

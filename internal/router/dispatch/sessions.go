@@ -19,6 +19,8 @@ const (
 	minRedialInterval = 100 * time.Millisecond
 	// extraSessionIdleTimeout closes a session that was opened beyond Config.SessionBudget.
 	extraSessionIdleTimeout = time.Minute
+	// slowRetention is how long a host counts as slow after a silence has ended.
+	slowRetention = 10 * time.Second
 	// A host is pinged after maxUnconfirmedCount ACQUIREs without a lease, and is
 	// lagging if it has not answered within lagTimeout.
 	maxUnconfirmedCount = 4
@@ -46,7 +48,7 @@ type hostSession struct {
 	// unconfirmedResets holds service keys, oldest first.
 	unconfirmedResets []string
 
-	lastOpenTime time.Duration
+	lastOpenTime, slowEndTime time.Duration
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
@@ -186,7 +188,10 @@ func (s *hostSession) OnSilent() {
 	}
 }
 
-func (s *hostSession) OnResponsive() {}
+func (s *hostSession) OnResponsive() { s.slowEndTime = s.dispatcher.loop.Now() + slowRetention }
+
+// isSlow reports whether a recent silence of the host turned out to be no failure.
+func (s *hostSession) isSlow() bool { return s.dispatcher.loop.Now() < s.slowEndTime }
 
 func (s *hostSession) OnDrain() { s.isDraining = true }
 
