@@ -58,30 +58,31 @@ func computeAllowedDelay(baseline time.Duration) time.Duration {
 	return maxQueueDelay + time.Duration(baselineFactor*float64(baseline))
 }
 
-func (l *limiter) isRunnable() bool { return l.runnableScore >= saturatedScore }
-
-// isFlooded covers the time before a delay shows, in which waiters would start instances that take yet more CPU.
-func (l *limiter) isFlooded() bool {
-	return l.sample.queuedCount >= forwarder.MinQueueLength && l.sample.waiterCount >= largeBacklog
-}
-
 func (l *limiter) needsCPUSample() bool {
-	return l.isDelayed || l.isFlooded() || l.sample.queuedCount >= largeBacklog
+	return l.isDelayed || l.sample.queuedCount+l.sample.waiterCount >= largeBacklog
 }
 
-func (l *limiter) addQueueSample(sample queueSample, now time.Duration) {
+// addQueueSample takes whether any service has been saturated within limitRetention. If so, the
+// references behind sample.MeanTime have probably waited for a CPU too, and are ignored.
+func (l *limiter) addQueueSample(sample queueSample, isHostOverloaded bool, now time.Duration) {
 	if l.sampleTime != 0 {
 		rate := float64(max(0, sample.AnswerCount-l.sample.AnswerCount)) / (now - l.sampleTime).Seconds()
 		l.answerRate = (3*cmp.Or(l.answerRate, rate) + rate) / 4
 	}
-	l.sample, l.sampleTime = sample, now
-	// An instance that gets no CPU for a while is no slow app, so a limited service's minTime rises late.
-	if l.nextMinTime = min(l.nextMinTime, sample.MinTime); sample.MinTime <= l.minTime || !l.isDelayed {
+	// An instance that gets no CPU for a while is no slow app, so minTime rises late.
+	if l.nextMinTime = min(l.nextMinTime, sample.MinTime); sample.MinTime <= l.minTime || l.sampleTime == 0 {
 		l.minTime, l.nextMinTime, l.minUpdateTime = sample.MinTime, math.MaxInt64, now
 	} else if now > l.minUpdateTime+limitRetention {
 		l.minTime, l.nextMinTime, l.minUpdateTime = l.nextMinTime, math.MaxInt64, now
 	}
-	l.isDelayed = sample.delay > computeAllowedDelay(sample.MeanTime) || l.isDelayed && l.runnableScore > 0 && l.minTime < maxLimitedBaseline
+	l.sample, l.sampleTime = sample, now
+	baseline := sample.MeanTime
+	if isHostOverloaded {
+		baseline = l.minTime
+	}
+	// Before a delay shows, waiters would start instances, which take yet more CPU.
+	isFlooded := sample.queuedCount >= forwarder.MinQueueLength && sample.waiterCount >= largeBacklog && l.runnableScore >= saturatedScore-1
+	l.isDelayed = isFlooded || sample.delay > computeAllowedDelay(baseline) || l.isDelayed && l.runnableScore > 0 && l.minTime < maxLimitedBaseline
 }
 
 func (l *limiter) addCPUSample(isMachineBusy bool, hasRunnableThread func() bool, now time.Duration) {
@@ -109,10 +110,8 @@ func (l *limiter) updateLimit(now time.Duration) (isSaturated bool) {
 	switch {
 	case now > l.rejectionTime+limitRetention:
 		l.limit, l.isDelayed = 0, false
-	case l.isRunnable() && l.isDelayed:
+	case l.isDelayed && l.runnableScore >= saturatedScore:
 		l.limit, isSaturated = max(forwarder.MinQueueLength, int(l.answerRate*computeAllowedDelay(l.minTime).Seconds())), true
-	case l.isRunnable() && l.isFlooded():
-		l.limit, isSaturated = l.sample.queuedCount, true
 	case l.rejectionTime >= l.updateTime:
 		l.limit *= 2
 	}

@@ -12,10 +12,11 @@ import (
 // limiterScenario is a service that answers 1,000 requests/s on a busy machine.
 type limiterScenario struct {
 	limiter
-	now      time.Duration
-	input    queueSample
-	isIdle   bool
-	isAsleep bool
+	now              time.Duration
+	input            queueSample
+	isIdle           bool
+	isAsleep         bool
+	isHostOverloaded bool
 }
 
 func newOverloadScenario() *limiterScenario {
@@ -29,7 +30,7 @@ func (s *limiterScenario) advanceTime(duration time.Duration) (limit int) {
 		if s.input.AnswerCount += 100; s.limit > 0 && s.input.queuedCount >= s.limit {
 			s.rejectionTime = s.now
 		}
-		s.addQueueSample(s.input, s.now)
+		s.addQueueSample(s.input, s.isHostOverloaded, s.now)
 		s.addCPUSample(!s.isIdle, func() bool { return !s.isAsleep }, s.now)
 		s.updateLimit(s.now)
 	}
@@ -77,5 +78,13 @@ func TestLimitEndsWithItsCause(t *testing.T) {
 func TestFloodIsShedBeforeADelayShows(t *testing.T) {
 	scenario := newOverloadScenario()
 	scenario.input.delay, scenario.input.queuedCount, scenario.input.waiterCount = 0, 100, 2000
-	require.Equal(t, 100, scenario.advanceTime(300*time.Millisecond))
+	require.Equal(t, 125, scenario.advanceTime(300*time.Millisecond))
+}
+
+func TestSlowReferencesPreventNoLimitOnAnOverloadedHost(t *testing.T) {
+	scenario := newOverloadScenario()
+	scenario.input.MeanTime = time.Second
+	require.Zero(t, scenario.advanceTime(time.Second))
+	scenario.isHostOverloaded = true
+	require.Equal(t, 125, scenario.advanceTime(saturationInterval))
 }

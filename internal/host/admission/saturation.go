@@ -37,7 +37,7 @@ type monitoredService struct {
 	longestQueue *instance
 }
 
-func (m *monitoredService) sampleQueues(instances []*instance, waiterCount int, now time.Duration) {
+func (m *monitoredService) sampleQueues(instances []*instance, waiterCount int, isHostOverloaded bool, now time.Duration) {
 	m.instances, m.longestQueue = instances, slices.MaxFunc(instances, func(a, b *instance) int {
 		return cmp.Or(cmp.Compare(a.endpoint.CountQueued(), b.endpoint.CountQueued()),
 			cmp.Compare(a.endpoint.ComputeQueueDelay(now), b.endpoint.ComputeQueueDelay(now)))
@@ -45,7 +45,7 @@ func (m *monitoredService) sampleQueues(instances []*instance, waiterCount int, 
 	m.addQueueSample(queueSample{
 		Baseline: m.longestQueue.baseline.ComputeBaseline(now), delay: m.longestQueue.endpoint.ComputeQueueDelay(now),
 		queuedCount: countQueued(instances), waiterCount: waiterCount,
-	}, now)
+	}, isHostOverloaded, now)
 }
 
 func countQueued(instances []*instance) (count int) {
@@ -78,9 +78,10 @@ func (s *Shell) startSaturationMonitorLocked() {
 // monitorSaturation ends when no service has a backlog or a limit.
 func (s *Shell) monitorSaturation() {
 	var cpu cpuMonitor
+	var overloadEndTime time.Duration
 	for isFirst := true; s.ctx.Err() == nil; isFirst = false {
 		now := s.lockCore()
-		limiters := s.updateLimitersLocked()
+		limiters := s.updateLimitersLocked(now < overloadEndTime)
 		isDone := len(limiters) == 0 && !isFirst
 		if s.limiters = limiters; isDone {
 			s.limiters = nil
@@ -103,6 +104,7 @@ func (s *Shell) monitorSaturation() {
 		now = s.lockCore()
 		for serviceKey, l := range limiters {
 			if l.updateLimit(reactor.ReadClock()) {
+				overloadEndTime = now + limitRetention
 				s.core.ShedWaiters(serviceKey, s.countBacklogLocked(serviceKey, l.instances)-l.limit, now)
 			}
 		}
@@ -112,7 +114,7 @@ func (s *Shell) monitorSaturation() {
 }
 
 // updateLimitersLocked returns the limiters of the services that need one.
-func (s *Shell) updateLimitersLocked() map[string]*monitoredService {
+func (s *Shell) updateLimitersLocked(isHostOverloaded bool) map[string]*monitoredService {
 	instancesByService := map[string][]*instance{}
 	for _, running := range s.instances {
 		if running.isLeasable && (running.endpoint.CountQueued() > 0 || s.limiters[running.serviceKey] != nil) {
@@ -123,7 +125,7 @@ func (s *Shell) updateLimitersLocked() map[string]*monitoredService {
 	for serviceKey, instances := range instancesByService {
 		if l := s.limiters[serviceKey]; l != nil && l.limit > 0 || s.countBacklogLocked(serviceKey, instances) >= forwarder.MinQueueLength {
 			limiters[serviceKey] = cmp.Or(l, &monitoredService{})
-			limiters[serviceKey].sampleQueues(instances, s.core.CountInstanceWaiters(serviceKey), reactor.ReadClock())
+			limiters[serviceKey].sampleQueues(instances, s.core.CountInstanceWaiters(serviceKey), isHostOverloaded, reactor.ReadClock())
 		}
 	}
 	return limiters
