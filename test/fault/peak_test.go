@@ -182,14 +182,10 @@ func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate 
 	stop := cluster.StartTraffic(cluster.Routers, traffic)
 	time.Sleep(time.Duration(periodCount) * period)
 	records := stop()
-	streams := selectRecords(stopStreams(), func(r *history.Record) bool { return r.MessageCount > 0 })
-	cutCount := len(selectRecords(streams, (*history.Record).HasFailed))
-	t.Logf("figure: %d of %d streams were cut", cutCount, len(streams))
 	for index := range time.Duration(periodCount) {
 		logLatency(t, fmt.Sprint("after ", index*period), records, start.Add(index*period), period)
 	}
-	require.NotEmpty(t, streams)
-	require.Zero(t, cutCount, "cut streams")
+	requireNoCutStream(t, stopStreams())
 	for _, machine := range cluster.Machines {
 		log, err := os.ReadFile(machine.LogFile)
 		require.NoError(t, err)
