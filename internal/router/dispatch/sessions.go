@@ -145,6 +145,7 @@ func (s *hostSession) markAnswered(exchange *Exchange) {
 		exchange.isUnanswered = false
 		s.unansweredCount--
 		exchange.admission.releaseWindow()
+		exchange.admission.uncountInSpread(s.host)
 	}
 }
 

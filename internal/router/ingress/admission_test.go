@@ -213,16 +213,15 @@ func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
 
 	// A holder that has stopped answering gives up its turns.
 	waiters := f.hosts[2].queueService("app")
-	for stalledCount := 0; stalledCount < 2; {
+	for len(waiters) == 0 {
 		acquireCount := f.hosts[0].acquireCount.Load()
 		sent := f.sendRaw(getRequest)
 		require.Eventually(t, func() bool {
-			return len(waiters) > stalledCount || f.hosts[0].acquireCount.Load() > acquireCount
+			return len(waiters) > 0 || f.hosts[0].acquireCount.Load() > acquireCount
 		}, waitTimeout, time.Millisecond)
-		if len(waiters) == stalledCount {
+		if len(waiters) == 0 {
 			sent.readResponse()
 		}
-		stalledCount = len(waiters)
 	}
 	for range 20 {
 		require.Equal(t, "host-0", client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance"))
