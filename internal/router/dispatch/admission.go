@@ -60,7 +60,6 @@ type admission struct {
 
 	triedHosts      []*routing.Host // in this round
 	hints           []string
-	spread          *spread       // counts the request while it is unanswered; may be nil
 	roundDelay      time.Duration // zero in the first round
 	sameHostRetries int
 	isRetrying      bool // counted in Dispatcher.retryingCounts
@@ -192,9 +191,6 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 		d.counters.failovers++
 	}
 	open.addExchange(e)
-	if isRedirected {
-		a.countInSpread(host)
-	}
 	e.stream = open.client.Open(&message, (*streamHandler)(e))
 	if isOptimistic {
 		open.optimisticDeadline = min(open.optimisticDeadline, d.loop.Now()+overdueDelay)

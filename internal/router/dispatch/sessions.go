@@ -145,7 +145,6 @@ func (s *hostSession) markAnswered(exchange *Exchange) {
 		exchange.isUnanswered = false
 		s.unansweredCount--
 		exchange.admission.releaseWindow()
-		exchange.admission.uncountInSpread(s.host)
 	}
 }
 

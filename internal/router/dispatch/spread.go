@@ -17,8 +17,6 @@ type spread struct {
 	holders    []string
 	nextIndex  int
 	updateTime time.Duration
-	// unansweredCounts has the requests of the service that have no response head.
-	unansweredCounts map[*routing.Host]int
 }
 
 // updateSpread applies the holders that source has named. Only the home can end a
@@ -36,14 +34,14 @@ func (d *Dispatcher) updateSpread(service string, source *routing.Host, holders 
 		return
 	}
 	if hint == nil {
-		hint = &spread{nextIndex: d.loop.Index(), unansweredCounts: map[*routing.Host]int{}}
+		hint = &spread{nextIndex: d.loop.Index()}
 		d.spreads[service] = hint
 	}
 	hint.holders, hint.updateTime = holders, d.loop.Now()
 }
 
 // selectHolder returns the service's usable holders in round-robin order, or nil.
-// A holder with far more unanswered requests than the next one, of this service or of all, gives up its turn.
+// A holder with far more unanswered requests than the next one gives up its turn.
 func (a *admission) selectHolder() *routing.Host {
 	hint := a.exchange.dispatcher.spreads[a.exchange.service]
 	if hint == nil {
@@ -53,33 +51,14 @@ func (a *admission) selectHolder() *routing.Host {
 	if selected == nil {
 		return nil
 	}
-	if selected.unansweredCount > 0 {
+	if selected.unansweredCount > 1 {
 		index := hint.nextIndex
-		if next := a.advanceHolder(hint); next != nil && hint.isSlower(selected, next) {
+		if next := a.advanceHolder(hint); next != nil && selected.unansweredCount > 2*next.unansweredCount+1 {
 			return next.host
 		}
 		hint.nextIndex = index
 	}
 	return selected.host
-}
-
-// isSlower reacts to a single request of the service, because a host's queue is the sum over all routers.
-// One request of another service may be a long poll.
-func (s *spread) isSlower(first, second *hostSession) bool {
-	return first.unansweredCount > 2*second.unansweredCount+1 || s.unansweredCounts[first.host] > 2*s.unansweredCounts[second.host]
-}
-
-func (a *admission) countInSpread(host *routing.Host) {
-	if a.spread = a.exchange.dispatcher.spreads[a.exchange.service]; a.spread != nil {
-		a.spread.unansweredCounts[host]++
-	}
-}
-
-func (a *admission) uncountInSpread(host *routing.Host) {
-	if a.spread != nil {
-		a.spread.unansweredCounts[host]--
-		a.spread = nil
-	}
 }
 
 // advanceHolder returns the session to the next usable holder, or nil.

@@ -213,15 +213,16 @@ func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
 
 	// A holder that has stopped answering gives up its turns.
 	waiters := f.hosts[2].queueService("app")
-	for len(waiters) == 0 {
+	for stalledCount := 0; stalledCount < 2; {
 		acquireCount := f.hosts[0].acquireCount.Load()
 		sent := f.sendRaw(getRequest)
 		require.Eventually(t, func() bool {
-			return len(waiters) > 0 || f.hosts[0].acquireCount.Load() > acquireCount
+			return len(waiters) > stalledCount || f.hosts[0].acquireCount.Load() > acquireCount
 		}, waitTimeout, time.Millisecond)
-		if len(waiters) == 0 {
+		if len(waiters) == stalledCount {
 			sent.readResponse()
 		}
+		stalledCount = len(waiters)
 	}
 	for range 20 {
 		require.Equal(t, "host-0", client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance"))
