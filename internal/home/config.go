@@ -16,7 +16,7 @@ type Config struct {
 	InstancesPerHost   int
 	// A burst of up to BurstRequestCount requests and BurstDuration that wakes a
 	// service must not start more instances than its cap can use. So until then,
-	// a service spreads only as far as its cap exceeds BurstRequestCount.
+	// a service spreads only as far as its cap exceeds BurstRequestCount or its demand.
 	BurstRequestCount int
 	BurstDuration     time.Duration
 	MaxSpreadHosts    int

@@ -20,7 +20,7 @@ const (
 	minimumSlotsPerHost = 8
 	// saturatedBurstFactor extends BurstDuration near the cap, where the home already has all the instances that the cap can use.
 	saturatedBurstFactor = 3
-	// maxBurstArrivalDuration replaces BurstDuration while requests still arrive faster than one host serves them.
+	// A load that arrives for longer than maxBurstArrivalDuration is probably no burst.
 	maxBurstArrivalDuration = 750 * time.Millisecond
 	// Above maxMeasurableLoad times one host's rate, routers already hold requests that the home has not
 	// counted. The first spread is then doubled, which also drains the backlog that its start leaves.
@@ -46,8 +46,9 @@ type scaler struct {
 	localArrivals  uint64 // the gate's cumulative count at measuredAt
 	remoteArrivals uint64 // reported since measuredAt
 	requestRate    float64
-	// The service has needed several hosts since burstStartedAt.
+	// The service has needed several hosts since burstStartedAt, and has had at most peakDemand requests at once.
 	burstStartedAt time.Duration
+	peakDemand     int
 
 	// hostCount is the size of the spread, or zero if the service stays on its home. It shrinks at shrinkAt.
 	hostCount int
@@ -130,8 +131,9 @@ func (s *service) runScaler(now time.Duration) {
 	s.runShedder(int(requestCount), now)
 	neededCount := s.computeNeededHosts()
 	if neededCount == 0 {
-		scaler.burstStartedAt = now
+		scaler.burstStartedAt, scaler.peakDemand = now, 0
 	}
+	scaler.peakDemand = max(scaler.peakDemand, s.sumDemand())
 	if allowedCount := min(neededCount, s.computeHostLimit(latestRate, now)); allowedCount > max(1, scaler.hostCount) {
 		scaler.hostCount = allowedCount
 	} else if now >= scaler.shrinkAt && neededCount < scaler.hostCount {
@@ -159,16 +161,20 @@ func (s *service) runScaler(now time.Duration) {
 // computeHostLimit returns the hosts that the service may use while its load may be a short burst.
 func (s *service) computeHostLimit(latestRate float64, now time.Duration) int {
 	scaler, config := s.ledger.scaler, &s.shard.escrow.config
-	burstDuration := config.BurstDuration
-	if latestRate > float64(config.RequestRatePerHost) {
-		burstDuration = min(burstDuration, maxBurstArrivalDuration)
-	} else if scaler.recallUntil != 0 {
+	// The instances for peakDemand exist already, and the new hosts may start as many again.
+	unusedSlots := s.Record.Cap - 2*scaler.peakDemand
+	elapsed, burstDuration := now-scaler.burstStartedAt, config.BurstDuration
+	if scaler.recallUntil != 0 || unusedSlots < 0 && s.CountArrivalsSinceWake() > s.Record.Cap {
 		burstDuration *= saturatedBurstFactor
 	}
-	if s.CountArrivalsSinceWake() >= config.BurstRequestCount || now-scaler.burstStartedAt >= burstDuration {
+	if s.CountArrivalsSinceWake() >= config.BurstRequestCount || elapsed >= burstDuration {
 		return config.MaxSpreadHosts
 	}
-	return (s.Record.Cap - config.BurstRequestCount) / s.getConcurrency()
+	// A high latestRate only suggests a lasting load, because routers report the requests that they hold late.
+	if elapsed < maxBurstArrivalDuration || latestRate <= float64(config.RequestRatePerHost) {
+		unusedSlots = 0
+	}
+	return max(unusedSlots, s.Record.Cap-config.BurstRequestCount) / s.getConcurrency()
 }
 
 // getConcurrency returns the highest instance concurrency of the revisions that have traffic.

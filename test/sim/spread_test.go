@@ -237,6 +237,16 @@ func TestShortBurstStaysOnHome(t *testing.T) {
 	require.Len(t, s.home.instances, int(s.statistics[RestoreCount]))
 }
 
+// Routers hold most of a burst that floods a slow home, which then counts it over seconds.
+func TestBurstThatArrivesLateStaysOnHome(t *testing.T) {
+	settings := newSettings(1000)
+	s := startScriptWithOptions(t, settings, func(o *options) { o.hostCount, o.escrow.RequestRatePerHost = 12, 200 })
+	s.runOpenLoop(1000, 20*time.Microsecond, 300*time.Millisecond)
+	s.runOpenLoop(4000, time.Millisecond, 20*time.Millisecond)
+	s.waitForResults()
+	require.LessOrEqual(t, int(s.statistics[RestoreCount]), settings.maxConcurrency/settings.instanceConcurrency+1)
+}
+
 func TestArrivalsSweepAcrossIdleDeadline(t *testing.T) {
 	settings := newSettings(1)
 	settings.idleTimeout = 10 * time.Millisecond
