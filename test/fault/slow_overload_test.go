@@ -23,7 +23,7 @@ const maxOverloadConnections = 13000
 
 // The load starts at once, and is three times a peak that takes about 75% of the capacity.
 func TestSlowMachinesOverload(t *testing.T) {
-	const peakRate, period, duration = 1800, 2 * time.Second, 14 * time.Second
+	const peakRate, period, duration = 1800, 2 * time.Second, 22 * time.Second
 	group := newActiveGroup()
 	cluster := startSlowCluster(t, 6, group)
 	stopStreams := cluster.StartTraffic(cluster.Routers, newHeldStreams(group, 5, 1000))
@@ -32,7 +32,7 @@ func TestSlowMachinesOverload(t *testing.T) {
 	time.Sleep(duration)
 	records := stop()
 	logPeriods(t, records, start, period, duration)
-	logLatency(t, "lasting overload", records, start.Add(3*period), duration-4*period)
+	logLatency(t, "lasting overload", records, start.Add(5*period), duration-6*period)
 	logGeneratorLag(t, records)
 
 	time.Sleep(2 * period) // The services stay spread, and the routers stop refusing.
