@@ -16,6 +16,8 @@ const (
 	minOverloadWait = time.Second
 	minGrowth       = 1.05
 	trendInterval   = 500 * time.Millisecond
+	// Below minTrendLength, such growth may be chance.
+	minTrendLength = 32
 
 	// Requests then wait for overloadTimeout, until none has been refused for overloadRetention.
 	overloadTimeout   = 100 * time.Millisecond
@@ -45,7 +47,7 @@ func (q *queueTrend) checkIsLasting(length int, waitTime, now time.Duration) boo
 	}
 	growth := float64(length) / float64(max(1, q.sampledLength))
 	q.sampleTime, q.sampledLength = now, length
-	return now >= q.graceEndTime && (waitTime > burstDuration && growth > 1 || waitTime > minOverloadWait && growth > minGrowth)
+	return now >= q.graceEndTime && (waitTime > burstDuration && growth > 1 || waitTime > minOverloadWait && length >= minTrendLength && growth > minGrowth)
 }
 
 // detectOverload also shares a lasting overload with the other services of the

@@ -16,6 +16,7 @@ func TestOnlyAGrowingQueueIsALastingOverload(t *testing.T) {
 		"three times the capacity":   {func(s float64) (float64, float64) { return 200 * s, s * 2 / 3 }, 3},
 		"slightly above it":          {func(s float64) (float64, float64) { return 10 * s, s / 20 }, 60},
 		"a draining burst":           {func(s float64) (float64, float64) { return 10000 - 100*s, s }, 0},
+		"a short, varying queue":     {func(s float64) (float64, float64) { return float64(3 + int(s)%4), 2 }, 0},
 		"a closed loop":              {func(s float64) (float64, float64) { return 500, min(s, 5) }, 0},
 		"a spread after two seconds": {func(s float64) (float64, float64) { return max(0, min(200*s, 500-50*s)), min(s, 2) }, 0},
 	} {
