@@ -1,0 +1,24 @@
+package provision
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/host/fakedriver"
+)
+
+func TestSnapshotOfASpreadDoesNotWaitForItsArtifact(t *testing.T) {
+	cluster, holderDriver := newTestCluster(t), &fakedriver.Driver{}
+	acquireAndRelease(t, cluster.addHost("a", &fakedriver.Driver{}))
+	holder := cluster.addHost("holder", holderDriver)
+	cluster.areControllersDown.Store(true)
+	holder.PrefetchForSpread("web")
+	require.Eventually(t, func() bool { return holder.verifySnapshot(testRequest.SnapshotKey) == nil }, time.Minute, time.Millisecond)
+
+	cluster.areControllersDown.Store(false)
+	require.Eventually(t, func() bool { return holder.PrefetchArtifact(t.Context(), "web", testRequest.ArtifactDigest) == nil }, time.Minute, time.Millisecond)
+	acquireAndRelease(t, holder)
+	require.Zero(t, holderDriver.BuildCount.Load())
+}
