@@ -78,7 +78,8 @@ func (c *checker) checkCapRefusal(service *service, r *request, e *exposure, ope
 // indexPossiblyOpen returns periods outside which admitted requests had no slot, unless their path failed.
 func (c *checker) indexPossiblyOpen(service *service) (open periods) {
 	for _, r := range service.requests {
-		if r.isRefused() || r.Outcome == history.ConnectFailed {
+		// Only a request that has a slot waits for an instance.
+		if r.isRefused() && r.ErrorCode != "wake_timeout" || r.Outcome == history.ConnectFailed {
 			continue
 		}
 		end := r.EndTime

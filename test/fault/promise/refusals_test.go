@@ -103,6 +103,16 @@ func TestFailedRouterKeepsOnlyTheSlotsOfItsRequests(t *testing.T) {
 	}
 }
 
+func TestRequestHoldsASlotUntilItsWakeTimesOut(t *testing.T) {
+	for code, expected := range map[string][]Rule{"wake_timeout": {UnexplainedError}, "unavailable": {UnexplainedError, RefusalBelowCap}} {
+		s := newClusterScript(1)
+		s.addRefusal(100, code)
+		s.Records[len(s.Records)-1].EndTime = convertTime(110)
+		s.addRefusal(105, "concurrency_limit")
+		require.ElementsMatch(t, expected, s.listViolations(t), code)
+	}
+}
+
 func TestRestartedHomeDependsOnSilentHolder(t *testing.T) {
 	s := newClusterScript(1)
 	s.addStream(92, 93, "host-1")
