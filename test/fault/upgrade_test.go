@@ -1,0 +1,122 @@
+package fault
+
+import (
+	"flag"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/testbed"
+	"cirrus.example/cirrus/test/harness"
+)
+
+var previousExecutable = flag.String("previous-executable", "", "TestRollingUpgrade...: the cirrus binary of the previous release")
+
+// loadUpgradeWorkload has no stream above 8 s, because a node exits only after its last.
+func loadUpgradeWorkload(t *testing.T) *workload.Workload {
+	description := loadSpreadWorkload(t)
+	for index := range description.Traffic {
+		traffic := &description.Traffic[index]
+		if strings.HasPrefix(traffic.Name, "held-") {
+			traffic.Name, traffic.Arrival = "long-"+traffic.Name, workload.Arrival{Type: "poisson", Rate: 4}
+		}
+		if interval := traffic.MessageIntervalMillis.Median; interval > 0 {
+			traffic.MessageCount.Max = min(traffic.MessageCount.Max, 8000/interval)
+			traffic.MessageCount.Median = min(traffic.MessageCount.Median, traffic.MessageCount.Max)
+		}
+	}
+	description.Groups = append(description.Groups, newGroup("unchanged", 6, "100", "50ms"))
+	description.Traffic = append(description.Traffic, newPoissonTraffic(workload.KindRequest, "unchanged", 6))
+	return description
+}
+
+// readSnapshotTimes returns the modification time of each snapshot file of hosts.
+func readSnapshotTimes(t *testing.T, hosts []*testbed.Machine) map[string]time.Time {
+	times := map[string]time.Time{}
+	for _, host := range hosts {
+		paths, err := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "*", strings.Repeat("?", 64)))
+		require.NoError(t, err)
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				times[path] = info.ModTime()
+			}
+		}
+	}
+	return times
+}
+
+func TestRollingUpgrade(t *testing.T) {
+	runUpgrade(t, func(cluster *testbed.Cluster) {
+		upgradeNodes(t, cluster, slices.Concat(cluster.Controllers, cluster.Hosts, cluster.Routers))
+	})
+}
+
+func selectPartOfEachRole(cluster *testbed.Cluster) []*testbed.Machine {
+	return slices.Concat(cluster.Controllers[:1], cluster.Hosts[:2], cluster.Routers[:1])
+}
+
+func TestRollingUpgradeWithBothVersionsInEveryRole(t *testing.T) {
+	runUpgrade(t, func(cluster *testbed.Cluster) {
+		upgraded := selectPartOfEachRole(cluster)
+		upgradeNodes(t, cluster, upgraded)
+		time.Sleep(fencingPeriod)
+		upgradeNodes(t, cluster, testbed.Exclude(slices.Concat(cluster.Routers, cluster.Hosts, cluster.Controllers), upgraded...))
+	})
+}
+
+func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Machine) {
+	for _, machine := range machines {
+		cluster.UpgradeNode(machine, harness.BuildProgram(t, "cmd/cirrus"))
+		time.Sleep(loadPeriod)
+	}
+}
+
+func startPreviousRelease(t *testing.T) *testbed.Cluster {
+	if *previousExecutable == "" {
+		t.Skip("needs -previous-executable")
+	}
+	t.Parallel()
+	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return *previousExecutable }})
+}
+
+func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
+	cluster := startPreviousRelease(t)
+	storedSnapshots := readSnapshotTimes(t, cluster.Hosts)
+	require.NotEmpty(t, storedSnapshots)
+	upgradeCluster(cluster)
+	require.Subset(t, readSnapshotTimes(t, cluster.Hosts), storedSnapshots, "a stored snapshot was replaced")
+
+	records := cluster.RequirePromises()
+	// The checker treats a restarting router as failed, since the clients have no load balancer.
+	for _, r := range selectRecords(records, (*history.Record).HasFailed) {
+		require.False(t, r.Kind == workload.KindDeploy || r.Instance != "" || r.Status >= 500, "%+v", *r)
+		if r.Outcome == history.Broken {
+			require.NotEqual(t, r.ID, r.Connection, "a router may close only idle keep-alive connections: %+v", *r)
+		}
+	}
+	spreadHosts := map[string]bool{}
+	for _, r := range selectRecords(records, func(r *history.Record) bool { return r.Service == "spread-0" && r.Instance != "" }) {
+		spreadHosts[hostNamePattern.FindString(r.Instance)] = true
+	}
+	require.Greater(t, len(spreadHosts), 3, "hosts of spread-0")
+	t.Logf("figure: %d operations, %d deploys, %d stored snapshots", len(records), len(selectRecords(records, isAcknowledgedDeploy)), len(storedSnapshots))
+}
+
+func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {
+	cluster := startPreviousRelease(t)
+	upgradeNodes(t, cluster, selectPartOfEachRole(cluster))
+	for _, host := range []*testbed.Machine{cluster.Hosts[4], cluster.Hosts[0]} {
+		pause := cluster.Pause(host)
+		time.Sleep(survivalPeriod)
+		waitForNodeState(t, cluster, host, "dead")
+		repairFaults(cluster, pause)
+	}
+	cluster.RequirePromises()
+}
