@@ -64,6 +64,13 @@ func TestSuddenLoadOnSmallMachinesSpreadsInOneStep(t *testing.T) {
 	require.Less(t, countByHost(requests)[s.home.name], 1000)
 }
 
+func TestFirstSpreadHasAtMostTwiceTheNeededHosts(t *testing.T) {
+	s := startSmallMachines(t)
+	requests := s.runOpenLoop(2000, 500*time.Microsecond, 20*time.Millisecond)
+	s.waitForResults()
+	require.InEpsilon(t, 2*2000/s.escrow.RequestRatePerHost, len(countByHost(requests)), 0.1)
+}
+
 func TestHomeShedsASurgeUntilItsSpreadIsReadyOrOverdue(t *testing.T) {
 	for _, downloadDelay := range []time.Duration{600 * time.Millisecond, 5 * time.Second} {
 		s := startSmallMachines(t)
