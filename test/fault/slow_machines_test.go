@@ -118,7 +118,8 @@ func TestSlowMachinesFaults(t *testing.T) {
 			time.Sleep(ramp + loadPeriod)
 
 			lostHosts := slices.Concat(replicas[:scenario.lostReplicaCount], testbed.Exclude(cluster.Hosts, replicas...))[:4]
-			outage := cluster.PowerOff(append(lostHosts, healthyRouters[0], testbed.Exclude(cluster.Controllers, zone...)[0])...)
+			outageStart := time.Now()
+			cluster.PowerOff(append(lostHosts, healthyRouters[0], testbed.Exclude(cluster.Controllers, zone...)[0])...)
 			time.Sleep(period)
 			partitionStart := time.Now()
 			cluster.Isolate(zone...)
@@ -126,11 +127,34 @@ func TestSlowMachinesFaults(t *testing.T) {
 			records := stop()
 			logLatency(t, "ramp", records, start, ramp)
 			logLatency(t, "steady", records, start.Add(ramp), loadPeriod-time.Second)
-			logLatency(t, "power loss", records, outage.Start, period-time.Second)
+			logLatency(t, "power loss", records, outageStart, period-time.Second)
 			logLatency(t, "partition", records, partitionStart, period)
-			require.Zero(t, len(selectRecords(records, func(r *history.Record) bool {
-				return r.HasFailed() && r.ErrorCode != "host_lost" && r.Service == "active-0"
-			})), "refused requests")
+			requireBusiestServiceRefusedNothing(t, records)
 		})
 	}
+}
+
+// The busiest service keeps its hosts so busy that they leave its spread, and no host could take its load alone.
+func TestSlowMachinesBusiestService(t *testing.T) {
+	const ramp, period = 10 * time.Second, 5 * time.Second
+	group := newActiveGroup()
+	cluster := startPeakCluster(t, testbed.Options{HostCount: 96, HostsPerCPU: 12, RouterCount: 48, ZoneCount: zoneCount, Workload: &workload.Workload{Groups: []workload.Group{group}}})
+	time.Sleep(loadPeriod)
+	lostHosts := testbed.Exclude(cluster.Hosts, cluster.ListReplicas("active-0")...)[:4]
+	start := time.Now()
+	traffic := newSkewedTraffic(group, 10000, ramp)
+	traffic.MaxConnections = 10000
+	stop := cluster.StartTraffic(cluster.Routers[1:], traffic)
+	time.Sleep(ramp + period)
+	cluster.PowerOff(append(lostHosts, cluster.Routers[0], cluster.Controllers[0])...)
+	time.Sleep(3 * period)
+	records := stop()
+	logPeriods(t, records, start, period, ramp+4*period)
+	requireBusiestServiceRefusedNothing(t, records)
+}
+
+func requireBusiestServiceRefusedNothing(t *testing.T, records []*history.Record) {
+	require.Zero(t, len(selectRecords(records, func(r *history.Record) bool {
+		return r.HasFailed() && r.ErrorCode != "host_lost" && r.Service == "active-0"
+	})), "refused requests")
 }
