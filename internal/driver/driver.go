@@ -39,6 +39,8 @@ type Driver interface {
 	// ReadMemory reports the real memory use of the machine. It is cheap enough
 	// to call for every restore.
 	ReadMemory() Memory
+	// SetCPUWeight sets all instances' share of a contended CPU to factor times the default.
+	SetCPUWeight(factor float64) error
 
 	// SetSurvivalDeadline arms a kernel timer that kills every instance when
 	// CLOCK_BOOTTIME reaches bootTime, even if this process is stopped. Each call

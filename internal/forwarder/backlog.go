@@ -21,6 +21,10 @@ const (
 	// A request that has waited for maxBacklogDelay returns to its router, unless
 	// its service has only a few others waiting.
 	maxBacklogDelay = 100 * time.Millisecond
+	// A stall of the loop delays every service, but one within its share empties its queue
+	// soon afterwards. So a queue returns nothing until it is this old or this long.
+	standingQueueAge = 500 * time.Millisecond
+	floodQueueLength = 128
 )
 
 // backlog holds the requests that a loop has had no time to start, so that each
@@ -38,6 +42,7 @@ type backlog struct {
 // cause restores, which take yet more time from the host.
 type serviceQueue struct {
 	service            string
+	creationTime       time.Duration
 	leased, unadmitted []backlogEntry
 }
 
@@ -47,6 +52,10 @@ type backlogEntry struct {
 }
 
 func (q *serviceQueue) countRequests() int { return len(q.leased) + len(q.unadmitted) }
+
+func (q *serviceQueue) exceedsShare(now time.Duration) bool {
+	return q.countRequests() >= floodQueueLength || q.countRequests() >= MinQueueLength && now-q.creationTime > standingQueueAge
+}
 
 func (b *backlog) canAdmitNow(service string) bool {
 	return b.length < maxStartsPerRound || b.queues[service] == nil || b.queues[service].countRequests() < maxStartsPerRound
@@ -62,7 +71,7 @@ func (b *backlog) pushExchange(waiting *exchange) {
 	}
 	queue := b.queues[waiting.service]
 	if queue == nil {
-		queue = &serviceQueue{service: waiting.service}
+		queue = &serviceQueue{service: waiting.service, creationTime: b.loop.Now()}
 		b.queues[queue.service] = queue
 		b.turns = append(b.turns, queue)
 	}
@@ -87,7 +96,7 @@ func (b *backlog) popExchange() (next *exchange, isExpired bool) {
 		delete(b.queues, queue.service)
 	}
 	b.length--
-	return entry.exchange, b.loop.Now()-entry.pushTime > maxBacklogDelay && queue.countRequests() >= MinQueueLength
+	return entry.exchange, b.loop.Now()-entry.pushTime > maxBacklogDelay && queue.exceedsShare(b.loop.Now())
 }
 
 func popFront[T any](list *[]T) T {

@@ -172,6 +172,14 @@ func (d *Driver) ListIsolationGaps() []driver.IsolationGap { return slices.Clone
 // ReadMemory implements driver.Driver.
 func (d *Driver) ReadMemory() driver.Memory { return d.capacity.readMemory() }
 
+// SetCPUWeight does nothing without cgroups.
+func (d *Driver) SetCPUWeight(factor float64) error {
+	if d.poolConfig.Cgroups == nil {
+		return nil
+	}
+	return d.poolConfig.Cgroups.SetCPUWeight(factor)
+}
+
 // SetDormantServiceCount implements driver.Driver.
 func (d *Driver) SetDormantServiceCount(count int) {
 	const minimumReserve = 2

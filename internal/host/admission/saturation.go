@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ const (
 	saturationInterval = 100 * time.Millisecond
 	// The monitor starts at minMonitoredCount requests on an instance, or on a busy host.
 	minMonitoredCount = 16
+	// While a service is saturated, instances have this CPU weight. Otherwise it would starve
+	// the host process, which every other service needs. See journal/197-flood-neighbors.md.
+	saturatedCPUWeight = 1.0 / 8
 )
 
 // sharedBaseline exists while its service has an instance on this host.
@@ -75,14 +79,15 @@ func (s *Shell) startSaturationMonitorLocked() {
 	}
 }
 
-// monitorSaturation ends when no service has a backlog or a limit.
+// monitorSaturation ends when no service has a backlog or a limit, and the CPU weight is restored.
 func (s *Shell) monitorSaturation() {
 	var cpu cpuMonitor
 	var overloadEndTime time.Duration
+	cpuWeight := 1.0
 	for isFirst := true; s.ctx.Err() == nil; isFirst = false {
 		now := s.lockCore()
 		limiters := s.updateLimitersLocked(now < overloadEndTime)
-		isDone := len(limiters) == 0 && !isFirst
+		isDone := len(limiters) == 0 && !isFirst && cpuWeight == 1
 		if s.limiters = limiters; isDone {
 			s.limiters = nil
 		}
@@ -109,8 +114,21 @@ func (s *Shell) monitorSaturation() {
 			}
 		}
 		s.unlockCore(now)
+		cpuWeight = s.updateCPUWeight(cpuWeight, now < overloadEndTime)
 		time.Sleep(saturationInterval)
 	}
+}
+
+func (s *Shell) updateCPUWeight(previousWeight float64, isHostOverloaded bool) (weight float64) {
+	if weight = 1; isHostOverloaded {
+		weight = saturatedCPUWeight
+	}
+	if weight != previousWeight {
+		if err := s.config.Driver.SetCPUWeight(weight); err != nil {
+			slog.Warn("cannot set the CPU weight of instances", "weight", weight, "error", err)
+		}
+	}
+	return weight
 }
 
 // updateLimitersLocked returns the limiters of the services that need one.

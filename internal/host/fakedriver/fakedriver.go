@@ -141,3 +141,6 @@ func (i *Instance) Exit(err error) {
 
 // HasRunnableThread implements driver.Instance.
 func (i *Instance) HasRunnableThread() bool { return false }
+
+// SetCPUWeight does nothing, since instances run in the host's process.
+func (*Driver) SetCPUWeight(float64) error { return nil }

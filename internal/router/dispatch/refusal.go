@@ -58,7 +58,8 @@ func (t *throttle) detectOverload() {
 	if oldest := t.getOldest(); oldest != nil {
 		waitTime = now - oldest.exchange.startTime
 	}
-	areHostsOverloaded := t.isOverloadReported && waitTime > overloadTimeout
+	// Without a recent rejection, the requests wait only for their windows to grow.
+	areHostsOverloaded := t.isOverloadReported && waitTime > minOverloadWait && now < t.expiryTime
 	for host := range t.windows {
 		state := d.getHostState(host)
 		areHostsOverloaded = areHostsOverloaded && now < state.overloadEndTime
