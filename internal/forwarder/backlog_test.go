@@ -22,6 +22,7 @@ func (i slowInstance) Connect() (int, error) {
 func startBurst(t *testing.T, service string, callCount int) (*fixture, []*call) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.grant.Endpoint.instance = slowInstance{f.instance}
+	f.publishGrant()
 	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok", false))
 	calls := make([]*call, callCount)
 	f.routerLoop.Call(func() {

@@ -248,9 +248,7 @@ func TestWakeDurationIncludesARestoreWhoseReportIsLate(t *testing.T) {
 	f.serveRaw(respondWith(okResponse, true))
 	f.grant.Leased.WakeDuration = time.Millisecond
 	f.grant.Endpoint.BeginOverlap()
-	for _, worker := range f.server.workers {
-		worker.loop.Call(func() {}) // The race detector sees no ordering through a socket.
-	}
+	f.publishGrant()
 	time.Sleep(10 * time.Millisecond)
 	leases := f.performCall(getHead).leases
 	require.GreaterOrEqual(t, leases[len(leases)-1].WakeDuration, 11*time.Millisecond)

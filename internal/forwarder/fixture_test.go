@@ -83,6 +83,13 @@ type fixture struct {
 	outcomeCounts [OutcomeCount]atomic.Int64
 }
 
+// publishGrant must follow a change of grant. The race detector sees no ordering through a socket.
+func (f *fixture) publishGrant() {
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() {})
+	}
+}
+
 func (f *fixture) CountArrival(acquire *session.Acquire) (shouldShed bool) {
 	f.arrivalCount.Add(1)
 	return acquire.Service == "surge"
