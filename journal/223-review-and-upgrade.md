@@ -26,7 +26,7 @@ Each read of the API answered a `GET` with 401 without a token, and with 403 for
 The checker had counted no refused request as open. It now counts those, and `wake_timeout` itself still needs a fault.
 
 Restores took up to 10 s on all hosts in that minute, while warm requests were unaffected. I suspected the new CPU weight and large folios. But a cluster of the
-released code on other CPUs logged failed restores within 10 ms of this one's, six times. `TestSlowMachinesStarvedHostsCutNoStream` ran then. Its starved
+released code on other CPUs logged failed restores within 10 ms of this one's, five times. `TestSlowMachinesStarvedHostsCutNoStream` ran then. Its starved
 processes probably held a kernel lock that restores need; I did not identify it.
 
 ## Tests that changed
