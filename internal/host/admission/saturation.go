@@ -126,6 +126,7 @@ func (s *Shell) updateCPUWeight(previousWeight float64, isHostOverloaded bool) (
 	if weight != previousWeight {
 		if err := s.config.Driver.SetCPUWeight(weight); err != nil {
 			slog.Warn("cannot set the CPU weight of instances", "weight", weight, "error", err)
+			return previousWeight // An overloaded host may be out of descriptors, so the next call tries again.
 		}
 	}
 	return weight
