@@ -29,6 +29,18 @@ Restores took up to 10 s on all hosts in that minute, while warm requests were u
 released code on other CPUs logged failed restores within 10 ms of this one's, five times. `TestSlowMachinesStarvedHostsCutNoStream` ran then. Its starved
 processes probably held a kernel lock that restores need; I did not identify it.
 
+## The promise check
+
+Each run has three random schedules with new seeds, and throw-away scenarios for HTTP/2 and TLS clients, a hot service's failover, quiet sessions and a Node app.
+
+| Commit | First seed | Result |
+| --- | --- | --- |
+| `0312e3b` | 1799396862 | One scenario of seven failed: the false alarm above |
+| `0abe91c` | 1799399305 | No violation in 112,645 operations |
+| `3d9bc51` | 1799399622 | No violation in 108,446 operations |
+
+`8ecb837` lowers all instances' CPU weight during an overload, and did not retry a failed reset. `3d9bc51` does.
+
 ## Tests that changed
 
 | Test | Change | Verdict |

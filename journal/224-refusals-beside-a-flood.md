@@ -24,5 +24,4 @@ One rejection then lets `detectOverload` give a service the verdict of its neigh
 
 ## Decision
 
-The behavior stays, and `docs/admission.md` states it. The hosts are overloaded and each refusal is explicit. Neither variant removes the refusals,
-and both weaken the rule that makes refusals fast behind 48 routers, where they were not measured. Sparing services by their share of the CPU is the next thing to try.
+Neither variant alone removes the refusals. `8ecb837` combines the second with changes to the host, and keeps this experiment as `TestPeakFloodSparesLightServices`.
