@@ -101,6 +101,9 @@ type Instance interface {
 	// CPU. It may block briefly, and calls must not overlap.
 	HasRunnableThread() bool
 
+	// ReadCPUTime returns the CPU time that the app has used, to within 20 ms. It may block briefly.
+	ReadCPUTime() time.Duration
+
 	// Stop sends SIGTERM, and SIGKILL after gracePeriod; zero kills at once. It
 	// does not block, and may be called repeatedly.
 	Stop(gracePeriod time.Duration)

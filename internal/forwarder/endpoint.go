@@ -66,6 +66,9 @@ func (e *Endpoint) EndOverlap() time.Duration {
 	return time.Duration(e.overlapDuration.Load())
 }
 
+// CountRequests returns the number of leases that have begun.
+func (e *Endpoint) CountRequests() int64 { return e.queue.lastNumber.Load() }
+
 // CountQueued returns the leases without a response head that are newer than every lease with one.
 func (e *Endpoint) CountQueued() int { return e.queue.countQueued() }
 

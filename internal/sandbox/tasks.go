@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // TaskStatus describes one process or thread of a sandbox.
@@ -47,6 +48,17 @@ func (s *Sandbox) HasRunnableThread() bool {
 		s.threadDirectories[0], s.threadDirectories[index] = s.threadDirectories[index], s.threadDirectories[0]
 	}
 	return index >= 0
+}
+
+// ReadCPUTime returns the CPU time of the sandbox's current processes.
+func (s *Sandbox) ReadCPUTime() (total time.Duration) {
+	const clockTick = 10 * time.Millisecond // USER_HZ
+	for _, directory := range s.listTaskDirectories("[0-9]*") {
+		if stat, err := readTaskStat(directory); err == nil {
+			total += time.Duration(stat.getInteger(userTimeField)+stat.getInteger(systemTimeField)) * clockTick
+		}
+	}
+	return total
 }
 
 // ListExecutableNames returns the base names of the executables that the sandbox's processes run.
@@ -88,10 +100,12 @@ func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
 
 // Field numbers of proc_pid_stat(5).
 const (
-	stateField     = 3
-	flagsField     = 9
-	startTimeField = 22
-	exitCodeField  = 52
+	stateField      = 3
+	flagsField      = 9
+	userTimeField   = 14
+	systemTimeField = 15
+	startTimeField  = 22
+	exitCodeField   = 52
 )
 
 // taskStat holds the fields of a stat file from stateField on.

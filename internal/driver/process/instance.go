@@ -99,6 +99,9 @@ func (i *instance) AbortRestore() { i.sandbox.AbortRestore() }
 // HasRunnableThread implements driver.Instance.
 func (i *instance) HasRunnableThread() bool { return i.sandbox.HasRunnableThread() }
 
+// ReadCPUTime implements driver.Instance.
+func (i *instance) ReadCPUTime() time.Duration { return i.sandbox.ReadCPUTime() }
+
 // Exited implements driver.Instance.
 func (i *instance) Exited() <-chan struct{} { return i.exited }
 

@@ -19,6 +19,8 @@ import (
 // instance is the shell's part of one gate instance. One goroutine, runInstance,
 // takes it from restore to exit.
 type instance struct {
+	cost costSampler // used only by monitorSaturation
+
 	id         gate.InstanceID
 	serviceKey string
 	revision   naming.Revision

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"log/slog"
 	"slices"
 	"time"
 
@@ -14,9 +13,6 @@ const (
 	saturationInterval = 100 * time.Millisecond
 	// The monitor starts at minMonitoredCount requests on an instance, or on a busy host.
 	minMonitoredCount = 16
-	// While a service is saturated, instances have this CPU weight. Otherwise it would starve
-	// the host process, which every other service needs. See journal/197-flood-neighbors.md.
-	saturatedCPUWeight = 1.0 / 8
 )
 
 // sharedBaseline exists while its service has an instance on this host.
@@ -82,7 +78,7 @@ func (s *Shell) startSaturationMonitorLocked() {
 // monitorSaturation ends when no service has a backlog or a limit, and the CPU weight is restored.
 func (s *Shell) monitorSaturation() {
 	var cpu cpuMonitor
-	var overloadEndTime time.Duration
+	var overloadEndTime, lowWeightEndTime time.Duration
 	cpuWeight := 1.0
 	for isFirst := true; s.ctx.Err() == nil; isFirst = false {
 		now := s.lockCore()
@@ -106,30 +102,23 @@ func (s *Shell) monitorSaturation() {
 		if !isSampled {
 			cpu = cpuMonitor{}
 		}
+		var saturatedInstances []*instance
 		now = s.lockCore()
 		for serviceKey, l := range limiters {
 			if l.updateLimit(reactor.ReadClock()) {
-				overloadEndTime = now + limitRetention
+				overloadEndTime, saturatedInstances = now+limitRetention, append(saturatedInstances, l.longestQueue)
 				s.core.ShedWaiters(serviceKey, s.countBacklogLocked(serviceKey, l.instances)-l.limit, now)
 			}
 		}
 		s.unlockCore(now)
-		cpuWeight = s.updateCPUWeight(cpuWeight, now < overloadEndTime)
+		if slices.ContainsFunc(saturatedInstances, func(i *instance) bool {
+			return i.cost.sampleIsCostly(i.process.ReadCPUTime, i.endpoint.CountRequests(), now)
+		}) {
+			lowWeightEndTime = now + limitRetention
+		}
+		cpuWeight = s.updateCPUWeight(cpuWeight, now < lowWeightEndTime)
 		time.Sleep(saturationInterval)
 	}
-}
-
-func (s *Shell) updateCPUWeight(previousWeight float64, isHostOverloaded bool) (weight float64) {
-	if weight = 1; isHostOverloaded {
-		weight = saturatedCPUWeight
-	}
-	if weight != previousWeight {
-		if err := s.config.Driver.SetCPUWeight(weight); err != nil {
-			slog.Warn("cannot set the CPU weight of instances", "weight", weight, "error", err)
-			return previousWeight // An overloaded host may be out of descriptors, so the next call tries again.
-		}
-	}
-	return weight
 }
 
 // updateLimitersLocked returns the limiters of the services that need one.

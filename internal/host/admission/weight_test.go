@@ -3,6 +3,7 @@ package admission
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +32,16 @@ func TestFailedResetOfTheCPUWeightIsRetried(t *testing.T) {
 		weight = shell.updateCPUWeight(weight, false)
 	}
 	require.InDelta(t, 1, fake.weight, 0)
+}
+
+func TestRequestCostCoversOnlyTheLatestInterval(t *testing.T) {
+	var sampler costSampler
+	for index, sample := range []struct {
+		cpuTime      time.Duration
+		requestCount int64
+		isCostly     bool
+	}{{cpuTimeResolution, 1, false}, {10 * time.Second, 100_000, false}, {11 * time.Second, 101_000, true}, {12 * time.Second, 111_000, false}} {
+		isCostly := sampler.sampleIsCostly(func() time.Duration { return sample.cpuTime }, sample.requestCount, time.Duration(index)*time.Second)
+		require.Equal(t, sample.isCostly, isCostly, "sample %d", index)
+	}
 }

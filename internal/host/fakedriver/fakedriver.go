@@ -142,5 +142,8 @@ func (i *Instance) Exit(err error) {
 // HasRunnableThread implements driver.Instance.
 func (i *Instance) HasRunnableThread() bool { return false }
 
+// ReadCPUTime implements driver.Instance.
+func (i *Instance) ReadCPUTime() time.Duration { return 0 }
+
 // SetCPUWeight does nothing, since instances run in the host's process.
 func (*Driver) SetCPUWeight(float64) error { return nil }
