@@ -71,3 +71,15 @@ The weight costs two cgroup writes in each cycle, both off the wake path. `Bench
 
 The weight acts only among one host's instances, so with three hosts on a core most competitors are unaffected. A host without any instance
 still samples memory during the wake. The 2 ms above the roofline are warm work; below it, no single step is worth more than 0.8 ms.
+
+## The standard mix
+
+`f1c3041` and `f6da150` ran alternately on an otherwise idle 32-core machine, with 220 cached images of 2 MiB. The newer one also has entries 200 to 215. No request failed.
+
+| Figure | `f1c3041` | `f6da150` |
+| --- | --- | --- |
+| Cold p50, ms | 7.1, 4.2, 4.1 | 4.8, 3.8, 3.8 |
+| Cold p99, ms | 24.8, 7.8, 7.3 | 10.8, 6.2, 6.1 |
+| CPU per request, µs | 458, 379, 387 | 391, 397, 396 |
+| Steal, CPU-seconds | 78, 12, 9 | 58, 3, 4 |
+| CPU per request of `hot.json`, µs | 72, 53, 55 | 61, 60, 54 |
