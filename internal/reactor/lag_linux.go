@@ -50,11 +50,11 @@ func (l *Loop) RecordProgress() {
 }
 
 func (l *Loop) reportLag() {
-	if time.Since(clockOrigin) < l.lag.deadline {
+	if ReadClock() < l.lag.deadline {
 		return
 	}
 	for handler := range l.lag.handlers {
 		handler.OnLag()
 	}
-	l.lag.deadline = time.Since(clockOrigin) + LagInterval
+	l.lag.deadline = ReadClock() + LagInterval
 }

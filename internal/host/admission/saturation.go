@@ -90,18 +90,7 @@ func (s *Shell) monitorSaturation() {
 		if s.unlockCore(now); isDone {
 			return
 		}
-		isSampled := false
-		for _, l := range limiters {
-			if l.needsCPUSample() && !isSampled {
-				cpu.sampleIsBusy()
-				isSampled = true
-			}
-			// The first sample has no result, and must not delay the instances' first.
-			l.addCPUSample(cpu.isBusy || cpu.sampleCount == 1, l.longestQueue.process.HasRunnableThread, reactor.ReadClock())
-		}
-		if !isSampled {
-			cpu = cpuMonitor{}
-		}
+		addCPUSamples(limiters, &cpu)
 		var saturatedInstances []*instance
 		now = s.lockCore()
 		for serviceKey, l := range limiters {
@@ -118,6 +107,22 @@ func (s *Shell) monitorSaturation() {
 		}
 		cpuWeight = s.updateCPUWeight(cpuWeight, now < lowWeightEndTime)
 		time.Sleep(saturationInterval)
+	}
+}
+
+// addCPUSamples samples cpu at most once, and resets it if no limiter needs a sample.
+func addCPUSamples(limiters map[string]*monitoredService, cpu *cpuMonitor) {
+	isSampled := false
+	for _, l := range limiters {
+		if l.needsCPUSample() && !isSampled {
+			cpu.sampleIsBusy()
+			isSampled = true
+		}
+		// The first sample has no result, and must not delay the instances' first.
+		l.addCPUSample(cpu.isBusy || cpu.sampleCount == 1, l.longestQueue.process.HasRunnableThread, reactor.ReadClock())
+	}
+	if !isSampled {
+		*cpu = cpuMonitor{}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 
 	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/host/catalog"
 )
 
 // PrefetchForSpread downloads, in the background, the files of a service that is spreading to this
@@ -12,12 +14,10 @@ func (p *Provisioner) PrefetchForSpread(serviceKey string) {
 	revisions, _ := p.config.Catalog.FindService(serviceKey)
 	var downloads errgroup.Group
 	for _, revision := range revisions {
-		if settings := revision.GetSettings(); revision.HasTraffic() {
-			downloads.Go(func() error { return p.PrefetchArtifact(p.ctx, serviceKey, settings.ArtifactDigest) })
+		if request := newPrefetchRequest(serviceKey, revision); revision.HasTraffic() {
+			downloads.Go(func() error { return p.PrefetchArtifact(p.ctx, serviceKey, request.ArtifactDigest) })
 			downloads.Go(func() error {
-				_, err := p.waitForSnapshot(p.ctx, Request{
-					ServiceKey: serviceKey, Revision: revision.Number, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
-				})
+				_, err := p.waitForSnapshot(p.ctx, request)
 				return err
 			})
 		}
@@ -27,4 +27,9 @@ func (p *Provisioner) PrefetchForSpread(serviceKey string) {
 			slog.Debug("cannot prefetch a spreading service", "service", serviceKey, "error", OmitAppOutput(err))
 		}
 	}()
+}
+
+func newPrefetchRequest(serviceKey string, revision catalog.Revision) Request {
+	settings := revision.GetSettings()
+	return Request{ServiceKey: serviceKey, Revision: revision.Number, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest}
 }

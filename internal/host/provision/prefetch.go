@@ -93,10 +93,7 @@ func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
 		if !revision.HasTraffic() || !p.config.Catalog.IsReplica(shard) {
 			continue
 		}
-		settings := revision.GetSettings()
-		files, err := p.Acquire(p.ctx, Request{
-			ServiceKey: serviceKey, Revision: revision.Number, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
-		})
+		files, err := p.Acquire(p.ctx, newPrefetchRequest(serviceKey, revision))
 		if err != nil {
 			lastError = err
 			continue
