@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/appconfig"
-	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/model/appconfig"
+	"cirrus.example/cirrus/internal/model/artifact"
 )
 
 const maxUploadAttempts = 3

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/descriptorpb"
 
-	"cirrus.example/cirrus/internal/apiheader"
+	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
 // failoverTransport sends each call to the first controller that takes it.

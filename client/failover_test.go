@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/apiheader"
+	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
 // startController answers every call with an empty message.

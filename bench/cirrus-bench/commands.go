@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/bench/report"
-	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/report"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/login"
+	"cirrus.example/cirrus/internal/cli/login"
 )
 
 func newDeployCommand() *cobra.Command {

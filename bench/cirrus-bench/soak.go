@@ -21,8 +21,8 @@ import (
 	"cirrus.example/cirrus/bench/report"
 	"cirrus.example/cirrus/bench/target"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/appconfig"
+	"cirrus.example/cirrus/internal/model/appconfig"
 )
 
 const (

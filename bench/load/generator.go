@@ -16,8 +16,8 @@ import (
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/gcpacer"
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/gcpacer"
 )
 
 const (

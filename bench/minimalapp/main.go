@@ -11,7 +11,7 @@ import (
 	"os"
 	"strings"
 
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 var (

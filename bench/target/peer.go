@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/dev"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // maxBackendCount bounds the app processes behind a peer. Peers cannot put

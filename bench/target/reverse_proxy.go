@@ -13,8 +13,8 @@ import (
 	"runtime"
 	"sync"
 
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // ReverseProxyCommand is the hidden command of the running program that calls ServeReverseProxy.

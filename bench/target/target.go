@@ -17,8 +17,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"strconv"
 	"time"
 
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const formatVersion = 1

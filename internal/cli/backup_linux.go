@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller"
 	"cirrus.example/cirrus/internal/controller/backup"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 func init() {

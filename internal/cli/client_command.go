@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/login"
+	"cirrus.example/cirrus/internal/cli/login"
 )
 
 // invocation is one run of a command that calls the API.

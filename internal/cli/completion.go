@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/login"
+	"cirrus.example/cirrus/internal/cli/login"
 )
 
 // completionTimeout keeps an unreachable cluster from blocking the user's shell.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/appconfig"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/appconfig"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func init() {

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/dev"
-	"cirrus.example/cirrus/internal/exampleapp"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cli/dev/exampleapp"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller"
 	"cirrus.example/cirrus/internal/controller/credentials"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 func init() {

@@ -11,7 +11,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/login"
+	"cirrus.example/cirrus/internal/cli/login"
 )
 
 func init() {

@@ -10,11 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/controllerlist"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/startup"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // defaultPorts differ by role so that one machine can run a node of each.
@@ -42,7 +41,6 @@ func addNodeFlags(command *cobra.Command, config *node.Config, role pki.Role) {
 // runNode sets up logging, opens the data directory (which sets
 // config.Identity) and calls run, which returns when the node has stopped.
 func runNode(command *cobra.Command, config *node.Config, role pki.Role, run func(context.Context) error) (err error) {
-	startup.CompleteInitialization()
 	var level slog.Level
 	if err := level.UnmarshalText([]byte(command.Flag("log-level").Value.String())); err != nil {
 		return fmt.Errorf("--log-level: %w", err)

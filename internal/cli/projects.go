@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/appconfig"
+	"cirrus.example/cirrus/internal/model/appconfig"
 )
 
 func init() {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/version"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 // commandConstructors lists the top-level commands. Each command's file appends

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/router"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/certificates"

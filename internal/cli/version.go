@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"cirrus.example/cirrus/internal/version"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 func init() {

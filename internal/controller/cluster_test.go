@@ -18,11 +18,11 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller"
 	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/controller/credentials"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

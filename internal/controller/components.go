@@ -10,30 +10,30 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
-	"cirrus.example/cirrus/internal/apiheader"
-	"cirrus.example/cirrus/internal/console"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
 	"cirrus.example/cirrus/internal/controller/bucket"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/clusterapi"
+	"cirrus.example/cirrus/internal/controller/console"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
 	"cirrus.example/cirrus/internal/controller/feed"
 	"cirrus.example/cirrus/internal/controller/hostpool"
-	"cirrus.example/cirrus/internal/controller/members"
+	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/publicapi"
-	"cirrus.example/cirrus/internal/controller/repository"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
 // newComponents returns the API server, whose fields are the components. None of them runs yet.
 func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err error) {
 	services, hosts := catalog.New(s), hostpool.New(s, c.config.Identity)
-	storage := repository.Config{Identity: c.config.Identity, Store: s, Catalog: services, ListMembers: c.member.ListMembers, GarbageRetention: c.config.GarbageRetention}
+	storage := artifacts.Config{Identity: c.config.Identity, Store: s, Catalog: services, ListMembers: c.member.ListMembers, GarbageRetention: c.config.GarbageRetention}
 	if storage.Disk, err = blobdisk.Open(c.config.DataDir, c.config.ReservedDiskBytes); err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err err
 			return nil, fmt.Errorf("--artifact-bucket: %w", err)
 		}
 	}
-	artifacts := repository.New(storage)
+	artifacts := artifacts.New(storage)
 	return &publicapi.Server{
 		Manager:     access.NewManager(s, services, c.credentials),
 		Store:       s,
@@ -54,7 +54,7 @@ func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err err
 		}),
 		Domains:      domains.NewRegistry(s, c.credentials.DataKey),
 		Hosts:        hosts,
-		Members:      members.New(s, members.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, Metrics: c.metrics}),
+		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, Metrics: c.metrics}),
 		Quorum:       c.member,
 		Repository:   artifacts,
 		Usage:        usage.NewLedger(s),

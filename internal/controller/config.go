@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // Defaults of Config.

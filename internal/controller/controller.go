@@ -19,12 +19,12 @@ import (
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/renewal"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/renewal"
 )
 
 const (

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/backup"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // CreateCluster creates the data directory of the first controller of a new cluster.

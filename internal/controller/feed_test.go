@@ -15,10 +15,10 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/controllertest"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

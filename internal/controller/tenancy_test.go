@@ -15,7 +15,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/cluster/seal"
 )
 
 func (c *testCluster) createToken(request *cirrusv1.CreateTokenRequest) (api *client.Client, id string) {

@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"time"
 
-	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/cluster/node"
 )
 
 // DefaultGarbageDelay is the default of Config.GarbageDelay.

@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const defaultLeaseLimit = 1000

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/home"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 const holderUpdateRetryDelay = time.Second
@@ -25,7 +25,7 @@ type holderUpdater struct {
 }
 
 // enqueue does not block.
-func (u *holderUpdater) enqueue(ctx context.Context, update home.HolderUpdate) {
+func (u *holderUpdater) enqueue(ctx context.Context, update escrow.HolderUpdate) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	if !u.isSending {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 func TestRepeatedHolderUpdatesShareOneCallBehindASlowOne(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRepeatedHolderUpdatesShareOneCallBehindASlowOne(t *testing.T) {
 		}}
 		for version := range int64(5) {
 			for shard := range uint32(100) {
-				updater.enqueue(t.Context(), home.HolderUpdate{Shard: shard, ShardVersion: version})
+				updater.enqueue(t.Context(), escrow.HolderUpdate{Shard: shard, ShardVersion: version})
 				synctest.Wait()
 			}
 		}

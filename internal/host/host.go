@@ -22,25 +22,25 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/forwarder"
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/host/admission"
 	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/dircache"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/host/instances"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/peers"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
 	"cirrus.example/cirrus/internal/host/usage"
-	"cirrus.example/cirrus/internal/hostcore"
 	"cirrus.example/cirrus/internal/membership/agent"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/seal"
-	"cirrus.example/cirrus/internal/session"
-	"cirrus.example/cirrus/internal/version"
+	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 // host holds the components of one host process. All fields are set before any of them runs.
@@ -59,7 +59,7 @@ type host struct {
 	provisioner *provision.Provisioner
 	network     *peers.Network
 	usage       *usage.Meter
-	shell       *admission.Shell
+	shell       *instances.Shell
 	agent       *agent.Agent
 	forwarder   *forwarder.Server
 	// incarnation is used only by applyStatus.
@@ -108,9 +108,9 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		return err
 	}
 	holders := &holderUpdater{send: h.controllers.UpdateHolders}
-	coreConfig := hostcore.NewDefaultConfig(h.config.Name)
+	coreConfig := core.NewDefaultConfig(h.config.Name)
 	coreConfig.Escrow.ScaleToMachine(runtime.NumCPU())
-	h.shell, err = admission.New(admission.Config{
+	h.shell, err = instances.New(instances.Config{
 		Core:          coreConfig,
 		Driver:        h.driver,
 		Provisioner:   h.provisioner,
@@ -119,7 +119,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		Usage:         h.usage,
 		ReadClock:     readClock,
 		SendMessage:   h.network.Send,
-		UpdateHolders: func(update home.HolderUpdate) { holders.enqueue(ctx, update) },
+		UpdateHolders: func(update escrow.HolderUpdate) { holders.enqueue(ctx, update) },
 		FreeMemory:    h.snapshots.ShrinkDecrypted,
 		Metrics:       h.metrics,
 	})

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"time"
 
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership/agent"
 )
 
@@ -21,7 +21,7 @@ func (h *host) applyStatus(status agent.Status) {
 	if isNewIncarnation {
 		h.forwarder.SetIncarnation(uint64(status.Incarnation))
 	}
-	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+	h.shell.CallCore(func(core *core.Core, now time.Duration) {
 		if isNewIncarnation {
 			core.SetIncarnation(status.Incarnation, now)
 		}
@@ -29,12 +29,12 @@ func (h *host) applyStatus(status agent.Status) {
 	})
 }
 
-func (h *host) receiveMessages(sender string, messages []home.Message) {
+func (h *host) receiveMessages(sender string, messages []escrow.Message) {
 	// A contended mutex serves its waiters in turn. Without this one, an event
 	// loop would wait behind every peer for each lease that it takes or releases.
 	h.receiveMutex.Lock()
 	defer h.receiveMutex.Unlock()
-	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+	h.shell.CallCore(func(core *core.Core, now time.Duration) {
 		for _, message := range messages {
 			core.Receive(sender, message, now)
 		}

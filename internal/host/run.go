@@ -13,12 +13,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver/process"
-	"cirrus.example/cirrus/internal/gcpacer"
-	"cirrus.example/cirrus/internal/hostcore"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/util/gcpacer"
 )
 
 const (
@@ -165,7 +165,7 @@ func pollUntil(ctx context.Context, isDone func() bool) {
 }
 
 func (h *host) checkAdmitting() (err error) {
-	h.shell.CallCore(func(core *hostcore.Core, now time.Duration) {
+	h.shell.CallCore(func(core *core.Core, now time.Duration) {
 		if !core.IsReady(now) {
 			err = errNotAdmitting
 		}

@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"time"
 
-	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/host/core"
 )
 
 const (
@@ -39,10 +39,10 @@ func (h *host) drain(ctx context.Context) {
 	handoverContext, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	pollUntil(handoverContext, func() (isHandedOver bool) {
-		h.shell.CallCore(func(core *hostcore.Core, _ time.Duration) { isHandedOver = core.CountHomes() == 0 })
+		h.shell.CallCore(func(core *core.Core, _ time.Duration) { isHandedOver = core.CountHomes() == 0 })
 		return isHandedOver
 	})
-	h.shell.CallCore((*hostcore.Core).StartDrain)
+	h.shell.CallCore((*core.Core).StartDrain)
 	h.forwarder.Drain()
 	pollUntil(ctx, func() bool {
 		totals := h.shell.GetTotals()

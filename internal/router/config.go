@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"cirrus.example/cirrus/internal/node"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/certificates"
 	"cirrus.example/cirrus/internal/router/ingress"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 	"cirrus.example/cirrus/test/harness"
 )
 

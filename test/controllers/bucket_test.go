@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/controllertest"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/model/artifact"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -15,9 +15,9 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
-	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/controllertest"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

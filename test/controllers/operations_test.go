@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 func TestJoinedClusterSurvivesReplacementOfEveryController(t *testing.T) {

@@ -19,11 +19,11 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/client"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

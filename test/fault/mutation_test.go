@@ -80,12 +80,12 @@ func TestCheckerCatchesDefect(t *testing.T) {
 			killBusiestHome, promise.WrongResponse,
 		},
 		"leak": {
-			[]defect{{"internal/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"}},
+			[]defect{{"internal/host/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"}},
 			func(_ *testing.T, cluster *testbed.Cluster) { repairFaults(cluster, cluster.Kill(cluster.Routers[0])) },
 			promise.UnreleasedInstance,
 		},
 		"over-admission": {
-			[]defect{{"internal/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"}},
+			[]defect{{"internal/host/core/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"}},
 			func(*testing.T, *testbed.Cluster) { time.Sleep(loadPeriod) },
 			promise.OverAdmission,
 		},

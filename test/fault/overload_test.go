@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/dev"
+	"cirrus.example/cirrus/internal/cli/dev"
 	"cirrus.example/cirrus/test/fault/testbed"
 	"cirrus.example/cirrus/test/harness"
 )

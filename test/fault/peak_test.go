@@ -18,7 +18,7 @@ import (
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/session"
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 

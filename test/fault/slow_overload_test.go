@@ -13,8 +13,8 @@ import (
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
 )
 
 // Connection is one HTTP/1.1 keep-alive connection to a router. It never reconnects or repeats a request.

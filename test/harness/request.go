@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // FormatURL returns the URL of path at service, for a client from NewHTTPClient.

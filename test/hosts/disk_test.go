@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

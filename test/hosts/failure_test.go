@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cirrus.example/cirrus/internal/dev"
+	"cirrus.example/cirrus/internal/cli/dev"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/payload"
-	"cirrus.example/cirrus/internal/clusterfile"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/dev"
+	"cirrus.example/cirrus/internal/cli/dev"
 	"cirrus.example/cirrus/test/harness"
 )
 

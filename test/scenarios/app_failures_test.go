@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/payload"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

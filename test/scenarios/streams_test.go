@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/bench/payload"
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Kind names the invariant that a run broke.

@@ -10,7 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership"
 )
 
@@ -19,7 +19,7 @@ type options struct {
 	seed                                    uint64
 	hostCount, routerCount, controllerCount int
 	shardCount                              uint32
-	escrow                                  home.Config
+	escrow                                  escrow.Config
 	// nodesPerMachine groups consecutive nodes under one machine name. They still fail independently.
 	nodesPerMachine int
 	// trace, unless nil, receives a line for each notable event.
@@ -48,7 +48,7 @@ type cluster struct {
 	faultsEndAt time.Duration
 
 	// interceptMessage, unless nil, sees each escrow message. It returns true to withhold it, and may call deliver at any later time.
-	interceptMessage func(envelope home.Envelope, deliver func()) bool
+	interceptMessage func(envelope escrow.Envelope, deliver func()) bool
 
 	// isFaultFree enables the checks that hold only without faults.
 	isFaultFree bool

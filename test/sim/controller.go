@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/controller/placement"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/placement"
 )
 
 // controller models the I/O around the production detector and placement. Every
@@ -176,7 +176,7 @@ func removeNames(names []string, removed ...string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(removed, name) })
 }
 
-func (s *store) updateHolders(caller string, update home.HolderUpdate) {
+func (s *store) updateHolders(caller string, update escrow.HolderUpdate) {
 	record := s.current.shards[update.Shard]
 	if s.current.findNode(caller).Incarnation != update.Incarnation || record.revision != update.ShardVersion {
 		return

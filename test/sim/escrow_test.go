@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 func TestWholeCapIsUsableThroughEachReplica(t *testing.T) {
@@ -27,7 +27,7 @@ func TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused(t *testing.T) {
 		s := startScript(t, newSettings(serviceCap))
 		s.isFaultFree = true
 		// Clients move between hosts faster than reports travel.
-		s.interceptMessage = func(_ home.Envelope, deliver func()) bool {
+		s.interceptMessage = func(_ escrow.Envelope, deliver func()) bool {
 			s.schedule(s.drawDuration(20*time.Millisecond), deliver)
 			return true
 		}

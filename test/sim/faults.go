@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 func (s *script) setReplicasFull(isFull bool) {
@@ -31,7 +31,7 @@ func (s *script) waitForHolderRemoval() {
 
 func TestFullReplicasSpillToHolderThatNextHomeCollects(t *testing.T) {
 	s := startScript(t, newSettings(3))
-	s.interceptMessage = func(envelope home.Envelope, _ func()) bool {
+	s.interceptMessage = func(envelope escrow.Envelope, _ func()) bool {
 		require.True(t, s.store.current.shards[0].hasMember(envelope.To), "%s received a message before the store listed it", envelope.To)
 		return false
 	}
@@ -91,7 +91,7 @@ func TestRejoinedHolderIgnoresOldGrants(t *testing.T) {
 	s.setReplicasFull(false)
 	s.waitForHolderRemoval()
 	require.Len(t, s.openStreams(8), 8)
-	s.store.updateHolders(s.home.name, home.HolderUpdate{
+	s.store.updateHolders(s.home.name, escrow.HolderUpdate{
 		ShardVersion: s.store.current.shards[0].revision, Incarnation: s.home.incarnation, Add: []string{holder.name},
 	})
 	s.waitUntilHealthy()

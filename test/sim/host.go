@@ -5,9 +5,9 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/gate"
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/hostcore"
+	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
@@ -30,8 +30,8 @@ type host struct {
 
 // hostProcess is the state that a crash loses.
 type hostProcess struct {
-	core        *hostcore.Core
-	output      hostcore.Output
+	core        *core.Core
+	output      core.Output
 	nextTick    time.Duration
 	incarnation int64
 	isStopping  bool
@@ -67,9 +67,9 @@ func (h *host) start() {
 	if h.isDecommissioned {
 		return
 	}
-	config := hostcore.NewDefaultConfig(h.name)
+	config := core.NewDefaultConfig(h.name)
 	config.Escrow, config.Gate.MaxParallelRestores = h.cluster.escrow, 4
-	core, err := hostcore.New(config)
+	core, err := core.New(config)
 	if err != nil {
 		panic(err)
 	}
@@ -140,10 +140,10 @@ func (h *host) runSurvivalTimer(lease *membership.Lease) {
 // scope is dropped only when the feed has passed the records that were pushed to it.
 func (h *host) applyView(previous *storeState) {
 	view := h.view
-	update := hostcore.Update{ShardCount: h.cluster.shardCount}
+	update := core.Update{ShardCount: h.cluster.shardCount}
 	for _, record := range view.nodes {
 		if record.Role == membership.RoleHost && record.Revision > previous.revision {
-			update.Hosts = append(update.Hosts, hostcore.ConvertHost(wire.EncodeRecord(*record)))
+			update.Hosts = append(update.Hosts, core.ConvertHost(wire.EncodeRecord(*record)))
 		}
 	}
 	for index := range view.shards {
@@ -151,7 +151,7 @@ func (h *host) applyView(previous *storeState) {
 		heldGeneration, isHeld := h.heldGenerations[shard.Index]
 		isInScope, wasInScope := shard.hasMember(h.name), previous.shards[index].hasMember(h.name)
 		if (isInScope || wasInScope) && shard.revision > previous.revision {
-			update.Shards = append(update.Shards, home.Shard{
+			update.Shards = append(update.Shards, escrow.Shard{
 				Index: shard.Index, Version: shard.revision, Epoch: shard.epoch,
 				Home: shard.Home, Standby: shard.Standby, Replicas: shard.Replicas, Holders: shard.Holders,
 			})
@@ -165,7 +165,7 @@ func (h *host) applyView(previous *storeState) {
 		}
 		for _, record := range view.services {
 			if view.findShard(record.Key) == shard && (!wasInScope || record.Generation > previous.revision) {
-				update.Services = append(update.Services, hostcore.ConvertService(record))
+				update.Services = append(update.Services, core.ConvertService(record))
 				heldGeneration = max(heldGeneration, record.Generation)
 			}
 		}
@@ -192,7 +192,7 @@ func (h *host) applyPush(service *serviceHistory, record *clusterv1.ServiceRecor
 		return h.view.revision >= record.Generation
 	}
 	h.heldGenerations[shard.Index] = max(h.heldGenerations[shard.Index], record.Generation)
-	h.core.Apply(hostcore.Update{Services: []gate.Record{hostcore.ConvertService(record)}}, h.readClock())
+	h.core.Apply(core.Update{Services: []gate.Record{core.ConvertService(record)}}, h.readClock())
 	h.executeOutput()
 	return true
 }
@@ -233,7 +233,7 @@ func (h *host) executeOutput() {
 	c.checkHost(h)
 }
 
-func (h *host) sendMessage(envelope home.Envelope) {
+func (h *host) sendMessage(envelope escrow.Envelope) {
 	c := h.cluster
 	c.statistics[MessageCount]++
 	target := c.findHost(h.view.findNode(envelope.To).ClusterAddress)

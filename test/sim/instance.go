@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 // instance models an app process. It keeps running while its host process is paused.

@@ -27,93 +27,93 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "gate admits one request above its grant", expected: OverAdmission, file: "gate/admission.go",
+		name: "gate admits one request above its grant", expected: OverAdmission, file: "host/core/gate/admission.go",
 		original: "switch {\n\tcase activity.openCount < service.grant.Slots:", replacement: "switch {\n\tcase activity.openCount <= service.grant.Slots:",
 	},
 	{
-		name: "aborted request keeps its lease", expected: Leak, file: "gate/admission.go",
+		name: "aborted request keeps its lease", expected: Leak, file: "host/core/gate/admission.go",
 		original: "if lease == nil {", replacement: "if lease == nil || outcome == Aborted && lease.instance != nil {",
 	},
 	{
-		name: "exit of an instance rejects its delivered requests", expected: Replay, file: "gate/instance.go",
+		name: "exit of an instance rejects its delivered requests", expected: Replay, file: "host/core/gate/instance.go",
 		original: "delete(g.instances, id)", replacement: "delete(g.instances, id); g.rejectAll(&instance.leases, 7 /* Unavailable */, now)",
 	},
 	{
-		name: "pushed record is acknowledged before it is applied", expected: StaleRevision + "|" + OverAdmission, file: "home/escrow.go",
+		name: "pushed record is acknowledged before it is applied", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/escrow.go",
 		original: "for _, record := range update.Services {", replacement: "for _, record := range update.Services { if update.ShardCount == 0 { continue }",
 	},
 	{
-		name: "reaper ignores the lease count", expected: CutStream, file: "gate/instance.go",
+		name: "reaper ignores the lease count", expected: CutStream, file: "host/core/gate/instance.go",
 		original: "return instance.leases.length == 0 && ", replacement: "return ",
 	},
 	{
-		name: "gate ignores the admission lease", expected: FencingBreach, file: "gate/gate.go",
+		name: "gate ignores the admission lease", expected: FencingBreach, file: "host/core/gate/gate.go",
 		original: "now < g.admissionDeadline", replacement: "0 < g.admissionDeadline",
 	},
 	{
-		name: "every waiter starts a restore", expected: ExcessRestore, file: "gate/restore.go",
+		name: "every waiter starts a restore", expected: ExcessRestore, file: "host/core/gate/restore.go",
 		original: "return p.waiters.length > counts.restoring*concurrency &&", replacement: "return p.waiters.length > counts.restoring || false &&",
 	},
 	{
-		name: "new home does not wait for its holders", expected: OverAdmission, file: "home/link.go",
+		name: "new home does not wait for its holders", expected: OverAdmission, file: "host/core/escrow/link.go",
 		original: "isBounded: !isTakeover", replacement: "isBounded: true",
 	},
 	{
-		name: "fenced host is charged nothing", expected: OverAdmission, file: "home/link.go",
+		name: "fenced host is charged nothing", expected: OverAdmission, file: "host/core/escrow/link.go",
 		original: "case l.host.State == Dead:", replacement: "case l.host.State >= Fenced:",
 	},
 	{
-		name: "grant in flight is not charged", expected: OverAdmission, file: "home/account.go",
+		name: "grant in flight is not charged", expected: OverAdmission, file: "host/core/escrow/account.go",
 		original: "return max(a.offeredSlots, a.grant.Slots)", replacement: "return a.offeredSlots",
 	},
 	{
-		name: "duplicate grant is applied again", expected: OverAdmission, file: "home/holder.go",
+		name: "duplicate grant is applied again", expected: OverAdmission, file: "host/core/escrow/holder.go",
 		original: "grant.Sequence > service.appliedSequence", replacement: "grant.Sequence >= service.appliedSequence",
 	},
 	{
-		name: "holder accepts grants of an old ballot", expected: OverAdmission, file: "home/holder.go",
+		name: "holder accepts grants of an old ballot", expected: OverAdmission, file: "host/core/escrow/holder.go",
 		original: "if message.Ballot != s.promise {", replacement: "if false {", script: "TestOldHomeCannotGrantAfterTakeover",
 	},
 	{
-		name: "holder accepts grants to its previous incarnation", expected: OverAdmission, file: "home/holder.go",
+		name: "holder accepts grants to its previous incarnation", expected: OverAdmission, file: "host/core/escrow/holder.go",
 		original: "message.HolderIncarnation != s.escrow.incarnation || ", replacement: "", script: "TestRestartedHolderIgnoresOldGrants",
 	},
 	{
-		name: "lower cap leaves older grants valid", expected: OverAdmission, file: "gate/service.go",
+		name: "lower cap leaves older grants valid", expected: OverAdmission, file: "host/core/gate/service.go",
 		original: "record.CapVersion != service.Record.CapVersion", replacement: "false",
 	},
 	{
-		name: "holder with open requests is removed", expected: OverAdmission, file: "home/holder_list.go",
+		name: "holder with open requests is removed", expected: OverAdmission, file: "host/core/escrow/holder_list.go",
 		original: "if !isCharged {", replacement: "if !isCharged || !link.host.isAvailable() {",
 	},
 	{
-		name: "home refuses after one recall without proof of saturation", expected: FalseRefusal, file: "home/saturation.go",
+		name: "home refuses after one recall without proof of saturation", expected: FalseRefusal, file: "host/core/escrow/saturation.go",
 		original: "demand > max(s.Record.Cap, scaler.roundCap)", replacement: "demand+s.shard.escrow.gate.ProbeDemand(&s.Service) >= 0",
 		script: "TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused",
 	},
 	{
-		name: "report from before the last grant is accepted", expected: OverAdmission, file: "home/account.go",
+		name: "report from before the last grant is accepted", expected: OverAdmission, file: "host/core/escrow/account.go",
 		original:    "if sequence <= account.reportSequence || report.GrantSequence < account.grant.Sequence {",
 		replacement: "if report.GrantSequence = account.grant.Sequence; false {",
 	},
 	{
-		name: "slots of a fenced holder are recovered", expected: OverAdmission, file: "home/link.go",
+		name: "slots of a fenced holder are recovered", expected: OverAdmission, file: "host/core/escrow/link.go",
 		original: "isInventory && !l.isBounded", replacement: "isInventory", script: "TestNewHomeDoesNotRecoverSlotsOfFencedHolder",
 	},
 	{
-		name: "holder accepts slots before it has loaded the shard record", expected: StaleRevision + "|" + OverAdmission, file: "home/holder.go",
+		name: "holder accepts slots before it has loaded the shard record", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/holder.go",
 		original: "s.record.Version < message.ShardVersion || ", replacement: "", script: "TestHolderThatMissedItsRemovalServesNoOldRevision",
 	},
 	{
-		name: "holder gets slots while its removal is in flight", expected: StaleRevision + "|" + OverAdmission, file: "home/link.go",
+		name: "holder gets slots while its removal is in flight", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/link.go",
 		original: "l.isCollected && l.removalVersion == 0", replacement: "l.isCollected", script: "TestHolderGetsNoSlotsWhileItsRemovalMayCommit",
 	},
 	{
-		name: "holder that rejoins applies an old grant", expected: OverAdmission, file: "home/escrow.go",
+		name: "holder that rejoins applies an old grant", expected: OverAdmission, file: "host/core/escrow/escrow.go",
 		original: ", appliedSequence: shard.sequenceFloor", replacement: "", script: "TestRejoinedHolderIgnoresOldGrants",
 	},
 	{
-		name: "holder reports that a service does not exist", expected: StaleRevision, file: "home/service.go",
+		name: "holder reports that a service does not exist", expected: StaleRevision, file: "host/core/escrow/service.go",
 		original: "return s.shard.isHome", replacement: "return true", script: "TestHolderThatMissedItsRemovalDeniesNoService",
 	},
 	{

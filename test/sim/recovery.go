@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // router models request dispatch around the production membership.Witness.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 // Counter is an index of Statistics.
@@ -57,7 +57,7 @@ func (s Statistics) String() string {
 // or nil. One schedule in five has no faults, and no refusal below the cap is allowed in it.
 func RunSchedule(seed uint64, trace io.Writer) (Statistics, *Violation) {
 	// The thresholds are low enough for a few dozen requests to spread a service.
-	escrow := home.NewDefaultConfig()
+	escrow := escrow.NewDefaultConfig()
 	escrow.InstancesPerHost, escrow.BurstRequestCount, escrow.BurstDuration, escrow.ShrinkDelay = 2, 10, 200*time.Millisecond, time.Second
 	c := newCluster(options{
 		seed: seed, escrow: escrow, trace: trace,

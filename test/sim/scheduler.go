@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"cirrus.example/cirrus/internal/timerheap"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
 // scheduler runs events in the order of simulated time.

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 // script is a healthy cluster with production parameters and one service, for a scripted hazard.
@@ -33,7 +33,7 @@ func startScript(t *testing.T, settings settings) *script {
 
 func startScriptWithOptions(t *testing.T, settings settings, configure func(*options)) *script {
 	options := options{
-		seed: 2, hostCount: 6, nodesPerMachine: 1, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: home.NewDefaultConfig(),
+		seed: 2, hostCount: 6, nodesPerMachine: 1, routerCount: 3, controllerCount: 1, shardCount: 1, escrow: escrow.NewDefaultConfig(),
 	}
 	configure(&options)
 	if *isTraced {
@@ -139,7 +139,7 @@ func (s *script) cutPower(m *machine, crash, start func()) {
 // recordMessages lets escrow messages pass, and returns a function that delivers a second copy of each.
 func (s *script) recordMessages() (replay func()) {
 	var deliveries []func()
-	s.interceptMessage = func(_ home.Envelope, deliver func()) bool {
+	s.interceptMessage = func(_ escrow.Envelope, deliver func()) bool {
 		deliveries = append(deliveries, deliver)
 		return false
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 )
 
 const (

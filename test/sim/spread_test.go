@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/gate"
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 // runOpenLoop sends evenly spaced requests and returns them when the last has started.
@@ -132,7 +132,7 @@ func TestSpreadOfBusyHostsCostsItsHomeFewMessages(t *testing.T) {
 func TestRecallOfASpreadEndsUnderLoad(t *testing.T) {
 	s, _ := startWideSpread(t)
 	s.runOpenLoop(4000, 520*time.Microsecond, time.Second) // Twice the cap.
-	s.interceptMessage = func(_ home.Envelope, deliver func()) bool {
+	s.interceptMessage = func(_ escrow.Envelope, deliver func()) bool {
 		s.schedule(20*time.Millisecond, deliver) // The recall has made the home slow.
 		return true
 	}
@@ -193,7 +193,7 @@ func TestHoldersKeepTheirSlotsWhileTheHomeIsSlowAndOthersAreSilent(t *testing.T)
 			for _, h := range holders[:3] {
 				s.isolateHost(h, []*machine{s.home.machine})
 			}
-			s.interceptMessage = func(envelope home.Envelope, deliver func()) bool {
+			s.interceptMessage = func(envelope escrow.Envelope, deliver func()) bool {
 				if !slices.ContainsFunc(holders[:3], func(h *host) bool { return h.incarnation == envelope.Message.HolderIncarnation }) {
 					s.schedule(delay-s.now%delay, deliver) // The home stalls, and then handles all messages.
 				}

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/placement"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/placement"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // store models etcd as one linearizable machine. Without power it has lost its quorum.

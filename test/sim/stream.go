@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"cirrus.example/cirrus/internal/gate"
+	"cirrus.example/cirrus/internal/host/core/gate"
 )
 
 // stream is one attempt to run a request on one host. This file has the host's end.

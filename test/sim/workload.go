@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func (c *cluster) drawSettings() settings {

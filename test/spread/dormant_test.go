@@ -12,7 +12,7 @@ import (
 
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/workload"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
 

@@ -16,12 +16,12 @@ import (
 	"connectrpc.com/connect"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/apiheader"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/apiheader"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Scope is what a token permits.

@@ -9,7 +9,7 @@ import (
 
 	"filippo.io/age"
 
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // Key encrypts and decrypts archives in the format of age (https://age-encryption.org).

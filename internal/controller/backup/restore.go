@@ -12,10 +12,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (

@@ -16,10 +16,10 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/credentials"
-	"cirrus.example/cirrus/internal/controller/repository"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const formatVersion = 1
@@ -49,7 +49,7 @@ type entry struct {
 type artifactName struct{ project, digest string }
 
 // Write writes the archive of one store revision to output.
-func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *repository.Repository, files credentials.Files) error {
+func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifacts.Repository, files credentials.Files) error {
 	entries, artifacts, err := readRecords(ctx, s, files)
 	if err != nil {
 		return err
@@ -93,7 +93,7 @@ func readRecords(ctx context.Context, s *store.Store, files credentials.Files) (
 	return entries, artifacts, errors.Join(headerError, exportError, scanError)
 }
 
-func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *repository.Repository, name artifactName, isWritten map[string]bool) error {
+func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *artifacts.Repository, name artifactName, isWritten map[string]bool) error {
 	digests, _, err := blobs.ListBlobs(ctx, name.project, name.digest)
 	if err != nil {
 		return err

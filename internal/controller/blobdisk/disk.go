@@ -17,9 +17,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/artifact"
-	"cirrus.example/cirrus/internal/atomicfile"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // Disk is safe for concurrent use. Callers validate project names and digests.

@@ -12,7 +12,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func TestPagesMatchFilteredList(t *testing.T) {

@@ -12,16 +12,16 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
 	"cirrus.example/cirrus/internal/controller/feed"
-	"cirrus.example/cirrus/internal/controller/repository"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 // allowedRoles has every procedure. One that is missing is not served.
@@ -48,7 +48,7 @@ type Server struct {
 	Credentials *credentials.Credentials
 	Hub         *feed.Hub
 	Deployer    *deploy.Deployer
-	Repository  *repository.Repository
+	Repository  *artifacts.Repository
 	Usage       *usage.Ledger
 }
 

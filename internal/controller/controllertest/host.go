@@ -20,9 +20,9 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership/agent"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // NewLoopbackIP returns a random loopback address, on which a node can keep fixed

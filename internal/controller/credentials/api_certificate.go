@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // joinServerName is the TLS server name with which a joining node selects the

@@ -17,11 +17,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 const minAdminTokenLength = 16

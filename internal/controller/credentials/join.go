@@ -14,8 +14,8 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
-	"cirrus.example/cirrus/internal/controllerlist"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/pki"
 )
 
 // FingerprintSeparator precedes the authority's fingerprint at the end of a join token.

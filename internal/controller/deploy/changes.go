@@ -13,7 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Deploy creates a revision of the service with the given key, and returns its number.

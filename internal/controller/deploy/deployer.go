@@ -19,12 +19,12 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/seal"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/hostpool"
-	"cirrus.example/cirrus/internal/controller/repository"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/seal"
 )
 
 const (
@@ -48,7 +48,7 @@ type ProgressFunc func(step, message string)
 type Config struct {
 	Store      *store.Store
 	Catalog    *catalog.Catalog
-	Repository *repository.Repository
+	Repository *artifacts.Repository
 	Hosts      *hostpool.Pool
 	DataKey    *seal.Key
 	// HashKey is the secret key of snapshot keys and request hashes.

@@ -9,7 +9,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // retainedRevisionCount is the number of latest revisions that are kept even without traffic.

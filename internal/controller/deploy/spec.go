@@ -17,8 +17,8 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/seal"
 )
 
 // maxSpecSize keeps each argument and variable below the kernel's limit of 128 KiB.

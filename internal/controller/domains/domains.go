@@ -21,11 +21,11 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (

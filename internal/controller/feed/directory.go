@@ -2,7 +2,7 @@ package feed
 
 import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // shardsPerSpillGroup gives a group about 128 hosts, since a cluster has about 10 shards for each host.

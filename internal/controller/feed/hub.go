@@ -7,9 +7,9 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Hub routes records to the streams that this controller serves.

@@ -10,8 +10,8 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 func TestHostReceivesOnlyNodesThatItMayCall(t *testing.T) {

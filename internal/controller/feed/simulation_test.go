@@ -16,13 +16,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/placement"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/controller/usage"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/placement"
 )
 
 var simulatedHostCount = flag.Int("hosts", 1000, "number of hosts in BenchmarkSimulatedCluster, with 10 shards and 100 services for each")

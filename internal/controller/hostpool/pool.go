@@ -13,9 +13,9 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 // ErrFenced means that the host admits nothing until it has loaded a store

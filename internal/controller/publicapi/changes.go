@@ -8,7 +8,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/deploy"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Deploy creates a revision.

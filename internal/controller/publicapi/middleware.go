@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"strings"
 
-	"cirrus.example/cirrus/internal/apiheader"
 	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
 // wrapHandler authenticates the caller, and tells it where the other controllers are.

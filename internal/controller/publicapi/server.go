@@ -12,18 +12,18 @@ import (
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
 	"cirrus.example/cirrus/internal/controller/hostpool"
-	"cirrus.example/cirrus/internal/controller/members"
+	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/quorum"
-	"cirrus.example/cirrus/internal/controller/repository"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -41,9 +41,9 @@ type Server struct {
 	Deployer    *deploy.Deployer
 	Domains     *domains.Registry
 	Hosts       *hostpool.Pool
-	Members     *members.Service
+	Members     *nodes.Service
 	Quorum      *quorum.Member
-	Repository  *repository.Repository
+	Repository  *artifacts.Repository
 	Usage       *usage.Ledger
 	// PublicScheme and PublicPort appear in the URLs of services. Zero is the scheme's default port.
 	PublicScheme string

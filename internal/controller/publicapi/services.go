@@ -18,7 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
-	"cirrus.example/cirrus/internal/artifact"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/artifact"
 )
 
 const maxProjectUploadCount = 32

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // absentPeerTimeout is how long a start without a leader waits for the evidence of

@@ -15,8 +15,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/node"
 )
 
 const (

@@ -21,9 +21,9 @@ import (
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
-	"cirrus.example/cirrus/internal/atomicfile"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/version"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 const (

@@ -21,8 +21,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"cirrus.example/cirrus/internal/atomicfile"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 const (

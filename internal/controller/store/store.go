@@ -20,7 +20,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (

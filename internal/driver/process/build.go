@@ -15,11 +15,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/reseed"
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/sandbox/rootfs"
-	"cirrus.example/cirrus/internal/snapshot/checkpoint"
-	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/reseed"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
 // build is one call of BuildSnapshot.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 const (

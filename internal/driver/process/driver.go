@@ -19,11 +19,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
-	"cirrus.example/cirrus/internal/sandbox/egress"
-	"cirrus.example/cirrus/internal/sandbox/rootfs"
-	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
 const (

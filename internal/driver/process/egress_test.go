@@ -17,7 +17,7 @@ import (
 	"golang.org/x/net/dns/dnsmessage"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
 func serveTCP(t *testing.T, address string, handle func(*net.TCPConn)) {

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
-	"cirrus.example/cirrus/internal/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
 // buildEnvironment returns an app's environment. Nothing comes from the host's.

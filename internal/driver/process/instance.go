@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
 // crashReportDuration is how long IsCrashing stays true after it finds that a

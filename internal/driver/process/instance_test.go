@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
 func TestRestoreResumesWithoutBooting(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/sandbox/layer"
+	"cirrus.example/cirrus/internal/driver/sandbox/layer"
 )
 
 const memoryDirectoryPrefix = "/dev/shm/cirrus-layers-"

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 const (

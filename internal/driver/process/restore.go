@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 )
 
 // restoreTimeout bounds a restore, and separately its after-restore hook.

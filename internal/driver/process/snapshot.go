@@ -11,10 +11,10 @@ import (
 	"os"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/intern"
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/sandbox/layer"
-	"cirrus.example/cirrus/internal/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/util/intern"
 )
 
 // manifest is the first line of an image's attachment, in JSON. The rest is the

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 func readBootTime() time.Duration {

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
 const stateDirectoryVariable = "CIRRUS_TEST_STATE_DIRECTORY"

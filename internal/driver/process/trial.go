@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/snapshot/plan"
-	"cirrus.example/cirrus/internal/snapshot/workingset"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
 )
 
 const (

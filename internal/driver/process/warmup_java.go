@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 //go:generate javaagent/generate.sh

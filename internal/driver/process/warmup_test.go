@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
 func TestDefaultWarmupRunsNoHandler(t *testing.T) {

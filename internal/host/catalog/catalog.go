@@ -14,9 +14,9 @@ import (
 	"unique"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/artifact"
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/naming"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Settings is what a restore needs to know about a revision.

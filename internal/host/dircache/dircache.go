@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // temporaryName is the subdirectory for entries that are being filled or removed.

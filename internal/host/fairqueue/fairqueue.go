@@ -6,7 +6,7 @@ import (
 	"context"
 	"sync"
 
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Queue is a counting semaphore with fair wake-up order.

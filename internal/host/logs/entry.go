@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Sources that are not instances.

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // maxLineSize is the size at which a line is split into several entries.

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 // An escrow connection carries one batch of messages per line, in both directions. With an RPC per
@@ -101,7 +101,7 @@ func (n *Network) readBatches(hostName string, connection *tls.Conn) error {
 	lines := bufio.NewScanner(connection)
 	lines.Buffer(nil, maxBatchSize)
 	for connection.SetReadDeadline(time.Now().Add(idleTimeout)) == nil && lines.Scan() {
-		messages, err := home.UnmarshalMessages(lines.Bytes())
+		messages, err := escrow.UnmarshalMessages(lines.Bytes())
 		if err != nil {
 			return err
 		}

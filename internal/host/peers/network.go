@@ -15,9 +15,9 @@ import (
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 const (
@@ -34,7 +34,7 @@ type Config struct {
 	// FindAddress returns the cluster address of a host, or "".
 	FindAddress func(hostName string) string
 	// Receive gets the messages of the authenticated host sender.
-	Receive func(sender string, messages []home.Message)
+	Receive func(sender string, messages []escrow.Message)
 }
 
 // Network is safe for concurrent use. Its connections close when idle.
@@ -48,7 +48,7 @@ type Network struct {
 	// redialTimes has the hosts of an earlier version, which accept messages only by RPC.
 	redialTimes map[string]time.Time
 	// queues has an entry exactly while a goroutine sends to that host.
-	queues map[string][]home.Message
+	queues map[string][]escrow.Message
 }
 
 // NewNetwork returns a network that runs until ctx ends.
@@ -59,7 +59,7 @@ func NewNetwork(ctx context.Context, config Config) *Network {
 		httpClients: map[string]*http.Client{},
 		connections: map[string]*tls.Conn{},
 		redialTimes: map[string]time.Time{},
-		queues:      map[string][]home.Message{},
+		queues:      map[string][]escrow.Message{},
 	}
 }
 
@@ -75,7 +75,7 @@ func (n *Network) newClient(peer *hostv1.Peer) hostv1connect.PeerServiceClient {
 }
 
 // Send queues a message for one attempt at delivery. It does not block.
-func (n *Network) Send(envelope home.Envelope) {
+func (n *Network) Send(envelope escrow.Envelope) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	queue, isSending := n.queues[envelope.To]
@@ -97,7 +97,7 @@ func (n *Network) sendQueued(hostName string) {
 	}
 }
 
-func (n *Network) takeQueue(hostName string) []home.Message {
+func (n *Network) takeQueue(hostName string) []escrow.Message {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	messages := n.queues[hostName]
@@ -107,8 +107,8 @@ func (n *Network) takeQueue(hostName string) []home.Message {
 	return messages
 }
 
-func (n *Network) deliver(hostName string, messages []home.Message) error {
-	batch, err := home.MarshalMessages(messages)
+func (n *Network) deliver(hostName string, messages []escrow.Message) error {
+	batch, err := escrow.MarshalMessages(messages)
 	if err != nil {
 		return err
 	}

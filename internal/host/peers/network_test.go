@@ -11,10 +11,10 @@ import (
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
-	"cirrus.example/cirrus/internal/home"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/pki/pkitest"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
 type delivery struct {
@@ -33,7 +33,7 @@ func newTestHost(ctx context.Context, identity *pki.Identity, peerAddress string
 	host.Network = NewNetwork(ctx, Config{
 		Identity:    identity,
 		FindAddress: func(string) string { return peerAddress },
-		Receive: func(sender string, messages []home.Message) {
+		Receive: func(sender string, messages []escrow.Message) {
 			for _, message := range messages {
 				host.deliveries <- delivery{sender, message.Shard}
 			}
@@ -53,7 +53,7 @@ func (h *testHost) startServer(t *testing.T, address string, protocols ...node.P
 }
 
 func (h *testHost) sendShard(receiver string, shard uint32) {
-	h.Send(home.Envelope{To: receiver, Message: home.Message{Shard: shard}})
+	h.Send(escrow.Envelope{To: receiver, Message: escrow.Message{Shard: shard}})
 }
 
 func TestMessagesArriveInOrderFromTheAuthenticatedSender(t *testing.T) {
@@ -121,7 +121,7 @@ func TestRouterCannotSendMessages(t *testing.T) {
 	router := newTestHost(t.Context(), issueIdentity(pki.RoleRouter, "router"), address)
 	connection, err := router.ensureConnection(&hostv1.Peer{Name: "receiver", ClusterAddress: address})
 	require.NoError(t, err)
-	batch, err := home.MarshalMessages([]home.Message{{Shard: 1}})
+	batch, err := escrow.MarshalMessages([]escrow.Message{{Shard: 1}})
 	require.NoError(t, err)
 	// Both calls may fail, because the receiver closes the connection.
 	_ = router.writeBatch("receiver", connection, batch)

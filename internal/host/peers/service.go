@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
-	"cirrus.example/cirrus/internal/home"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/snapshots"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // Service implements hostv1connect.PeerServiceHandler.
@@ -18,12 +18,12 @@ type Service struct {
 	Snapshots          *snapshots.Store
 	CompatibilityClass string
 	// Receive gets the messages of the authenticated host sender.
-	Receive func(sender string, messages []home.Message)
+	Receive func(sender string, messages []escrow.Message)
 }
 
 // Deliver passes the escrow messages of a host of an earlier version to Receive.
 func (s *Service) Deliver(ctx context.Context, request *connect.Request[hostv1.DeliverRequest]) (*connect.Response[hostv1.DeliverResponse], error) {
-	messages, err := home.UnmarshalMessages(request.Msg.Batch)
+	messages, err := escrow.UnmarshalMessages(request.Msg.Batch)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/dircache"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // One syncfs call is faster than an fsync of each of many files, but it also

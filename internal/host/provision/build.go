@@ -8,9 +8,9 @@ import (
 	"strings"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
-	"cirrus.example/cirrus/internal/seal"
 )
 
 func (p *Provisioner) buildSnapshot(request Request) (err error) {

@@ -23,14 +23,14 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/dircache"
 	"cirrus.example/cirrus/internal/host/fairqueue"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/snapshots"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // minBuildSlotCount keeps a few apps that never listen from delaying all deploys on a small machine.

@@ -19,7 +19,11 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/dircache"
@@ -27,10 +31,6 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/peers"
 	"cirrus.example/cirrus/internal/host/snapshots"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/pki/pkitest"
-	"cirrus.example/cirrus/internal/seal"
 )
 
 var testRequest = Request{ServiceKey: "web", Revision: 1, SnapshotKey: strings.Repeat("5a", 32), ArtifactDigest: strings.Repeat("a7", 32)}

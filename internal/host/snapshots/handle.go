@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/fileversion"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/util/fileversion"
 )
 
 // maxUnusedDecryptedCount bounds descriptors when snapshots are small.

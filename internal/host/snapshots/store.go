@@ -14,10 +14,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"cirrus.example/cirrus/internal/artifact"
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 const temporaryDirectoryName = ".temporary"

@@ -12,10 +12,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/artifact"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/fakedriver"
-	"cirrus.example/cirrus/internal/seal"
+	"cirrus.example/cirrus/internal/model/artifact"
 )
 
 const testSnapshotSize = 10_000

@@ -9,7 +9,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 const transferBlockSize = 256 << 10

@@ -11,9 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // clockOrigin is the time.Time that stands for a reading of zero of Config.ReadClock.

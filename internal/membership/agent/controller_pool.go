@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"cirrus.example/cirrus/internal/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership/peer"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // controllerPool selects the controller to call. Nodes start at a random one,

@@ -12,9 +12,9 @@ import (
 
 	membershipv1 "cirrus.example/cirrus/api/membership/v1"
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
-	"cirrus.example/cirrus/internal/node"
 )
 
 // callController calls the selected controller. It selects the next one for

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"cirrus.example/cirrus/internal/atomicfile"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // loadDiskID returns the value of membership.Identity.DiskID. It depends on the

@@ -10,11 +10,11 @@ import (
 
 	membershipv1 "cirrus.example/cirrus/api/membership/v1"
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/peer"
 	"cirrus.example/cirrus/internal/membership/wire"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 // CountRequestsFunc returns, by service key, the requests of this router that

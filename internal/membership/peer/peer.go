@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/node"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 const maxMessageBytes = 16 << 20

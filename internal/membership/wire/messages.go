@@ -5,8 +5,8 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/pki"
 )
 
 // DecodeRole converts the role in the certificate of a host or a router.

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const (
@@ -38,7 +38,7 @@ type Entry struct {
 
 	RequestID     session.RequestID
 	Service       string
-	Lease         gateway.Lease
+	Lease         rewrite.Lease
 	Status        int // zero if no response head was sent
 	Outcome       string
 	RequestBytes  int64
@@ -48,7 +48,7 @@ type Entry struct {
 }
 
 // NewEntry copies what the log shows of request, which is nil if it could not be parsed.
-func NewEntry(request *http1.Request, peer *gateway.Peer) *Entry {
+func NewEntry(request *http1.Request, peer *rewrite.Peer) *Entry {
 	entry := &Entry{client: peer.Address, scheme: peer.GetScheme()}
 	if request != nil {
 		entry.version, entry.method = peer.GetVersion(request), copyText(request.Method)

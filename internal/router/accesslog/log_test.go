@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
 )
 
 func TestEntryIsOneJSONLineWithoutTheQuery(t *testing.T) {
@@ -19,7 +19,7 @@ func TestEntryIsOneJSONLineWithoutTheQuery(t *testing.T) {
 	require.NoError(t, err)
 	var output bytes.Buffer
 	log := New(&output, prometheus.NewRegistry())
-	entry := NewEntry(&request, &gateway.Peer{})
+	entry := NewEntry(&request, &rewrite.Peer{})
 	entry.Status = 200
 	log.Record(entry)
 	log.Close()
@@ -35,7 +35,7 @@ func TestBlockedAndFailedOutputDropsAndCountsEntries(t *testing.T) {
 	metrics := prometheus.NewRegistry()
 	log := New(writer, metrics)
 	for range 2 * queueCapacity {
-		log.Record(NewEntry(nil, &gateway.Peer{}))
+		log.Record(NewEntry(nil, &rewrite.Peer{}))
 	}
 	reader.Close()
 	log.Close()

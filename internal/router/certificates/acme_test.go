@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/router/routing"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 )
 
 const (

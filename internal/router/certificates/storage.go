@@ -15,7 +15,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
-	"cirrus.example/cirrus/internal/clusterclient"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/reactor"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const (
@@ -55,7 +55,7 @@ var admissionPool = sync.Pool{New: func() any { return new(admission) }}
 type admission struct {
 	exchange *Exchange
 	request  heldRequest
-	lease    gateway.Lease
+	lease    rewrite.Lease
 	timer    reactor.Timer
 
 	triedHosts      []*routing.Host // in this round
@@ -224,7 +224,7 @@ func (a *admission) handleLease(leased *session.Leased) {
 	d.updateSpread(e.service, e.session.host, leased.Holders)
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
 	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
-	a.lease = gateway.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
+	a.lease = rewrite.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
 	e.client.OnLeased()
 	a.releaseBuffer()
 	a.resumeBody()

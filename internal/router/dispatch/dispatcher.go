@@ -13,13 +13,13 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/accesslog"
 	"cirrus.example/cirrus/internal/router/activator"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const maintenanceInterval = time.Second
@@ -149,7 +149,7 @@ func (d *Dispatcher) Resolve(hostName string) routing.Route { return d.config.Ta
 
 // RecordInvalidRequest counts and logs a request that is answered without an
 // Exchange, and returns an ID for it. request is nil if it could not be parsed.
-func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *gateway.Peer, refusal *gateway.Refusal) session.RequestID {
+func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *rewrite.Peer, refusal *rewrite.Refusal) session.RequestID {
 	id := newRequestID()
 	d.counters.recordResponse(refusal.Status)
 	d.counters.invalidRequests++

@@ -5,13 +5,13 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/accesslog"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // Client is the client protocol's side of an Exchange. Exactly one of
@@ -29,7 +29,7 @@ type Client interface {
 	OnResponseData(data []byte)
 	OnResponseEnd(trailers []byte)
 	// OnRefused reports a failure before the final head.
-	OnRefused(refusal *gateway.Refusal)
+	OnRefused(refusal *rewrite.Refusal)
 	// OnAborted reports a failure after the final head. The client must see an error.
 	OnAborted()
 }
@@ -37,7 +37,7 @@ type Client interface {
 // Request is what a client protocol knows when a request head has arrived.
 type Request struct {
 	Head  *http1.Request
-	Peer  *gateway.Peer
+	Peer  *rewrite.Peer
 	Route routing.Route
 	// Revision is Pins.Get(Route).
 	Revision naming.Revision
@@ -147,7 +147,7 @@ func (e *Exchange) Cancel() {
 }
 
 // RejectBody ends an active exchange whose request body is malformed or incomplete.
-func (e *Exchange) RejectBody(refusal gateway.Refusal) {
+func (e *Exchange) RejectBody(refusal rewrite.Refusal) {
 	e.dispatcher.counters.invalidRequests++
 	e.abandonStream()
 	if e.admission == nil {
@@ -179,7 +179,7 @@ func (e *Exchange) refuse(code failure.Code, retryDelay time.Duration) {
 	if e.revision != 0 && !e.isPreview && !isHeld && code != failure.ConcurrencyLimit && code != failure.QueueFull {
 		e.shouldClose = true
 	}
-	refusal := gateway.NewRefusal(code)
+	refusal := rewrite.NewRefusal(code)
 	refusal.RetryDelay = retryDelay
 	e.recordStatus(refusal.Status)
 	e.dispatcher.counters.recordFailure(code)

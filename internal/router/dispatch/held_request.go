@@ -3,9 +3,9 @@ package dispatch
 import (
 	"bytes"
 
-	"cirrus.example/cirrus/internal/reactor"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const (
@@ -31,8 +31,8 @@ type heldRequest struct {
 
 func (h *heldRequest) initialize(request Request, id *session.RequestID) {
 	h.head = session.RequestHead{
-		Text:         gateway.AppendAppHead(h.head.Text[:0], request.Head, request.Peer, id),
-		Framing:      gateway.SelectFraming(request.Head),
+		Text:         rewrite.AppendAppHead(h.head.Text[:0], request.Head, request.Peer, id),
+		Framing:      rewrite.SelectFraming(request.Head),
 		IsHeadMethod: request.Head.IsHead(),
 	}
 	h.contentLength = max(request.Head.ContentLength, 0)

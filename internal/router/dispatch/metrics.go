@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 var latencyBounds = [...]float64{.00025, .0005, .001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 10}

@@ -1,7 +1,7 @@
 package dispatch
 
 import (
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/routing"
 )

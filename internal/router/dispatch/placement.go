@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // A session per loop and host would take 16,000 descriptors with 8 loops and

@@ -3,7 +3,7 @@ package dispatch
 import (
 	"time"
 
-	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/routing"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const (

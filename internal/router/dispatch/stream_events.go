@@ -1,8 +1,8 @@
 package dispatch
 
 import (
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // streamHandler is an Exchange in its role as session.ClientStreamHandler.

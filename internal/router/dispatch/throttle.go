@@ -4,8 +4,8 @@ import (
 	"container/list"
 	"time"
 
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 const throttleInterval = 50 * time.Millisecond

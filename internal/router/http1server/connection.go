@@ -4,10 +4,10 @@ import (
 	"net/http"
 	"time"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 const (
@@ -50,7 +50,7 @@ type connection struct {
 	worker   *worker
 	conn     *reactor.Conn
 	timer    reactor.Timer
-	peer     gateway.Peer
+	peer     rewrite.Peer
 	pins     dispatch.Pins
 	exchange dispatch.Exchange
 	body     http1.BodyDecoder
@@ -121,7 +121,7 @@ func (c *connection) OnTimer() {
 	case stateNew, stateIdle, stateDiscardingBody:
 		c.closeGracefully(false)
 	case statePartialHead:
-		c.refuseRequest(nil, gateway.NewInvalidRequest(http.StatusRequestTimeout,
+		c.refuseRequest(nil, rewrite.NewInvalidRequest(http.StatusRequestTimeout,
 			"the request head was not complete within the header timeout of "+c.worker.server.config.HeaderTimeout.String()))
 	case stateAwaitingResponse:
 		c.writeProbe()
@@ -152,7 +152,7 @@ func (c *connection) OnEOF() {
 	case !c.exchange.IsActive():
 		c.closeGracefully(false)
 	case !c.body.IsDone():
-		c.exchange.RejectBody(gateway.NewInvalidRequest(http.StatusBadRequest, "the connection ended before the request body did"))
+		c.exchange.RejectBody(rewrite.NewInvalidRequest(http.StatusBadRequest, "the connection ended before the request body did"))
 	default:
 		c.OnHangup()
 	}

@@ -3,11 +3,11 @@ package http1server
 import (
 	"bytes"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // maxPipelinedOutput is the unsent output above which the next request waits.
@@ -52,7 +52,7 @@ func (c *connection) readHead(data []byte) int {
 	if c.state != statePartialHead || http1.NeedsParse(data, int(c.partialHeadLength)) {
 		var err error
 		if headLength, err = request.Parse(data); err != nil {
-			c.refuseRequest(nil, gateway.DescribeParseError(err))
+			c.refuseRequest(nil, rewrite.DescribeParseError(err))
 			return len(data)
 		}
 	}
@@ -63,7 +63,7 @@ func (c *connection) readHead(data []byte) int {
 		}
 		return 0
 	}
-	if refusal := gateway.CheckMaxForwards(request); refusal != nil {
+	if refusal := rewrite.CheckMaxForwards(request); refusal != nil {
 		c.refuseRequest(request, *refusal)
 		return len(data)
 	}
@@ -107,7 +107,7 @@ func (c *connection) readBody(data []byte) (consumed int) {
 		consumed += byteCount
 		switch {
 		case err != nil && c.exchange.IsActive():
-			c.exchange.RejectBody(gateway.DescribeParseError(err))
+			c.exchange.RejectBody(rewrite.DescribeParseError(err))
 			return len(data)
 		case err != nil:
 			c.closeGracefully(true)

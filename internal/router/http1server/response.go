@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func (c *connection) OnLeased() { c.pins.Add(&c.exchange) }
@@ -111,19 +111,19 @@ func (c *connection) OnAborted() {
 	c.abort()
 }
 
-func (c *connection) OnRefused(refusal *gateway.Refusal) {
+func (c *connection) OnRefused(refusal *rewrite.Refusal) {
 	c.request.closesConnection = !c.body.IsDone()
 	c.writeRefusal(refusal, c.exchange.GetID())
 }
 
 // refuseRequest answers a request that gets no exchange. request is nil if it could not be parsed.
-func (c *connection) refuseRequest(request *http1.Request, refusal gateway.Refusal) {
+func (c *connection) refuseRequest(request *http1.Request, refusal rewrite.Refusal) {
 	id := c.worker.dispatcher.RecordInvalidRequest(request, &c.peer, &refusal)
 	c.request = requestFlags{closesConnection: true}
 	c.writeRefusal(&refusal, &id)
 }
 
-func (c *connection) writeRefusal(refusal *gateway.Refusal, id *session.RequestID) {
+func (c *connection) writeRefusal(refusal *rewrite.Refusal, id *session.RequestID) {
 	head, body := refusal.Format(id)
 	c.OnResponseHead(head)
 	if !c.request.isHead {

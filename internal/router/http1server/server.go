@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
 	"cirrus.example/cirrus/internal/router/linger"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Config configures a Server. No timeout applies while a request has a lease.
@@ -21,7 +21,7 @@ type Config struct {
 	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
 	// ServeHTTP2 takes over a connection that starts with the HTTP/2 preface.
-	ServeHTTP2 func(conn *reactor.Conn, peer gateway.Peer)
+	ServeHTTP2 func(conn *reactor.Conn, peer rewrite.Peer)
 	// OnClosed is called once for each connection that ServeHTTP2 does not take.
 	OnClosed func()
 }
@@ -63,7 +63,7 @@ func New(loops []*reactor.Loop, config Config) *Server {
 }
 
 // Serve takes over conn. It must be called on the loop of conn.
-func (s *Server) Serve(conn *reactor.Conn, peer gateway.Peer) {
+func (s *Server) Serve(conn *reactor.Conn, peer rewrite.Peer) {
 	served := &connection{peer: peer, state: stateNew}
 	conn.SetHandler(served)
 	served.attach(s.workers[conn.Loop().Index()], conn)

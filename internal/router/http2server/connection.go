@@ -5,9 +5,9 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 type connectionState uint8
@@ -24,7 +24,7 @@ const (
 type connection struct {
 	worker  *worker
 	conn    *reactor.Conn
-	peer    gateway.Peer
+	peer    rewrite.Peer
 	mailbox mailbox
 	// idleTimer runs while there is no stream, and headTimer while the preface or a field block is incomplete.
 	idleTimer, headTimer reactor.Timer

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/transport/http1"
 )
 
 // isMalformed applies the rules of RFC 9113, sections 8.2.2 and 8.3.1, that the framer leaves out.

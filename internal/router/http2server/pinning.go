@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/http1"
+	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/transport/http1"
 )
 
 // The lease of a connection's first stream to a service pins its revision. Its

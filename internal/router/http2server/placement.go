@@ -3,8 +3,8 @@ package http2server
 import (
 	"sync"
 
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Each exchange runs on the loop that package dispatch selects for it, which costs

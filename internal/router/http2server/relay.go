@@ -3,11 +3,11 @@ package http2server
 import (
 	"bytes"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // relay connects a stream to its exchange: by direct calls if they share a loop,
@@ -88,7 +88,7 @@ func (r *relay) endBody(trailers []byte) {
 
 func (r *relay) endExchangeBody(trailers []byte) {
 	if len(trailers) > http1.MaxTrailerSize {
-		r.exchange.RejectBody(gateway.DescribeParseError(http1.ErrTrailersTooLarge))
+		r.exchange.RejectBody(rewrite.DescribeParseError(http1.ErrTrailersTooLarge))
 	} else {
 		r.exchange.EndBody(trailers)
 	}
@@ -165,7 +165,7 @@ func (r *relay) endResponse(state responseState, trailers []byte) {
 	}
 }
 
-func (r *relay) OnRefused(refusal *gateway.Refusal) {
+func (r *relay) OnRefused(refusal *rewrite.Refusal) {
 	copied, id, shouldClose := *refusal, *r.exchange.GetID(), r.exchange.ShouldClose()
 	if r.isRemote {
 		r.postToStream(func() { r.stream.sendRefusal(&copied, id, shouldClose) })

@@ -5,10 +5,10 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/reactor"
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
@@ -37,20 +37,20 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 	worker := s.connection.worker
 	s.isRequestEnded, s.isHeadMethod = frame.StreamEnded(), frame.PseudoValue("method") == http.MethodHead
 	if frame.Truncated {
-		s.refuseRequest(nil, new(gateway.NewInvalidRequest(http.StatusRequestHeaderFieldsTooLarge, "the request head exceeds SETTINGS_MAX_HEADER_LIST_SIZE")))
+		s.refuseRequest(nil, new(rewrite.NewInvalidRequest(http.StatusRequestHeaderFieldsTooLarge, "the request head exceeds SETTINGS_MAX_HEADER_LIST_SIZE")))
 		return nil
 	}
 	var expectsContinue bool
 	worker.scratch, expectsContinue = appendRequestHead(worker.scratch[:0], frame)
 	head := &worker.request
 	if _, err := head.Parse(worker.scratch); err != nil {
-		s.refuseRequest(nil, new(gateway.DescribeParseError(err)))
+		s.refuseRequest(nil, new(rewrite.DescribeParseError(err)))
 		return nil
 	}
 	if s.remainingLength = head.ContentLength; s.isRequestEnded && s.remainingLength > 0 {
 		return newStreamError(s.id, http2.ErrCodeProtocol)
 	}
-	if refusal := gateway.CheckMaxForwards(head); refusal != nil {
+	if refusal := rewrite.CheckMaxForwards(head); refusal != nil {
 		s.refuseRequest(head, refusal)
 		return nil
 	}

@@ -7,11 +7,11 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // fieldBlock collects the HPACK encoder's output.
@@ -73,12 +73,12 @@ func (s *stream) finishResponse() {
 }
 
 // refuseRequest answers a request that gets no exchange. head is nil if it could not be parsed.
-func (s *stream) refuseRequest(head *http1.Request, refusal *gateway.Refusal) {
+func (s *stream) refuseRequest(head *http1.Request, refusal *rewrite.Refusal) {
 	c := s.connection
 	s.sendRefusal(refusal, c.worker.dispatcher.RecordInvalidRequest(head, &c.peer, refusal), false)
 }
 
-func (s *stream) sendRefusal(refusal *gateway.Refusal, id session.RequestID, shouldClose bool) {
+func (s *stream) sendRefusal(refusal *rewrite.Refusal, id session.RequestID, shouldClose bool) {
 	if refusal.Delivery == failure.DeliveryNone {
 		s.releaseSiblings(refusal.Code)
 	} else {

@@ -11,11 +11,11 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"cirrus.example/cirrus/internal/http1"
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
 	"cirrus.example/cirrus/internal/router/linger"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // The protocol's initial values.
@@ -98,7 +98,7 @@ func New(loops []*reactor.Loop, config Config) *Server {
 }
 
 // Serve takes over conn, whose input starts at the preface. It must be called on the loop of conn.
-func (s *Server) Serve(conn *reactor.Conn, peer gateway.Peer) {
+func (s *Server) Serve(conn *reactor.Conn, peer rewrite.Peer) {
 	peer.IsHTTP2 = true
 	served := &connection{
 		peer:              peer,

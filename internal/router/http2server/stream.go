@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // discardTimeout lets a client read a response before its unfinished upload is

@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/forwarder"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/session"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func useShortSilence(f *fixture) { f.dispatch.SessionTimeouts.Silence = 250 * time.Millisecond }

@@ -20,18 +20,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/forwarder"
-	"cirrus.example/cirrus/internal/naming"
-	"cirrus.example/cirrus/internal/pki"
-	"cirrus.example/cirrus/internal/pki/pkitest"
-	"cirrus.example/cirrus/internal/reactor"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/certificates"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/routing"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 const waitTimeout = 30 * time.Second

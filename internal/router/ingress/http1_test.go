@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 const postPrefix = "POST / HTTP/1.1\r\nHost: app.localhost\r\n"

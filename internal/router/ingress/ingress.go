@@ -16,12 +16,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/reactor"
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/gateway"
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/tlsrecord"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Options are the settings that an operator chooses.
@@ -116,7 +116,7 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 		return nil
 	}
 	accepting, err := i.acceptLoop.Listen(listener, func(fd int, address netip.AddrPort) {
-		peer := gateway.Peer{PlacementKey: rand.Uint64(), Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
+		peer := rewrite.Peer{PlacementKey: rand.Uint64(), Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
 		switch {
 		case !i.config.Connections.tryAdd():
 			refuseConnection(fd, isTLS)
@@ -132,7 +132,7 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 	return err
 }
 
-func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
+func (i *Ingress) servePlain(fd int, peer rewrite.Peer) {
 	adopt := func(loop *reactor.Loop, handler reactor.Handler) (*reactor.Conn, error) {
 		return loop.Adopt(fd, handler)
 	}
@@ -141,7 +141,7 @@ func (i *Ingress) servePlain(fd int, peer gateway.Peer) {
 	}
 }
 
-func (i *Ingress) serveTLS(handshake *tlsrecord.Handshake, peer gateway.Peer) (isServed bool) {
+func (i *Ingress) serveTLS(handshake *tlsrecord.Handshake, peer rewrite.Peer) (isServed bool) {
 	if handshake.Protocol == "h2" {
 		return i.serveOnLoop(peer, handshake.Adopt, i.http2Server.Serve)
 	}
@@ -149,7 +149,7 @@ func (i *Ingress) serveTLS(handshake *tlsrecord.Handshake, peer gateway.Peer) (i
 }
 
 // serveOnLoop calls adopt and then serve on the loop for peer. It returns false if the loop has stopped.
-func (i *Ingress) serveOnLoop(peer gateway.Peer, adopt func(*reactor.Loop, reactor.Handler) (*reactor.Conn, error), serve func(*reactor.Conn, gateway.Peer)) bool {
+func (i *Ingress) serveOnLoop(peer rewrite.Peer, adopt func(*reactor.Loop, reactor.Handler) (*reactor.Conn, error), serve func(*reactor.Conn, rewrite.Peer)) bool {
 	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
 	return loop.Post(func() {
 		if conn, err := adopt(loop, reactor.NopHandler{}); err == nil {

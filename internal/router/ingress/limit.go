@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/router/gateway"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // ConnectionCounter counts and limits a router's client connections, so that
@@ -97,7 +97,7 @@ func (c *ConnectionCounter) remove() {
 // first writes a 503, which may be lost if the client is still sending.
 func refuseConnection(fd int, isTLS bool) {
 	if !isTLS {
-		refusal := gateway.NewRefusal(failure.QueueFull)
+		refusal := rewrite.NewRefusal(failure.QueueFull)
 		refusal.Message = "the router is at its limit of client connections"
 		head, body := refusal.Format(&session.RequestID{})
 		_ = unix.Send(fd, fmt.Appendf(head.Text, "Connection: close\r\n\r\n%s", body), unix.MSG_NOSIGNAL)

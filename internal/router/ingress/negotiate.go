@@ -16,12 +16,12 @@ import (
 	"github.com/pires/go-proxyproto"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/router/gateway"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/tlsrecord"
 )
 
 // negotiate performs the blocking steps that precede HTTP, and hands the connection over.
-func (i *Ingress) negotiate(ctx context.Context, fd int, peer gateway.Peer) {
+func (i *Ingress) negotiate(ctx context.Context, fd int, peer rewrite.Peer) {
 	socket := os.NewFile(uintptr(fd), "client socket")
 	defer socket.Close()
 	if err := i.negotiateSocket(ctx, socket, fd, peer); err != nil {
@@ -31,7 +31,7 @@ func (i *Ingress) negotiate(ctx context.Context, fd int, peer gateway.Peer) {
 }
 
 // negotiateSocket hands over a duplicate of socket, whose descriptor is fd.
-func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, peer gateway.Peer) error {
+func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, peer rewrite.Peer) error {
 	deadline := time.Now().Add(i.config.HeaderTimeout)
 	if i.config.ProxyProtocol && peer.IsTrusted {
 		if err := socket.SetReadDeadline(deadline); err != nil {

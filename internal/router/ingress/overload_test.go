@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
-	"cirrus.example/cirrus/internal/session"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func (f *fixture) rejectOnAllHosts() {

@@ -17,7 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/failure"
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 func echoFullDuplex(w http.ResponseWriter, r *http.Request) {

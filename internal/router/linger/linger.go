@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Closer holds the limits for the connections of one protocol.

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/clusterclient"
-	"cirrus.example/cirrus/internal/naming"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // maxAuthorityLength fits the longest DNS name with a trailing dot and a port.

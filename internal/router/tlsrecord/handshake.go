@@ -11,7 +11,7 @@ import (
 	"strings"
 	"syscall"
 
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Socket is a connection that an event loop can adopt.

@@ -10,7 +10,7 @@ import (
 	"io"
 	"slices"
 
-	"cirrus.example/cirrus/internal/reactor"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"cirrus.example/cirrus/bench/history"
-	"cirrus.example/cirrus/internal/naming"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // acknowledgement holds the highest revision that had been acknowledged by a time.

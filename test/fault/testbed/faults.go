@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
 
-	"cirrus.example/cirrus/internal/clusterfile"
-	"cirrus.example/cirrus/internal/dev"
-	"cirrus.example/cirrus/internal/pki"
+	"cirrus.example/cirrus/internal/cli/dev"
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/fault/promise"
 	"cirrus.example/cirrus/test/harness"
 )

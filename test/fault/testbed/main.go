@@ -17,8 +17,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"cirrus.example/cirrus/internal/sandbox"
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/test/harness"
 )
 

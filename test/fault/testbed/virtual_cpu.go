@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 )
 
 const (

@@ -1,0 +1,199 @@
+// Package client is how hosts and routers use the controllers: calls
+// with failover, and a local copy of the records in the node's feed.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/renewal"
+	"cirrus.example/cirrus/internal/cluster/seal"
+	"cirrus.example/cirrus/internal/model/artifact"
+)
+
+// Timeouts of one attempt on one controller.
+const (
+	callTimeout = 4 * time.Second
+	blobTimeout = 20 * time.Second
+)
+
+// MaxHolderChanges bounds an UpdateHoldersRequest, which becomes one store transaction.
+const MaxHolderChanges = 256
+
+var errNoControllers = errors.New("--controllers lists no address")
+
+// Client calls one controller until it fails, then the next. It is safe for concurrent use.
+type Client struct {
+	httpClient *http.Client
+	dataDir    string
+	configured []string
+	// cursor, modulo len(controllers), selects the current controller.
+	cursor atomic.Uint64
+
+	mutex       sync.RWMutex
+	addresses   []string
+	controllers []clusterv1connect.ClusterServiceClient
+}
+
+// NewForNode returns a client for the controllers in config and those that the node's feed has announced.
+func NewForNode(config node.Config) *Client {
+	client := &Client{httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""), dataDir: config.DataDir, configured: config.Controllers}
+	client.setAddresses(controllerlist.Load(config.DataDir, config.Controllers))
+	client.cursor.Store(uint64(rand.Uint32()))
+	return client
+}
+
+// Close closes the connections that have no call in progress.
+func (c *Client) Close() {
+	c.httpClient.CloseIdleConnections()
+}
+
+func (c *Client) setAddresses(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if slices.Equal(addresses, c.addresses) {
+		return
+	}
+	c.addresses, c.controllers = addresses, nil
+	for _, address := range addresses {
+		c.controllers = append(c.controllers, clusterv1connect.NewClusterServiceClient(
+			c.httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil)))
+	}
+}
+
+// learnControllers keeps the configured addresses too, because the advertised ones may not be reachable from here.
+func (c *Client) learnControllers(advertised []string) {
+	if err := controllerlist.Save(c.dataDir, advertised); err != nil {
+		slog.Warn("cannot store the controllers' addresses", "error", err)
+	}
+	c.setAddresses(controllerlist.Load(c.dataDir, slices.Concat(c.configured, advertised)))
+}
+
+func (c *Client) countControllers() int {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return len(c.controllers)
+}
+
+// CallFunc makes one attempt of an idempotent call.
+type CallFunc = func(context.Context, clusterv1connect.ClusterServiceClient) error
+
+// Call tries each controller at most once, until one gives a definite answer.
+func (c *Client) Call(ctx context.Context, call CallFunc) error {
+	return c.callWithTimeout(ctx, callTimeout, call)
+}
+
+func (c *Client) callWithTimeout(ctx context.Context, timeout time.Duration, call CallFunc) error {
+	err := errNoControllers
+	cursor := c.cursor.Load()
+	for range c.countControllers() {
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err = call(attemptContext, c.getController(cursor))
+		cancel()
+		if err == nil || ctx.Err() != nil || isDefinite(err) {
+			return err
+		}
+		c.skipController(cursor)
+		cursor++
+	}
+	return fmt.Errorf("no controller answered: %w", err)
+}
+
+func (c *Client) getController(cursor uint64) clusterv1connect.ClusterServiceClient {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.controllers[cursor%uint64(len(c.controllers))]
+}
+
+// skipController advances once, however many calls saw the same controller fail.
+func (c *Client) skipController(cursor uint64) {
+	c.cursor.CompareAndSwap(cursor, cursor+1)
+}
+
+// isDefinite reports whether every controller would return err.
+func isDefinite(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition, connect.CodePermissionDenied:
+		return true
+	default:
+		return false
+	}
+}
+
+// Invoke is Call for one unary method, such as clusterv1connect.ClusterServiceClient.GetDataKey.
+func Invoke[Request, Response any](
+	ctx context.Context,
+	client *Client,
+	method func(clusterv1connect.ClusterServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
+	request *Request,
+) (*Response, error) {
+	var response *connect.Response[Response]
+	err := client.Call(ctx, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) (err error) {
+		response, err = method(controller, ctx, connect.NewRequest(request))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// UpdateHolders returns nil if at least one change was stored. The feed shows which.
+func (c *Client) UpdateHolders(ctx context.Context, request *clusterv1.UpdateHoldersRequest) error {
+	_, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.UpdateHolders, request)
+	return err
+}
+
+// GetBootSpec returns what a host needs to rebuild the snapshot of a revision.
+func (c *Client) GetBootSpec(ctx context.Context, serviceKey string, revision uint64) (*hostv1.BootSpec, error) {
+	return Invoke(ctx, c, clusterv1connect.ClusterServiceClient.GetBootSpec, &clusterv1.GetBootSpecRequest{ServiceKey: serviceKey, Revision: revision})
+}
+
+// GetDataKey returns the key that protects secrets and snapshots.
+func (c *Client) GetDataKey(ctx context.Context) (*seal.Key, error) {
+	response, err := Invoke(ctx, c, clusterv1connect.ClusterServiceClient.GetDataKey, &clusterv1.GetDataKeyRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return seal.NewKey(response.Material)
+}
+
+// FetchArtifact downloads an artifact into directory; see artifact.Extract.
+func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory, baseDirectory string) (writtenPaths []string, err error) {
+	fetchBlob := func(ctx context.Context, blobDigest string) (content []byte, err error) {
+		err = c.callWithTimeout(ctx, blobTimeout, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
+			response, err := controller.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: project, Digest: blobDigest}))
+			if err == nil {
+				content, err = artifact.DecodeBlob(blobDigest, response.Msg.Data)
+			}
+			return err
+		})
+		return content, err
+	}
+	return artifact.Extract(ctx, fetchBlob, digest, directory, baseDirectory)
+}
+
+// RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.
+func RenewCertificates(ctx context.Context, config node.Config) error {
+	client := NewForNode(config)
+	return renewal.Run(ctx, config.Identity, func(ctx context.Context, publicKey []byte) ([]byte, error) {
+		response, err := Invoke(ctx, client, clusterv1connect.ClusterServiceClient.RenewCertificate, &clusterv1.RenewCertificateRequest{PublicKey: publicKey})
+		return response.GetCertificatePem(), err
+	})
+}

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"maps"
+	"slices"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// Update holds the records that are newer than those delivered before. Records are immutable.
+type Update struct {
+	// StoreRevision is the revision up to which the node is complete after this update.
+	StoreRevision int64
+	// Cluster is nil when unchanged.
+	Cluster  *clusterv1.ClusterRecord
+	Nodes    []*clusterv1.NodeRecord
+	Shards   []*clusterv1.ShardRecord
+	Services []*clusterv1.ServiceRecord
+	Domains  []*clusterv1.DomainRecord
+	// DroppedShards have left a host's scope and get no further updates.
+	// DroppedServices are their services. Apply both last.
+	DroppedShards   []uint32
+	DroppedServices []string
+}
+
+func (u *Update) isEmpty() bool {
+	recordCount := len(u.Nodes) + len(u.Shards) + len(u.Services) + len(u.Domains) + len(u.DroppedShards) + len(u.DroppedServices)
+	return recordCount == 0 && u.Cluster == nil
+}
+
+// records is a node's copy of its feed. It performs no I/O and no locking.
+type records struct {
+	// hostName is empty in a router, whose scope has every shard.
+	hostName string
+	revision int64
+	cluster  *clusterv1.ClusterRecord
+	nodes    map[string]*clusterv1.NodeRecord
+	domains  map[string]*clusterv1.DomainRecord
+	shards   map[uint32]*shardState
+}
+
+type shardState struct {
+	record *clusterv1.ShardRecord
+	// isInScope is false from the host's removal until the shard is dropped.
+	isInScope bool
+	// services has the store revision of each record. The host keeps the records in its own form.
+	services map[string]int64
+	// latestRevision is the maximum of services.
+	latestRevision int64
+}
+
+func newRecords(hostName string) *records {
+	return &records{
+		hostName: hostName,
+		nodes:    map[string]*clusterv1.NodeRecord{},
+		domains:  map[string]*clusterv1.DomainRecord{},
+		shards:   map[uint32]*shardState{},
+	}
+}
+
+// merge applies a complete message. isFirst marks the first one of a stream.
+func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
+	update := &Update{StoreRevision: message.StoreRevision}
+	r.revision = message.StoreRevision
+	if isFirst {
+		// The message lists the whole scope of a host.
+		for _, shard := range r.shards {
+			shard.isInScope = false
+		}
+	}
+	if message.Cluster.GetStoreRevision() > r.cluster.GetStoreRevision() {
+		r.cluster, update.Cluster = message.Cluster, message.Cluster
+	}
+	update.Nodes = mergeNamed(r.nodes, message.Nodes)
+	update.Domains = mergeNamed(r.domains, message.Domains)
+	for _, shard := range message.Shards {
+		r.mergeShard(shard, update)
+	}
+	for _, service := range message.Services {
+		r.mergeService(service, update)
+	}
+	if r.hostName != "" {
+		r.dropOutOfScope(update)
+	}
+	return update
+}
+
+type namedRecord interface {
+	GetName() string
+	GetStoreRevision() int64
+}
+
+func mergeNamed[Record namedRecord](known map[string]Record, received []Record) (newer []Record) {
+	for _, record := range received {
+		if record.GetStoreRevision() > known[record.GetName()].GetStoreRevision() {
+			known[record.GetName()] = record
+			newer = append(newer, record)
+		}
+	}
+	return newer
+}
+
+func (r *records) mergeShard(record *clusterv1.ShardRecord, update *Update) {
+	shard := r.shards[record.Index]
+	if shard == nil {
+		shard = &shardState{services: map[string]int64{}}
+		r.shards[record.Index] = shard
+	}
+	shard.isInScope = slices.Contains(record.Replicas, r.hostName) || slices.Contains(record.Holders, r.hostName)
+	if record.StoreRevision > shard.record.GetStoreRevision() {
+		shard.record = record
+		update.Shards = append(update.Shards, record)
+	}
+}
+
+func (r *records) findShard(serviceKey string) *shardState {
+	if r.cluster == nil {
+		return nil
+	}
+	return r.shards[naming.ComputeShard(serviceKey, r.cluster.ShardCount)]
+}
+
+func (r *records) isInScope(serviceKey string) bool {
+	shard := r.findShard(serviceKey)
+	return shard != nil && shard.isInScope
+}
+
+func (r *records) mergeService(record *clusterv1.ServiceRecord, update *Update) {
+	shard := r.findShard(record.Key)
+	if shard != nil && record.StoreRevision > shard.services[record.Key] {
+		shard.services[record.Key] = record.StoreRevision
+		shard.latestRevision = max(shard.latestRevision, record.StoreRevision)
+		update.Services = append(update.Services, record)
+	}
+}
+
+// dropOutOfScope keeps a pushed record until the feed has passed it. Otherwise a
+// lagging feed could drop the shard, add it again and deliver an older record.
+func (r *records) dropOutOfScope(update *Update) {
+	for index, shard := range r.shards {
+		if !shard.isInScope && shard.latestRevision <= r.revision {
+			delete(r.shards, index)
+			update.DroppedShards = append(update.DroppedShards, index)
+			update.DroppedServices = slices.AppendSeq(update.DroppedServices, maps.Keys(shard.services))
+		}
+	}
+}
+
+// export returns every record except services, as a message that merge accepts.
+func (r *records) export() *clusterv1.FeedUpdate {
+	message := &clusterv1.FeedUpdate{
+		StoreRevision: r.revision,
+		Cluster:       r.cluster,
+		Nodes:         slices.Collect(maps.Values(r.nodes)),
+		Domains:       slices.Collect(maps.Values(r.domains)),
+	}
+	for _, shard := range r.shards {
+		message.Shards = append(message.Shards, shard.record)
+	}
+	return message
+}

@@ -1,0 +1,33 @@
+// Package controllerlist keeps the controllers' cluster addresses in a node's data
+// directory, so that the node finds controllers that its --controllers flag omits.
+package controllerlist
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"cirrus.example/cirrus/internal/util/atomicfile"
+)
+
+func getPath(dataDir string) string {
+	return filepath.Join(dataDir, "controllers-v1")
+}
+
+// Load returns the stored addresses together with configured, sorted and without duplicates.
+func Load(dataDir string, configured []string) []string {
+	data, _ := os.ReadFile(getPath(dataDir)) // The file is a hint, and the feed replaces it.
+	addresses := append(strings.Fields(string(data)), configured...)
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+// Save replaces the stored addresses, unless they are unchanged.
+func Save(dataDir string, addresses []string) error {
+	content := strings.Join(slices.Sorted(slices.Values(addresses)), "\n") + "\n"
+	if data, _ := os.ReadFile(getPath(dataDir)); string(data) == content {
+		return nil
+	}
+	return atomicfile.Write(getPath(dataDir), []byte(content), 0o600)
+}

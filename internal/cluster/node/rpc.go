@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"cirrus.example/cirrus/internal/cluster/pki"
+)
+
+const (
+	connectTimeout    = 5 * time.Second
+	headerTimeout     = 30 * time.Second
+	idleClientTimeout = 60 * time.Second
+	// A connection that is silent for pingInterval + pingTimeout is closed, so
+	// that a stream to a machine without power ends and the caller reconnects.
+	pingInterval = 10 * time.Second
+	pingTimeout  = 10 * time.Second
+	// maxConcurrentCalls bounds the calls on one connection; clients open another beyond it.
+	maxConcurrentCalls = 2000
+)
+
+// ErrRemoved is why the controllers refuse a node that an operator has removed.
+var ErrRemoved = errors.New("the node was removed from the cluster; join again with an empty data directory")
+
+type callerKey struct{}
+
+// GetCaller returns the authenticated node that made the call with context ctx.
+func GetCaller(ctx context.Context) pki.Peer {
+	caller, _ := ctx.Value(callerKey{}).(pki.Peer)
+	return caller
+}
+
+// RequireRole answers 403 to callers whose role is not in allowedRoles.
+func RequireRole(handler http.Handler, allowedRoles ...pki.Role) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := GetCaller(r.Context()).CheckRole(allowedRoles...); err != nil {
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
+}
+
+// Protocol is a protocol that shares the RPC port, and that a client selects by ALPN.
+type Protocol struct {
+	Name string
+	// Serve gets a connection from an authenticated node of any role, which is closed when it returns.
+	Serve func(*tls.Conn)
+}
+
+// ServeRPC serves handler over mTLS and HTTP/2 to the cluster's nodes until ctx
+// ends, then closes listener and every connection and returns nil.
+func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity, handler http.Handler, protocols ...Protocol) error {
+	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
+	}))
+	server.Protocols, server.TLSNextProto = &http.Protocols{}, map[string]func(*http.Server, *tls.Conn, http.Handler){}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	tlsConfig := identity.ServerTLS()
+	for _, protocol := range protocols {
+		tlsConfig.NextProtos = append(tlsConfig.NextProtos, protocol.Name)
+		server.TLSNextProto[protocol.Name] = func(_ *http.Server, connection *tls.Conn, _ http.Handler) { protocol.Serve(connection) }
+	}
+	tlsConfig.NextProtos = append(tlsConfig.NextProtos, "h2")
+	return runServer(ctx, tls.NewListener(listener, tlsConfig), server)
+}
+
+// ServeHTTP serves handler until ctx ends, then closes listener and every connection and returns nil.
+func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return runServer(ctx, listener, newServer(handler))
+}
+
+func newServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout,
+		// The client pings first, so the server's own ping is only sent to a dead client.
+		HTTP2:    &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentCalls, SendPingTimeout: 3 * pingInterval, PingTimeout: pingTimeout},
+		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+}
+
+func runServer(ctx context.Context, listener net.Listener, server *http.Server) error {
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// NewRPCClient returns an HTTP client for Connect calls to the named node of
+// role, or to any node of role if name is empty. It keeps connections open, so
+// reuse it.
+func NewRPCClient(identity *pki.Identity, role pki.Role, name string) *http.Client {
+	protocols := &http.Protocols{}
+	protocols.SetHTTP2(true)
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     identity.ClientTLS(role, name),
+		TLSHandshakeTimeout: 2 * connectTimeout,
+		IdleConnTimeout:     idleClientTimeout,
+		MaxConnsPerHost:     1, // Otherwise each call that waits for the first handshake starts another.
+		DisableCompression:  true,
+		Protocols:           protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
+	}}
+}
+
+// FormatRPCURL returns the Connect base URL of the RPC server at address.
+func FormatRPCURL(address string) string {
+	return "https://" + address
+}

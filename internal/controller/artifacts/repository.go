@@ -1,0 +1,226 @@
+// Package artifacts keeps artifacts durable: on a majority of the controllers'
+// disks, or in an S3 bucket. It also repairs lost copies and collects garbage.
+package artifacts
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/controller/blobdisk"
+	"cirrus.example/cirrus/internal/controller/bucket"
+	"cirrus.example/cirrus/internal/controller/catalog"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+const (
+	transferParallelism = 8
+	peerBlobTimeout     = 10 * time.Second
+	maxDigestCount      = 20_000
+	repairQueueLength   = 4096
+)
+
+// Config configures a Repository.
+type Config struct {
+	Identity *pki.Identity
+	Store    *store.Store
+	Catalog  *catalog.Catalog
+	Disk     *blobdisk.Disk
+	// Bucket, if not nil, stores new artifacts, and Disk only caches them.
+	Bucket      *bucket.Bucket
+	ListMembers func() []*controllerv1.Member
+	// GarbageRetention is how long an unreferenced artifact or blob is kept, and the
+	// interval between two passes of repair and collection.
+	GarbageRetention time.Duration
+}
+
+// Repository is safe for concurrent use. It implements controllerv1connect.RepositoryServiceHandler.
+type Repository struct {
+	config     Config
+	httpClient *http.Client
+	// preferredPeer is the index of the member that last supplied a blob.
+	preferredPeer atomic.Int64
+	// repairQueue has the keys of artifacts that have just become durable.
+	repairQueue     chan string
+	incompleteCount atomic.Int64
+	// bucketSizes, by project, is accessed only by an observer and inside store.View.
+	bucketSizes map[string]int64
+}
+
+// New returns a repository. Its background work starts with Run.
+func New(config Config) *Repository {
+	r := &Repository{
+		config:      config,
+		httpClient:  node.NewRPCClient(config.Identity, pki.RoleController, ""),
+		repairQueue: make(chan string, repairQueueLength),
+		bucketSizes: map[string]int64{},
+	}
+	startRevision := config.Store.GetRevision()
+	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {
+		project, _ := splitKey(key)
+		r.bucketSizes[project] += getBucketSize(current) - getBucketSize(previous)
+		if current.GetDurable() && !previous.GetDurable() && current.StoreRevision > startRevision {
+			select {
+			case r.repairQueue <- key:
+			default: // The next pass finds it.
+			}
+		}
+	})
+	return r
+}
+
+func splitKey(artifactKey string) (project, digest string) {
+	project, digest, _ = strings.Cut(artifactKey, "/")
+	return project, digest
+}
+
+func getBucketSize(record *controllerv1.ArtifactRecord) int64 {
+	if !record.GetInBucket() {
+		return 0
+	}
+	return record.SizeBytes
+}
+
+// GetStorageSize returns the bytes that count against the storage quota of project.
+func (r *Repository) GetStorageSize(project string) (size int64) {
+	r.config.Store.View(func(int64) { size = r.bucketSizes[project] })
+	return max(size, r.config.Disk.GetSize(project))
+}
+
+func validateBlobName(project, digest string) error {
+	return rpcerror.CheckArguments(naming.ValidateName("project", project), artifact.ValidateDigest(digest))
+}
+
+// FindMissingBlobs returns the digests that a client must upload to this controller.
+func (r *Repository) FindMissingBlobs(ctx context.Context, project string, digests []string) ([]string, error) {
+	if len(digests) > maxDigestCount {
+		return nil, rpcerror.NewInvalidArgument("digests has %d entries, above the maximum of %d", len(digests), maxDigestCount)
+	}
+	isPresent := make([]bool, len(digests))
+	err := forEachParallel(ctx, digests, func(ctx context.Context, index int, digest string) (err error) {
+		if err := validateBlobName(project, digest); err != nil {
+			return err
+		}
+		if isPresent[index] = r.config.Disk.Retain(project, digest); !isPresent[index] && r.config.Bucket != nil {
+			isPresent[index], err = r.config.Bucket.Contains(ctx, project, digest)
+		}
+		return err
+	})
+	var missing []string
+	for index, digest := range digests {
+		if !isPresent[index] {
+			missing = append(missing, digest)
+		}
+	}
+	return missing, err
+}
+
+// PutBlob verifies an uploaded blob and stores it on this controller only.
+func (r *Repository) PutBlob(project, digest string, data []byte) error {
+	if err := validateBlobName(project, digest); err != nil {
+		return err
+	}
+	if _, err := artifact.DecodeBlob(digest, data); err != nil {
+		return rpcerror.CheckArguments(err)
+	}
+	return r.config.Disk.Put(project, digest, data)
+}
+
+// GetBlob returns a verified blob, encoded and decoded, from wherever it is stored.
+// The error has connect.CodeNotFound only if every possible source denied having it.
+func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data, content []byte, err error) {
+	if err := validateBlobName(project, digest); err != nil {
+		return nil, nil, err
+	}
+	if data, content, err = r.config.Disk.Get(project, digest); err == nil {
+		return data, content, nil
+	}
+	var failures []error
+	recordFailure := func(err error) {
+		if !errors.Is(err, fs.ErrNotExist) && connect.CodeOf(err) != connect.CodeNotFound {
+			failures = append(failures, err)
+		}
+	}
+	recordFailure(err)
+	verify := func(data []byte) (err error) {
+		content, err = artifact.DecodeBlob(digest, data)
+		return err
+	}
+	if r.config.Bucket != nil {
+		if data, err = r.config.Bucket.Get(ctx, project, digest, verify); err == nil {
+			return data, content, nil
+		}
+		recordFailure(err)
+	}
+	members, firstIndex := r.config.ListMembers(), int(r.preferredPeer.Load())
+	for offset := range members {
+		index := (firstIndex + offset) % len(members)
+		if data, err = r.fetchFromPeer(ctx, members[index], project, digest, verify); err == nil {
+			r.preferredPeer.Store(int64(index))
+			return data, content, nil
+		}
+		recordFailure(err)
+	}
+	if len(failures) > 0 {
+		return nil, nil, rpcerror.NewUnavailable("%w %s: %v", errBlobMissing, digest, errors.Join(failures...))
+	}
+	return nil, nil, rpcerror.NewNotFound("%w %s", errBlobMissing, digest)
+}
+
+var errBlobMissing = errors.New("no reachable controller has blob")
+
+func (r *Repository) fetchFromPeer(ctx context.Context, peer *controllerv1.Member, project, digest string, verify func([]byte) error) ([]byte, error) {
+	if peer.Name == r.config.Identity.Name || peer.ClusterAddress == "" {
+		return nil, fs.ErrNotExist
+	}
+	ctx, cancel := context.WithTimeout(ctx, peerBlobTimeout)
+	defer cancel()
+	response, err := r.newPeerClient(peer).GetLocalBlob(ctx, connect.NewRequest(&controllerv1.GetLocalBlobRequest{Project: project, Digest: digest}))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.Data, verify(response.Msg.Data)
+}
+
+func (r *Repository) newPeerClient(peer *controllerv1.Member) controllerv1connect.RepositoryServiceClient {
+	return controllerv1connect.NewRepositoryServiceClient(r.httpClient, node.FormatRPCURL(peer.ClusterAddress), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// GetLocalBlob implements controllerv1connect.RepositoryServiceHandler.
+func (r *Repository) GetLocalBlob(_ context.Context, request *connect.Request[controllerv1.GetLocalBlobRequest]) (*connect.Response[controllerv1.GetLocalBlobResponse], error) {
+	if err := validateBlobName(request.Msg.Project, request.Msg.Digest); err != nil {
+		return nil, err
+	}
+	data, _, err := r.config.Disk.Get(request.Msg.Project, request.Msg.Digest)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = connect.NewError(connect.CodeNotFound, err)
+	}
+	return connect.NewResponse(&controllerv1.GetLocalBlobResponse{Data: data}), err
+}
+
+// forEachParallel stops at the first error.
+func forEachParallel[T any](ctx context.Context, items []T, visit func(ctx context.Context, index int, item T) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(transferParallelism)
+	for index := 0; index < len(items) && groupContext.Err() == nil; index++ {
+		group.Go(func() error { return visit(groupContext, index, items[index]) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

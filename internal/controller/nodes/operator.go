@@ -1,0 +1,78 @@
+package nodes
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
+)
+
+// DrainNode makes a host or router hand over its duties and take no new ones,
+// also after a restart. With draining false it undoes that, and a pending
+// removal. Errors have Connect codes.
+func (s *Service) DrainNode(ctx context.Context, name string, draining bool) error {
+	return s.updateNode(ctx, name, func(record *membership.Record) error {
+		if record.State == membership.Removed {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q was removed", name))
+		}
+		record.DrainRequested = draining
+		record.RemovalRequested = record.RemovalRequested && draining
+		return nil
+	})
+}
+
+// RemoveNode removes a host or router for good. A running node first drains and
+// exits, so that no stream is cut. A silent host is removed once it is fenced,
+// on the operator's word that its instances are gone. If that takes too long,
+// RemoveNode returns an error and the removal continues. Errors have Connect codes.
+func (s *Service) RemoveNode(ctx context.Context, name string) error {
+	err := s.updateNode(ctx, name, func(record *membership.Record) error {
+		record.RemovalRequested = true
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	timing := s.config.Timing
+	ctx, cancel := context.WithTimeout(ctx, 2*(timing.SuspectTimeout+timing.FenceDelay()))
+	defer cancel()
+	for {
+		state := wire.DecodeRecord(s.store.Nodes.Get(name)).State
+		if state == membership.Removed {
+			return nil
+		}
+		if waitForTimeout(ctx, timing.InspectInterval/4) {
+			continue
+		}
+		reason := "the routers have not confirmed that it is silent"
+		if state == membership.Active {
+			reason = "it is waiting for its open streams to end"
+		}
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is not removed yet, because %s; the removal continues in the background", name, reason))
+	}
+}
+
+// updateNode applies an operator's change to the record of a node.
+func (s *Service) updateNode(ctx context.Context, name string, update func(*membership.Record) error) error {
+	if _, err := s.store.Sync(ctx); err != nil {
+		return convertError(err)
+	}
+	_, err := s.store.Update(ctx, func(txn *store.Transaction) error {
+		previous := wire.DecodeRecord(s.store.Nodes.Get(name))
+		if previous.State == membership.Unregistered {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or router is named %q", name))
+		}
+		record := previous
+		err := update(&record)
+		// Rewriting a Suspect record restarts the wait before the host is fenced.
+		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested {
+			s.nodes.putRecord(txn, record)
+		}
+		return err
+	})
+	return convertError(err)
+}

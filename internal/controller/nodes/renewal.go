@@ -1,0 +1,70 @@
+package nodes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
+)
+
+// maxRegistrationBytes bounds a node's description of itself, which every node receives.
+const maxRegistrationBytes = 2048
+
+// Renew implements membershipv1connect.MembershipServiceHandler. It writes to
+// the store only when the node's state changes.
+func (s *Service) Renew(ctx context.Context, message *connect.Request[membershipv1.RenewRequest]) (*connect.Response[membershipv1.RenewResponse], error) {
+	if err := validateRenewRequest(message.Msg); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	request := wire.DecodeRenewRequest(message.Msg, node.GetCaller(ctx))
+	s.renewalCount.Inc()
+	// The heartbeat precedes the read, so that a slow store makes no node look silent.
+	s.heartbeats.recordHeartbeat(request.BuildHeartbeat(), time.Now())
+	if err := s.reads.waitForRead(ctx); err != nil {
+		return nil, convertError(err)
+	}
+	for {
+		var record *clusterv1.NodeRecord
+		var witnesses *clusterv1.WitnessRecord
+		s.store.View(func(int64) {
+			record, witnesses = s.store.Nodes.Get(request.Name), s.store.Witnesses.Get(store.SingletonKey)
+		})
+		reply, write := membership.DecideRenewal(request, wire.DecodeRecord(record), wire.DecodeWitnessSet(witnesses.GetCurrent()))
+		if write == nil {
+			return connect.NewResponse(wire.EncodeRenewReply(reply)), nil
+		}
+		if err := s.nodes.writeRecord(ctx, *write); err == nil {
+			slog.Info("node reported", "name", write.Name, "state", write.State, "draining", write.IsDraining(), "new_incarnation", write.Incarnation == 0)
+		} else if !errors.Is(err, store.ErrConflict) {
+			return nil, convertError(err)
+		}
+	}
+}
+
+func validateRenewRequest(message *membershipv1.RenewRequest) error {
+	if size := proto.Size(message); size > maxRegistrationBytes {
+		return fmt.Errorf("machine, zone and addresses have %d bytes together, above the maximum of %d", size, maxRegistrationBytes)
+	}
+	if _, isKnown := clusterv1.NodePhase_name[int32(message.Phase)]; !isKnown {
+		return fmt.Errorf("phase %d is unknown", message.Phase)
+	}
+	if message.DiskId == "" {
+		return errors.New("disk_id is empty")
+	}
+	if _, _, err := net.SplitHostPort(message.ClusterAddress); err != nil {
+		return fmt.Errorf("cluster_address %q: %w", message.ClusterAddress, err)
+	}
+	return nil
+}

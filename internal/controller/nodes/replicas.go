@@ -1,0 +1,42 @@
+package nodes
+
+import (
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/controller/store"
+)
+
+// ConfirmReplicas implements membershipv1connect.MembershipServiceHandler.
+func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[membershipv1.ConfirmReplicasRequest]) (*connect.Response[membershipv1.ConfirmReplicasResponse], error) {
+	// The host may have its shard records from a controller that is ahead of this one.
+	if err := s.reads.waitForRead(ctx); err != nil {
+		return nil, convertError(err)
+	}
+	hostName := node.GetCaller(ctx).Name
+	slices.Sort(request.Msg.Shards)
+	for batch := range slices.Chunk(slices.Compact(request.Msg.Shards), shardsPerTransaction) {
+		_, err := s.store.Update(ctx, func(txn *store.Transaction) error {
+			for _, shardIndex := range batch {
+				key := store.FormatShardKey(shardIndex)
+				record := s.store.Shards.Get(key)
+				if index := slices.Index(record.GetJoining(), hostName); index >= 0 {
+					record = proto.CloneOf(record)
+					record.Joining = slices.Delete(record.Joining, index, index+1)
+					s.store.Shards.Expect(txn, key, record.StoreRevision)
+					s.store.Shards.Put(txn, key, record)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, convertError(err)
+		}
+	}
+	return connect.NewResponse(&membershipv1.ConfirmReplicasResponse{}), nil
+}

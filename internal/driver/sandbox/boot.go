@@ -1,0 +1,109 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// ErrInvalidCommand means that the app's command could not be executed.
+var ErrInvalidCommand = errors.New("cannot execute the command")
+
+// MountApp mounts layers, uppermost first, as the app's directory of a boot
+// sandbox. It returns the overlay's upper directory, which receives every change
+// that the app makes there.
+func (s *Sandbox) MountApp(ctx context.Context, layers []string) (*os.Root, error) {
+	program := syscallvm.NewProgram()
+	addTransfer(program, program.CallResult("open the upper directory", unix.SYS_OPEN, upperDirectory, unix.O_PATH))
+	trees, err := s.addMountApp(program, layers)
+	if err != nil {
+		return nil, err
+	}
+	defer closeDescriptors(trees)
+	descriptors, err := s.channel.Run(ctx, program, trees...)
+	if err != nil {
+		return nil, err
+	}
+	defer closeDescriptors(descriptors)
+	return os.OpenRoot("/proc/self/fd/" + strconv.Itoa(descriptors[0]))
+}
+
+// Boot executes command, after MountApp. A command name without a slash is
+// looked up in the PATH of environment.
+func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
+	program := syscallvm.NewProgram()
+	program.Call("drop all capabilities", unix.SYS_CAPSET, program.Words(unix.LINUX_CAPABILITY_VERSION_3), program.Buffer(24))
+	child := program.NewLabel()
+	pid := program.Fork(child)
+	addClose(program, syscallvm.Control())
+	program.ReapUntil(pid)
+
+	program.Bind(child)
+	program.Call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, program.Words(0), 0, 8)
+	addExecute(program, command, environment)
+
+	if err := s.channel.Start(program); errors.Is(err, syscallvm.ErrClosed) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w %q: its arguments and environment are too large: %w", ErrInvalidCommand, command[0], err)
+	}
+	_, err := s.channel.Wait(ctx)
+	var failure *syscallvm.StepError
+	switch {
+	case errors.Is(err, syscallvm.ErrClosed):
+		return nil // execve closed the last copy of the control socket
+	case !errors.As(err, &failure):
+		return err
+	case errors.Is(err, unix.ENOENT):
+		return fmt.Errorf("%w %q: it, or the interpreter that its first line names, does not exist "+
+			"(a file in the app's directory needs the prefix ./, and a script needs LF line endings)", ErrInvalidCommand, command[0])
+	case errors.Is(err, unix.EACCES):
+		return fmt.Errorf("%w %q: it is not an executable file (run chmod +x)", ErrInvalidCommand, command[0])
+	case errors.Is(err, unix.ENOEXEC):
+		return fmt.Errorf("%w %q: it is neither a linux/amd64 executable nor a script with a #! line", ErrInvalidCommand, command[0])
+	}
+	return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], err)
+}
+
+func addExecute(program *syscallvm.Program, command, environment []string) {
+	arguments, variables := addStringArray(program, command), addStringArray(program, environment)
+	for _, path := range listCandidatePaths(command[0], environment) {
+		next := program.NewLabel()
+		program.JumpIfNotEqual(program.Try("test a path", unix.SYS_ACCESS, path, unix.F_OK), 0, next)
+		program.Call("execve", unix.SYS_EXECVE, path, arguments, variables)
+		program.Bind(next)
+	}
+	program.Fail("find the command", unix.ENOENT)
+}
+
+func addStringArray(program *syscallvm.Program, values []string) syscallvm.Value {
+	fields := make([]any, 0, len(values)+1)
+	for _, value := range values {
+		fields = append(fields, value)
+	}
+	return program.Words(append(fields, 0)...)
+}
+
+func listCandidatePaths(name string, environment []string) (paths []string) {
+	if strings.Contains(name, "/") {
+		return []string{name}
+	}
+	for _, variable := range environment {
+		if searchPath, found := strings.CutPrefix(variable, "PATH="); found {
+			for _, directory := range filepath.SplitList(searchPath) {
+				paths = append(paths, filepath.Join(directory, name))
+			}
+		}
+	}
+	return paths
+}

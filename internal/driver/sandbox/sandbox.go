@@ -1,0 +1,243 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// ErrExited is returned for an operation on a sandbox whose processes have ended.
+var ErrExited = errors.New("the sandbox has exited")
+
+// ErrMemoryLimit is the result of Wait after the kernel's OOM killer ended the app.
+var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memory limit")
+
+// Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
+// then Release. The other methods are safe for concurrent use at any time.
+type Sandbox struct {
+	pool    *Pool
+	slot    *slot
+	channel *syscallvm.Channel // to the sandbox's init
+	target  *restore.Target
+	output  *os.File
+
+	// A restore holds its permit until the app both runs and has a connection.
+	// So a burst of restores cannot outrun the event loop that serves them,
+	// where their requests would queue ahead of warm ones.
+	releasePermit           func()
+	isRestored, isConnected atomic.Bool
+
+	threadDirectories []string // as HasRunnableThread last listed them
+
+	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
+	mutex     sync.RWMutex
+	hasExited bool
+	process   pidfd
+}
+
+// receiveHandles receives the results of addOpenHandles. Until then those
+// descriptors wait in the channel, where they do not count against the host's limit.
+func (s *Sandbox) receiveHandles() error {
+	descriptors, err := s.channel.Wait(context.Background())
+	if err != nil {
+		return err
+	}
+	s.process, s.output = pidfd(descriptors[0]), os.NewFile(uintptr(descriptors[1]), "app output")
+	if s.process.waitForExit(0) {
+		return ErrExited // it was killed while idle
+	}
+	return nil
+}
+
+// activate makes an idle sandbox usable.
+func (s *Sandbox) activate(limits cgroup.Limits) error {
+	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
+		return err
+	}
+	return s.slot.group.SetLimits(limits)
+}
+
+// StartRestore begins to restore snapshot, with layers, uppermost first, as the
+// app's directory. When it returns, connections to the app queue in its listener.
+func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
+	s.releasePermit = s.pool.permits.acquire()
+	s.scheduleCPUWeightReset()
+	prologue := syscallvm.NewProgram()
+	descriptors, err := s.addMountApp(prologue, layers)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(descriptors)
+	if err := s.target.StartPrologue(prologue, descriptors...); err != nil {
+		return fmt.Errorf("mount the app's directory: %w", err)
+	}
+	err = s.target.Start(snapshot, restore.Options{Mode: mode, OpenSocket: s.openSocket})
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)
+	case errors.Is(err, unix.ESRCH): // init has exited, and may have reported why
+		return s.target.Wait(context.Background())
+	}
+	return err
+}
+
+// WaitRestored returns when the app runs, or with the step of the restore that failed.
+// After an error, no code of the app has run. It calls AbortRestore at timeout.
+func (s *Sandbox) WaitRestored(timeout time.Duration) error {
+	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
+	defer s.channel.Close()
+	defer s.recordProgress(&s.isRestored)
+	return s.target.Wait(context.Background())
+}
+
+func (s *Sandbox) recordProgress(condition *atomic.Bool) {
+	if !condition.Swap(true) && s.isRestored.Load() && s.isConnected.Load() {
+		s.releasePermit()
+	}
+}
+
+// AbortRestore fails a restore that has not yet succeeded. Unlike a kill, it
+// cannot hit an app that is already serving: a success reply that was written
+// stays readable, and a later one fails before the app is released.
+func (s *Sandbox) AbortRestore() {
+	_ = s.channel.CloseRead() // fails only after WaitRestored has returned
+}
+
+// Output returns the read end of the app's stdout and stderr. Release closes it.
+func (s *Sandbox) Output() *os.File { return s.output }
+
+func (s *Sandbox) openSocket(family int) (int, error) {
+	socket, err := s.pool.access.openSocket(s.process, family)
+	if socket > s.pool.scarceDescriptor || errors.Is(err, unix.EMFILE) {
+		s.pool.relieveDescriptorPressure()
+	}
+	return socket, err
+}
+
+// Connect returns a non-blocking socket whose connection to address, inside the
+// sandbox, is established or in progress.
+func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
+	s.recordProgress(&s.isConnected)
+	var peer unix.Sockaddr
+	family := unix.AF_INET
+	if address.Addr().Is4() {
+		peer = &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+	} else {
+		family, peer = unix.AF_INET6, &unix.SockaddrInet6{Addr: address.Addr().As16(), Port: int(address.Port())}
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return -1, ErrExited
+	}
+	socket, err := s.openSocket(family)
+	if errors.Is(err, unix.ESRCH) {
+		return -1, ErrExited
+	} else if err != nil {
+		return -1, fmt.Errorf("create a socket in the sandbox: %w", err)
+	}
+	if err := unix.Connect(socket, peer); err != nil && !errors.Is(err, unix.EINPROGRESS) {
+		unix.Close(socket)
+		return -1, fmt.Errorf("connect to %s in the sandbox: %w", address, err)
+	}
+	return socket, nil
+}
+
+// DisableEgress resets the sandbox's outbound connections, and makes new ones and
+// DNS queries fail. The slot is not reused.
+func (s *Sandbox) DisableEgress() {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.hasExited && s.slot.endpoint != nil {
+		s.slot.endpoint.Close()
+		s.slot.isEgressDisabled = true
+	}
+}
+
+// SendSignal signals the sandbox's init. SIGKILL ends every process; SIGHUP,
+// SIGINT, SIGTERM, SIGUSR1 and SIGUSR2 are forwarded to the app's main process.
+func (s *Sandbox) SendSignal(signal unix.Signal) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.hasExited {
+		s.process.sendSignal(signal)
+	}
+}
+
+// ReadInitPID returns the pid of the sandbox's init in the host's namespace.
+func (s *Sandbox) ReadInitPID() (int, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return 0, ErrExited
+	}
+	return s.process.readPID()
+}
+
+// Wait blocks until every process of the sandbox has ended, and returns an
+// error, never nil, that describes how. It must be called exactly once.
+func (s *Sandbox) Wait() error {
+	_, err := s.slot.keeper.Wait(context.Background())
+	if err != nil {
+		s.process.killAndWait()
+	}
+	s.mutex.Lock()
+	s.hasExited = true
+	s.mutex.Unlock()
+	if err != nil {
+		return errors.New("the app was killed with its sandbox")
+	}
+
+	status := unix.WaitStatus(binary.NativeEndian.Uint32(s.slot.keeper.Output()))
+	signal := status.Signal()
+	if status.Exited() {
+		// Init exits with 128 plus the number of the signal that killed the app.
+		if signal = unix.Signal(status.ExitStatus() - 128); unix.SignalName(signal) == "" {
+			return fmt.Errorf("the app exited with status %d", status.ExitStatus())
+		}
+	}
+	if signal == unix.SIGKILL && s.slot.countOOMKills() > s.slot.oomKillCount {
+		return ErrMemoryLimit
+	}
+	return fmt.Errorf("the app was killed by %s", unix.SignalName(signal))
+}
+
+// Release returns the sandbox's slot to the pool, after Wait. It does not block.
+func (s *Sandbox) Release() { go s.pool.recycleSlot(s) }
+
+// Discard kills and releases a sandbox for which Wait has not been called.
+func (s *Sandbox) Discard() {
+	s.kill()
+	s.Release()
+}
+
+func (s *Sandbox) kill() {
+	s.SendSignal(unix.SIGKILL)
+	_ = s.Wait() // describes the SIGKILL
+}
+
+// close frees what does not belong to the slot.
+func (s *Sandbox) close() {
+	s.releasePermit()
+	s.channel.Close()
+	if s.process != noProcess {
+		s.output.Close()
+		unix.Close(int(s.process))
+	}
+}

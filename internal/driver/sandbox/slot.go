@@ -1,0 +1,258 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/seccomp"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+const (
+	// firstUserID plus the keeper's pid is a slot's user and group ID, which is
+	// unique even among the hosts of one machine. The range is above those that
+	// systemd and shadow-utils allocate.
+	firstUserID = 0x7000_0000
+	// maxOpenFiles bounds the descriptors of each process of an app.
+	maxOpenFiles = 65536
+	// socketDrainTimeout bounds the wait for the sockets of an ended sandbox.
+	socketDrainTimeout = time.Second
+	// keeperExitTimeout applies only if a killed keeper's pid has been reused.
+	keeperExitTimeout = 10 * time.Second
+)
+
+// slot is the reusable part of a sandbox. Its keeper process stays inside the
+// slot's namespaces, cgroup and seccomp filter, so a fork inherits them all.
+type slot struct {
+	keeper       *syscallvm.Channel
+	keeperPID    int              // in the host's namespace; a pidfd would cost a descriptor
+	group        *cgroup.Group    // nil if the host cannot use cgroups
+	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
+	isUsed       bool             // a sandbox has been created in it; only the first may boot an app
+	guard        io.Closer
+	oomKillCount int64 // before the current sandbox
+
+	isEgressDisabled bool
+}
+
+func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
+	keeper, err := p.supervisor.forkKeeper()
+	if err != nil {
+		return nil, err
+	}
+	s := &slot{keeper: keeper}
+	for _, step := range []func(context.Context, *Config) error{s.createNamespaces, s.joinCgroup, s.restrictKeeper} {
+		if err := step(ctx, &p.config); err != nil {
+			return nil, errors.Join(err, s.destroy())
+		}
+	}
+	return s, nil
+}
+
+func (s *slot) formatProcPath(name string) string {
+	return "/proc/" + strconv.Itoa(s.keeperPID) + "/" + name
+}
+
+func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
+	program := syscallvm.NewProgram()
+	addSetName(program, "cirrus-keeper")
+	// If the whole machine runs out of memory, an instance is killed before the host.
+	addWriteFile(program, "/proc/self/oom_score_adj", "1000")
+	if config.IsPrivileged {
+		program.Call(stepCreateUserNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWUSER)
+	}
+	program.Call(stepCreateNetworkNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWNET)
+	addSocket := func(family, socketType, protocol int) syscallvm.Value {
+		return program.CallResult("create a socket", unix.SYS_SOCKET, family, socketType, protocol)
+	}
+	addTransfer(program, addOpenOwnPidfd(program), addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE))
+	if config.Proxy != nil {
+		addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER),
+			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0))
+	}
+	descriptors, err := s.keeper.Run(ctx, program)
+	if err != nil {
+		return explainFirstReply(err)
+	}
+	var files []*os.File
+	for _, descriptor := range descriptors {
+		file := os.NewFile(uintptr(descriptor), "keeper descriptor")
+		defer file.Close()
+		files = append(files, file)
+	}
+	if s.keeperPID, err = pidfd(descriptors[0]).readPID(); err != nil {
+		return err
+	}
+	if err := egress.EnableLoopback(descriptors[1]); err != nil || config.Proxy == nil {
+		return err
+	}
+	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[1], Netfilter: files[2], TCP: files[3], UDP: files[4]})
+	return err
+}
+
+func (s *slot) joinCgroup(ctx context.Context, config *Config) (err error) {
+	if config.Cgroups == nil {
+		return nil
+	}
+	if s.group, err = config.Cgroups.NewGroup(); err != nil {
+		return err
+	}
+	if err := s.group.SetLimits(config.DefaultLimits); err != nil {
+		return err
+	}
+	program := syscallvm.NewProgram()
+	var files []int
+	for index, path := range s.group.ListMembershipFiles() {
+		file, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("open %s: %w", path, err)
+		}
+		defer unix.Close(file)
+		files = append(files, file)
+		program.Call("write "+path, unix.SYS_WRITE, syscallvm.Received(index), "0", 1)
+		addClose(program, syscallvm.Received(index))
+	}
+	_, err = s.keeper.Run(ctx, program, files...)
+	return err
+}
+
+// restrictKeeper applies the restrictions that every sandbox inherits. The
+// keeper retains its capabilities, which a sandbox drops before the app runs.
+func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
+	program := syscallvm.NewProgram()
+	if config.IsPrivileged {
+		for _, name := range []string{"uid_map", "gid_map"} {
+			if err := os.WriteFile(s.formatProcPath(name), fmt.Appendf(nil, "0 %d 1", firstUserID+s.keeperPID), 0); err != nil {
+				return err
+			}
+		}
+		program.Call("set the group ID", unix.SYS_SETRESGID, 0, 0, 0)
+		program.Call("set the user ID", unix.SYS_SETRESUID, 0, 0, 0)
+		program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
+	}
+	program.Call("create a cgroup namespace", unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP)
+	// The app keeps its CPU share, but does not preempt the event loop that wakes it (journal 160).
+	program.Try("select SCHED_BATCH", unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_BATCH, program.Words(0))
+	if err := errors.Join(addResourceLimits(program), addPrivilegeRestrictions(program)); err != nil {
+		return err
+	}
+	if _, err := s.keeper.Run(ctx, program); err != nil {
+		return err
+	}
+	guard, err := restore.Initialize(ctx, s.keeper, s.keeperPID)
+	if err == nil {
+		s.guard = guard
+	}
+	return err
+}
+
+// addSysctls configures the slot's namespaces from its first sandbox, which has
+// its own procfs. In a shared one, each lookup would scan the entries of the same
+// name of every other slot, under one machine-wide lock (journal 023).
+func addSysctls(program *syscallvm.Program, isPrivileged bool) {
+	addWriteFile(program, "/proc/sys/user/max_user_namespaces", "0")
+	if isPrivileged {
+		// These count against the namespace's creator too, which all slots share.
+		addWriteFile(program, "/proc/sys/user/max_inotify_instances", "8")
+		addWriteFile(program, "/proc/sys/user/max_inotify_watches", "8192")
+	}
+	// TIME_WAIT sockets and cached metrics would show one tenant's peers to the next.
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_no_metrics_save", "1")
+}
+
+func addResourceLimits(program *syscallvm.Program) error {
+	for resource, maximum := range map[int]uint64{
+		unix.RLIMIT_NOFILE: maxOpenFiles, unix.RLIMIT_SIGPENDING: 4096,
+		unix.RLIMIT_CORE: 0, unix.RLIMIT_RTPRIO: 0, unix.RLIMIT_NICE: 0,
+	} {
+		var inherited unix.Rlimit
+		if err := unix.Getrlimit(resource, &inherited); err != nil {
+			return fmt.Errorf("read resource limit %d: %w", resource, err)
+		}
+		limit := min(maximum, inherited.Max)
+		program.Call("set a resource limit", unix.SYS_SETRLIMIT, resource, program.Words(limit, limit))
+	}
+	return nil
+}
+
+// addPrivilegeRestrictions ensures that a descendant without capabilities can
+// never regain any, although its user ID inside the namespace is 0.
+func addPrivilegeRestrictions(program *syscallvm.Program) error {
+	const secureNoRoot, secureNoRootLocked = 1 << 0, 1 << 1
+	program.Call("set securebits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoRoot|secureNoRootLocked)
+	for capability := range 64 {
+		program.Try("drop a capability that the kernel may define", unix.SYS_PRCTL, unix.PR_CAPBSET_DROP, capability)
+	}
+	program.Call("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
+	filter, err := seccomp.AssembleFilter()
+	program.Call("install the seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0,
+		program.Words(len(filter)/seccomp.InstructionSize, filter))
+	return err
+}
+
+// waitUntilDrained reports whether the network namespace has returned to its
+// initial state. A socket of the last sandbox could otherwise occupy the app's
+// port, or deliver its data or a retransmitted SYN to another tenant.
+func (s *slot) waitUntilDrained(ctx context.Context) bool {
+	if s.isEgressDisabled {
+		return false
+	}
+	expectedCount := 0
+	if s.endpoint != nil {
+		expectedCount = egress.EndpointSocketCount
+	}
+	deadline := time.Now().Add(socketDrainTimeout)
+	for delay := time.Millisecond; ctx.Err() == nil && time.Now().Before(deadline); delay = min(2*delay, 50*time.Millisecond) {
+		count, err := readProcField(s.formatProcPath("net/sockstat"), "sockets: used")
+		if err != nil {
+			return false
+		}
+		if count == expectedCount && (s.endpoint == nil || s.endpoint.IsIdle()) {
+			return true
+		}
+		time.Sleep(delay)
+	}
+	return false
+}
+
+func (s *slot) countOOMKills() int64 {
+	if s.group == nil {
+		return 0
+	}
+	return s.group.CountOOMKills()
+}
+
+// destroy frees a slot that has no sandbox. Sockets that the host still holds
+// keep the network namespace, and their unread data, until they are closed.
+func (s *slot) destroy() error {
+	// The keeper exits when its channel closes, and must be gone before its cgroup.
+	keeper, err := unix.PidfdOpen(s.keeperPID, 0)
+	s.keeper.Close()
+	if err == nil {
+		pidfd(keeper).waitForExit(keeperExitTimeout)
+		unix.Close(keeper)
+	}
+	if s.guard != nil {
+		s.guard.Close()
+	}
+	if s.endpoint != nil {
+		s.endpoint.Close()
+	}
+	if s.group != nil {
+		return s.group.Remove()
+	}
+	return nil
+}

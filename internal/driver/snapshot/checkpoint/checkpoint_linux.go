@@ -1,0 +1,196 @@
+// Package checkpoint saves the process tree of a sandbox as an image.
+//
+// The app is untrusted. It stays stopped from the first read to the last, paths
+// are resolved inside its root directory, every size is bounded, and the result
+// is validated before it is compiled. Saving is destructive (it drains pipes and
+// sockets), so the app is killed afterwards.
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// Limits on one snapshot.
+const (
+	DefaultMaxSize     = 16 << 30
+	maxDescriptorCount = 8192
+	maxMappingCount    = 131072
+	maxInodeCount      = 16384
+	maxQueuedBytes     = 16 << 20 // in all pipes and sockets
+	maxPendingSignals  = 1024     // in one queue
+)
+
+// ErrUnsupported is wrapped by errors that name state which cannot be saved.
+var ErrUnsupported = errors.New("cannot be saved in a snapshot")
+
+func newUnsupportedError(format string, arguments ...any) error {
+	return fmt.Errorf("%s %w", fmt.Sprintf(format, arguments...), ErrUnsupported)
+}
+
+// Options selects what Save saves.
+type Options struct {
+	// InitPID is the caller's pid for the stub that is pid 1 of the sandbox. Its
+	// descendants are saved, and pid 2 is the root of the app. Files
+	// that it holds below image.InheritedDescriptorLimit are not saved: a
+	// restore takes them from the same descriptors of the new stub.
+	InitPID int
+	// Port is the TCP port on which the app receives requests.
+	Port int
+	// Path is the image file, which is created or truncated.
+	Path string
+	// MaxSize bounds the saved memory and files. Zero means DefaultMaxSize.
+	MaxSize uint64
+	// ScratchDirectories are paths in the sandbox whose contents are saved. They
+	// must exist and be empty at a restore.
+	ScratchDirectories []string
+	// WhileStopped, if set, runs before memory is saved. Every restore applies
+	// the patches that it returns.
+	WhileStopped func([]StoppedProcess) ([]image.Patch, error)
+	// WriteAttachment, if set, runs while the app is stopped. Its output is
+	// available from Image.OpenAttachment.
+	WriteAttachment func(io.Writer) error
+}
+
+// StoppedProcess identifies a live process of the app.
+type StoppedProcess struct {
+	HostPID int // in the caller's pid namespace
+	PID     int // in the sandbox
+}
+
+// saver holds the state of one Save call.
+type saver struct {
+	Options
+	state     image.State
+	writer    *image.Writer
+	processes []*process // a parent precedes its children
+
+	root       *os.Root // the sandbox's root directory
+	rootPrefix string   // what /proc prepends to paths below it
+	initStatus *procfs.Fields
+
+	inodeByPath   map[string]int
+	unlinkedInode map[procfs.FileID]int
+	openFiles     []openFile            // parallel to state.Files
+	sharedMemory  map[int][]image.Range // the saved positions of inodes that have only mappings
+	mappingCount  int
+	watchCount    int
+	queuedBytes   int
+}
+
+// Save stops the app, writes its image and kills it. The caller then kills and
+// waits for InitPID. Cancelling ctx kills the sandbox.
+func Save(ctx context.Context, options Options) error {
+	if options.MaxSize == 0 {
+		options.MaxSize = DefaultMaxSize
+	}
+	if options.InitPID <= 1 {
+		return fmt.Errorf("checkpoint: InitPID %d is not the pid of a sandbox", options.InitPID)
+	}
+	initProcess, err := os.FindProcess(options.InitPID)
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	defer func() { _ = initProcess.Release() }()
+	defer context.AfterFunc(ctx, func() { _ = initProcess.Kill() })()
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	s := &saver{
+		Options:       options,
+		inodeByPath:   map[string]int{},
+		unlinkedInode: map[procfs.FileID]int{},
+		sharedMemory:  map[int][]image.Range{},
+	}
+	defer s.releaseResources()
+	for _, step := range []func() error{
+		s.openSandbox, s.stopAndRunCallbacks, s.saveScratchDirectories,
+		s.saveDescriptors, s.saveProcesses, s.finishImage,
+	} {
+		if err := step(); ctx.Err() != nil {
+			return fmt.Errorf("checkpoint: %w", context.Cause(ctx))
+		} else if err != nil {
+			return fmt.Errorf("checkpoint: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s *saver) openSandbox() (err error) {
+	if s.initStatus, err = procfs.ReadFields(s.InitPID, "status"); err != nil {
+		return err
+	}
+	if s.initStatus.GetInt("NSpid") != image.InitPID {
+		return fmt.Errorf("InitPID %d is not the init of a pid namespace", s.InitPID)
+	}
+	// A descriptor that leaked from the host would be saved, and drained, as the app's.
+	numbers, err := procfs.ListNumbers(s.InitPID, "fd")
+	if err != nil {
+		return err
+	}
+	if count := len(numbers); count > 0 && numbers[count-1] >= image.InheritedDescriptorLimit {
+		return fmt.Errorf("descriptor %d leaked into the sandbox: init may hold only descriptors below %d", numbers[count-1], image.InheritedDescriptorLimit)
+	}
+	if s.rootPrefix, err = os.Readlink(procfs.FormatPath(s.InitPID, "root")); err != nil {
+		return err
+	}
+	if s.root, err = os.OpenRoot(procfs.FormatPath(s.InitPID, "root")); err != nil {
+		return err
+	}
+	s.writer, err = image.Create(s.Path)
+	return err
+}
+
+func (s *saver) runCallbacks() (err error) {
+	if s.WhileStopped != nil {
+		var stopped []StoppedProcess
+		for _, process := range s.processes {
+			if !process.Zombie {
+				stopped = append(stopped, StoppedProcess{HostPID: process.hostPID, PID: process.PID})
+			}
+		}
+		if s.state.Patches, err = s.WhileStopped(stopped); err != nil {
+			return err
+		}
+	}
+	if s.WriteAttachment != nil {
+		return s.writer.WriteAttachment(s.WriteAttachment)
+	}
+	return nil
+}
+
+// checkSize fails if size more bytes would take the image above MaxSize.
+func (s *saver) checkSize(size uint64) error {
+	if size > s.MaxSize || s.writer.Offset() > s.MaxSize-size {
+		return newUnsupportedError("more than %d bytes of memory and files", s.MaxSize)
+	}
+	return nil
+}
+
+func (s *saver) finishImage() error {
+	for _, process := range s.processes {
+		s.state.Processes = append(s.state.Processes, process.Process)
+	}
+	return plan.FinishImage(s.writer, &s.state)
+}
+
+func (s *saver) releaseResources() {
+	s.killTree()
+	for _, file := range s.openFiles {
+		file.close()
+	}
+	if s.root != nil {
+		s.root.Close()
+	}
+	if s.writer != nil {
+		s.writer.Close()
+	}
+}

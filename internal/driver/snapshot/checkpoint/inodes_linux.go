@@ -1,0 +1,208 @@
+package checkpoint
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+const permissionBits = 0o7777
+
+// parsePath converts a path shown by /proc to a path in the sandbox.
+func (s *saver) parsePath(shown string) (sandboxPath string, deleted bool) {
+	if s.rootPrefix != "/" {
+		if shown == s.rootPrefix {
+			shown = "/"
+		} else if rest, found := strings.CutPrefix(shown, s.rootPrefix+"/"); found {
+			shown = "/" + rest
+		}
+	}
+	if sandboxPath, deleted = strings.CutSuffix(shown, " (deleted)"); deleted {
+		if _, err := s.root.Lstat("." + shown); err == nil {
+			return shown, false // the suffix is part of the name
+		}
+	}
+	return sandboxPath, deleted
+}
+
+func (s *saver) readPathLink(pid int, name string) (sandboxPath string, deleted bool, err error) {
+	shown, err := os.Readlink(procfs.FormatPath(pid, name))
+	sandboxPath, deleted = s.parsePath(shown)
+	return sandboxPath, deleted, err
+}
+
+// internPath returns the index of the inode at sandboxPath.
+func (s *saver) internPath(sandboxPath string) int {
+	index, found := s.inodeByPath[sandboxPath]
+	if !found {
+		index = len(s.state.Inodes)
+		s.inodeByPath[sandboxPath] = index
+		s.state.Inodes = append(s.state.Inodes, image.Inode{Kind: image.InodeExisting, Path: sandboxPath})
+	}
+	return index
+}
+
+// internMappedPath is internPath for a mapped file. If that is one of the host's
+// own files, a restore checks that it is unchanged: saved memory holds pointers
+// into a library, and is meaningless with another version of it.
+func (s *saver) internMappedPath(sandboxPath string) int {
+	index := s.internPath(sandboxPath)
+	if inode := &s.state.Inodes[index]; inode.Kind == image.InodeExisting {
+		inside, insideErr := s.root.Lstat("." + sandboxPath)
+		outside, outsideErr := os.Lstat(sandboxPath)
+		if insideErr == nil && outsideErr == nil && inside.Mode().IsRegular() && inside.Size() == outside.Size() && inside.ModTime().Equal(outside.ModTime()) {
+			inode.Kind, inode.Size, inode.ModTime = image.InodeHost, uint64(inside.Size()), inside.ModTime().UnixNano()
+		}
+	}
+	return index
+}
+
+func (s *saver) saveScratchDirectories() error {
+	firstLinks := map[procfs.FileID]string{}
+	for _, directory := range s.ScratchDirectories {
+		if err := s.saveDirectory(path.Clean(directory), firstLinks); err != nil {
+			return fmt.Errorf("scratch directory %s: %w", directory, err)
+		}
+	}
+	return nil
+}
+
+func (s *saver) saveDirectory(directory string, firstLinks map[procfs.FileID]string) error {
+	file, err := s.root.OpenFile("."+directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	names, err := file.Readdirnames(maxInodeCount + 1)
+	file.Close()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for _, name := range names {
+		if err := s.saveEntry(path.Join(directory, name), firstLinks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string) error {
+	if len(s.state.Inodes) >= maxInodeCount || len(entryPath) >= unix.PathMax {
+		return newUnsupportedError("more than %d files, or a path of more than %d bytes,", maxInodeCount, unix.PathMax-1)
+	}
+	info, err := s.root.Lstat("." + entryPath)
+	if err != nil || info.Mode().Type() == fs.ModeSocket { // bind recreates a socket's entry
+		return err
+	}
+	status := info.Sys().(*syscall.Stat_t)
+	index := s.internPath(entryPath)
+	inode := &s.state.Inodes[index]
+	inode.Mode, inode.ModTime = status.Mode&permissionBits, info.ModTime().UnixNano()
+	id := procfs.FileID{Device: status.Dev, Inode: status.Ino}
+	if first, found := firstLinks[id]; found && !info.IsDir() {
+		inode.Kind, inode.Target = image.InodeHardLink, first
+		return nil
+	}
+	firstLinks[id] = entryPath
+
+	switch info.Mode().Type() {
+	case fs.ModeDir:
+		inode.Kind = image.InodeDirectory
+		return s.saveDirectory(entryPath, firstLinks)
+	case fs.ModeSymlink:
+		inode.Kind = image.InodeSymlink
+		inode.Target, err = s.root.Readlink("." + entryPath)
+		return err
+	case fs.ModeNamedPipe:
+		inode.Kind = image.InodeFIFO
+		return nil
+	case 0:
+		file, err := s.root.Open("." + entryPath)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		inode.Kind, inode.Size = image.InodeRegular, uint64(info.Size())
+		return s.writeFileContent(inode, file)
+	}
+	return newUnsupportedError("the device node %q", entryPath)
+}
+
+// saveUnlinkedFile returns the index of the inode of a deleted file or a memfd.
+func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
+	if index, found := s.unlinkedInode[open.id]; found {
+		return index, nil
+	}
+	file, err := open.openForReading()
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	inode := image.Inode{
+		Kind: image.InodeUnlinked, Path: open.path,
+		Mode: open.status.Mode & permissionBits, Size: uint64(open.status.Size), ModTime: open.status.Mtim.Nano(),
+	}
+	if strings.HasPrefix(open.path, "/memfd:") {
+		if inode.Seals, err = unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); err != nil {
+			return 0, err
+		}
+	}
+	if err := s.writeFileContent(&inode, file); err != nil {
+		return 0, err
+	}
+	s.unlinkedInode[open.id] = len(s.state.Inodes)
+	s.state.Inodes = append(s.state.Inodes, inode)
+	return s.unlinkedInode[open.id], nil
+}
+
+// writeFileContent saves the parts of file that are not holes.
+func (s *saver) writeFileContent(inode *image.Inode, file *os.File) error {
+	for end := int64(0); ; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if end, err = file.Seek(start, unix.SEEK_HOLE); err != nil {
+			return err
+		}
+		if err := s.writeContent(inode, image.Range{Start: uint64(start), End: uint64(end)}, io.NewSectionReader(file, start, end-start)); err != nil {
+			return err
+		}
+	}
+}
+
+// writeContent saves content as the given positions of inode, except for pages
+// of zeros.
+func (s *saver) writeContent(inode *image.Inode, positions image.Range, content io.Reader) error {
+	if err := s.checkSize(positions.Size()); err != nil {
+		return err
+	}
+	content = bufio.NewReaderSize(content, int(min(positions.Size(), 256<<10)))
+	buffer := make([]byte, image.PageSize)
+	for position := positions.Start; position < positions.End; position += image.PageSize {
+		extent := image.Range{Start: position, End: min(position+image.PageSize, positions.End)}
+		page := buffer[:extent.Size()]
+		if _, err := io.ReadFull(content, page); err != nil {
+			return fmt.Errorf("read %q at position %d: %w", inode.Path, position, err)
+		}
+		if !procfs.IsZero(page) {
+			inode.Segments = image.AppendSegment(inode.Segments, image.Segment{Range: extent, Offset: s.writer.Offset()})
+			if _, err := s.writer.Write(page); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

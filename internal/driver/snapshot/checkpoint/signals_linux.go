@@ -1,0 +1,124 @@
+package checkpoint
+
+import (
+	"fmt"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+)
+
+// saveSignals saves handlers and pending signals, and with that knowledge
+// resolves each thread's interrupted system call.
+func (p *process) saveSignals() (err error) {
+	// The flags of SIGCHLD have an effect even with the default handler.
+	changed := p.status.GetNumber("SigCgt", 16) | p.status.GetNumber("SigIgn", 16) | 1<<(unix.SIGCHLD-1)
+	for signal := 1; signal <= 64; signal++ {
+		if changed&(1<<(signal-1)) == 0 {
+			continue
+		}
+		var action [4]uint64
+		if err := p.queryKernel(p.threads[0], &action, unix.SYS_RT_SIGACTION, uint64(signal), 0, outputAddress, 8); err != nil {
+			return err
+		}
+		p.SignalActions = append(p.SignalActions, image.SignalAction{Signal: signal, Handler: action[0], Flags: action[1], Restorer: action[2], Mask: action[3]})
+	}
+	for index, traced := range p.threads {
+		if p.Threads[index].PendingSignals, err = readPendingSignals(traced.ID, 0); err != nil {
+			return err
+		}
+	}
+	shared, err := readPendingSignals(p.hostPID, unix.PTRACE_PEEKSIGINFO_SHARED)
+	if err != nil {
+		return err
+	}
+	// The thread that receives a signal must be the one whose system call it
+	// interrupts, so choose it now.
+	for _, info := range shared {
+		if index := slices.IndexFunc(p.Threads, func(thread image.Thread) bool { return !isBlocked(&thread, info.Signal()) }); index >= 0 {
+			p.Threads[index].PendingSignals = append(p.Threads[index].PendingSignals, info)
+		} else {
+			p.PendingSignals = append(p.PendingSignals, info)
+		}
+	}
+	for index := range p.Threads {
+		resolveInterruptedSyscall(&p.Threads[index].Registers, p.findPendingHandler(&p.Threads[index]))
+	}
+	return p.status.Err()
+}
+
+func isBlocked(thread *image.Thread, signal int) bool {
+	return thread.SignalMask>>uint(signal-1)&1 != 0
+}
+
+func readPendingSignals(threadID int, flags uint32) ([]image.SignalInfo, error) {
+	var pending []image.SignalInfo
+	for len(pending) <= maxPendingSignals {
+		var info image.SignalInfo
+		request := struct {
+			offset       uint64
+			flags, count uint32
+		}{uint64(len(pending)), flags, 1}
+		count, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_PEEKSIGINFO, uintptr(threadID), uintptr(unsafe.Pointer(&request)), uintptr(unsafe.Pointer(&info)), 0, 0)
+		if errno != 0 {
+			return nil, fmt.Errorf("read pending signals: %w", errno)
+		}
+		if count == 0 {
+			return pending, nil
+		}
+		if info.Signal() == int(unix.SIGSTOP) {
+			return nil, newUnsupportedError("a pending SIGSTOP")
+		}
+		pending = append(pending, info)
+	}
+	return nil, newUnsupportedError("more than %d pending signals", maxPendingSignals)
+}
+
+// findPendingHandler returns the handler that runs as soon as thread resumes.
+func (p *process) findPendingHandler(thread *image.Thread) *image.SignalAction {
+	const handlerIgnore = 1
+	for index := range p.SignalActions {
+		action := &p.SignalActions[index]
+		if action.Handler > handlerIgnore && !isBlocked(thread, action.Signal) &&
+			slices.ContainsFunc(thread.PendingSignals, func(info image.SignalInfo) bool { return info.Signal() == action.Signal }) {
+			return action
+		}
+	}
+	return nil
+}
+
+// resolveInterruptedSyscall does what the kernel would do on the return from the
+// stop: it rewinds to the syscall instruction, or makes the call fail with EINTR
+// if a handler is about to run.
+func resolveInterruptedSyscall(registers *image.Registers, handler *image.SignalAction) {
+	const (
+		restartIfFlagged, restartAlways, restartIfNoHandler, restartBlock = 512, 513, 514, 516 // ERESTART*
+		flagRestart                                                       = 0x10000000         // SA_RESTART
+	)
+	if int64(registers.Orig_rax) < 0 {
+		return
+	}
+	restart := handler == nil
+	switch unix.Errno(-registers.Rax) {
+	case restartAlways:
+		restart = true
+	case restartIfFlagged:
+		restart = restart || handler.Flags&flagRestart != 0
+	case restartIfNoHandler:
+	case restartBlock:
+		// The kernel's record of the original call is not available.
+		restart = restart && registers.Orig_rax != unix.SYS_RESTART_SYSCALL
+	case unix.EINTR:
+		// Our stop alone interrupted these calls, so hide it.
+		restart = restart && slices.Contains([]uint64{unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT}, registers.Orig_rax)
+	default:
+		return
+	}
+	if restart {
+		registers.Rax, registers.Rip = registers.Orig_rax, registers.Rip-2
+	} else {
+		registers.Rax = ^uint64(unix.EINTR - 1)
+	}
+}

@@ -1,0 +1,128 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/tracee"
+)
+
+// abortRestartableSequences creates p.Threads, and moves each thread that is in
+// an rseq critical section to its abort handler, as the kernel does after a
+// preemption. It precedes any injection, which clears the evidence.
+func (p *process) abortRestartableSequences() error {
+	for _, traced := range p.threads {
+		var registration struct {
+			address           uint64
+			length, signature uint32
+			_                 uint64
+		}
+		if _, err := traced.Request(unix.PTRACE_GET_RSEQ_CONFIGURATION, unsafe.Sizeof(registration), unsafe.Pointer(&registration)); err != nil {
+			return err
+		}
+		thread := image.Thread{
+			Registers: image.Registers(traced.Registers), SignalMask: traced.SignalMask,
+			RseqAddress: registration.address, RseqLength: registration.length, RseqSignature: registration.signature,
+		}
+		var sectionAddress uint64
+		var section struct{ _, Start, Length, AbortAddress uint64 }
+		// A null pointer at either level fails to read.
+		if p.readValue(registration.address+8, &sectionAddress) == nil && p.readValue(sectionAddress, &section) == nil &&
+			thread.Registers.Rip-section.Start < section.Length {
+			thread.Registers.Rip = section.AbortAddress
+		}
+		p.Threads = append(p.Threads, thread)
+	}
+	return nil
+}
+
+func (s *saver) saveThreads(p *process) error {
+	for index, traced := range p.threads {
+		if err := s.saveThread(p, traced, &p.Threads[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *saver) saveThread(p *process, traced *tracee.Thread, thread *image.Thread) error {
+	const niceField = 19
+	status, statusErr := procfs.ReadFields(traced.ID, "status")
+	stat, statErr := procfs.ReadStat(traced.ID)
+	name, nameErr := procfs.ReadText(traced.ID, "comm")
+	if err := errors.Join(statusErr, statErr, nameErr); err != nil {
+		return err
+	}
+	if status.GetInt("Seccomp_filters") > s.initStatus.GetInt("Seccomp_filters") {
+		return newUnsupportedError("a seccomp filter that the app installed")
+	}
+	thread.ID, thread.Name, thread.Nice = status.GetInt("NSpid"), strings.TrimSuffix(name, "\n"), int(stat.Numbers[niceField])
+
+	var listSize uint64
+	if _, _, errno := unix.Syscall(unix.SYS_GET_ROBUST_LIST, uintptr(traced.ID), uintptr(unsafe.Pointer(&thread.RobustList)), uintptr(unsafe.Pointer(&listSize))); errno != 0 {
+		return fmt.Errorf("get_robust_list of thread %d: %w", thread.ID, errno)
+	}
+	var deathSignal int32
+	err := errors.Join(
+		status.Err(),
+		saveExtendedState(traced, thread),
+		p.queryKernel(traced, &thread.SignalStack, unix.SYS_SIGALTSTACK, 0, outputAddress),
+		p.queryKernel(traced, &thread.ClearTIDAddress, unix.SYS_PRCTL, unix.PR_GET_TID_ADDRESS, outputAddress),
+		p.queryKernel(traced, &deathSignal, unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, outputAddress))
+	thread.ParentDeathSignal = int(deathSignal)
+	return err
+}
+
+func saveExtendedState(traced *tracee.Thread, thread *image.Thread) error {
+	// A signal frame has no space for the AMX components, which come last.
+	const noteXState, inUseOffset, componentsAMX, sizeWithoutAMX = 0x202, 512, 3 << 17, 2696
+	area := make([]byte, sizeWithoutAMX)
+	vector := unix.Iovec{Base: &area[0], Len: uint64(len(area))}
+	if _, err := traced.Request(unix.PTRACE_GETREGSET, noteXState, unsafe.Pointer(&vector)); err != nil {
+		return err
+	}
+	if binary.LittleEndian.Uint64(area[inUseOffset:])&componentsAMX != 0 {
+		return newUnsupportedError("the AMX tile state of thread %d", thread.ID)
+	}
+	thread.ExtendedState = area[:vector.Len]
+	return nil
+}
+
+func (p *process) saveTimers() error {
+	for which := range p.IntervalTimers {
+		if err := p.queryKernel(p.threads[0], &p.IntervalTimers[which], unix.SYS_GETITIMER, uint64(which), outputAddress); err != nil {
+			return err
+		}
+	}
+	fields, err := procfs.ReadFields(p.hostPID, "timers")
+	if err != nil {
+		return err
+	}
+	if p.Timers, err = procfs.ParseTimers(fields); err != nil {
+		return err
+	}
+	for index := range p.Timers {
+		const callingThreadClock = -2 // /proc does not tell which thread called
+		timer := &p.Timers[index]
+		target := slices.IndexFunc(p.threads, func(thread *tracee.Thread) bool { return thread.ID == timer.ThreadID })
+		if target < 0 {
+			return newUnsupportedError("POSIX timer %d, whose target thread has exited,", timer.ID)
+		}
+		if (timer.Clock == callingThreadClock || timer.Clock == unix.CLOCK_THREAD_CPUTIME_ID) && len(p.threads) > 1 {
+			return newUnsupportedError("POSIX timer %d on CLOCK_THREAD_CPUTIME_ID (a CPU profiler)", timer.ID)
+		}
+		timer.ThreadID = p.Threads[target].ID
+		if err := p.queryKernel(p.threads[0], &timer.Setting, unix.SYS_TIMER_GETTIME, uint64(timer.ID), outputAddress); err != nil {
+			return err
+		}
+	}
+	return nil
+}

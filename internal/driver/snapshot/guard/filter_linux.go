@@ -1,0 +1,43 @@
+package guard
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// guardedAdvice lists the madvise operations whose effect depends on whether
+// memory is anonymous. All but MADV_WIPEONFORK discard the content.
+var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall, unix.MADV_WIPEONFORK}
+
+// assembleFilter returns a filter that reports mremap and guardedAdvice, except
+// when the stub's code makes the call.
+func assembleFilter() ([]byte, error) {
+	const numberOffset, addressHighOffset, adviceOffset = 0, 12, 32 // in struct seccomp_data
+	count := uint8(len(guardedAdvice))
+	instructions := []bpf.Instruction{
+		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
+		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipTrue: count + 3},
+		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: count + 1},
+		bpf.LoadAbsolute{Off: adviceOffset, Size: 4},
+	}
+	for index, advice := range guardedAdvice {
+		instructions = append(instructions, bpf.JumpIf{Val: advice, SkipTrue: count - uint8(index)})
+	}
+	raw, err := bpf.Assemble(append(instructions,
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+		bpf.LoadAbsolute{Off: addressHighOffset, Size: 4},
+		bpf.JumpIf{Val: syscallvm.ReservedStart >> 32, SkipTrue: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+	))
+	if err != nil {
+		return nil, fmt.Errorf("assemble the memory guard filter: %w", err)
+	}
+	return binary.Append(nil, binary.LittleEndian, raw)
+}

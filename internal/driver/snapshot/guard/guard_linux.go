@@ -1,0 +1,123 @@
+// Package guard makes memory that is mapped from an image behave like the
+// anonymous memory that it replaces.
+//
+// On a private file mapping, MADV_DONTNEED brings back the file's bytes instead
+// of zeros, MADV_FREE and MADV_WIPEONFORK fail, and mremap growth exposes the
+// following bytes of the file. A seccomp filter reports those calls to the host,
+// which first converts the affected range to anonymous memory. The guard
+// protects an app's correctness and is not a security boundary: an app that
+// evades it can read only its own image.
+package guard
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// Guard serves one seccomp filter, and so every descendant of the stub in which
+// it was installed. It keeps no state about them.
+type Guard struct {
+	listener *os.File
+	done     chan struct{}
+}
+
+// Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
+// starts a goroutine that serves it.
+func Install(ctx context.Context, channel *syscallvm.Channel) (*Guard, error) {
+	filter, err := assembleFilter()
+	if err != nil {
+		return nil, err
+	}
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	program := syscallvm.NewProgram()
+	listener := program.CallResult("install the memory guard (needs Linux 5.19 or later)",
+		unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, program.Words(len(filter)/unix.SizeofSockFilter, filter))
+	program.Call("set O_NONBLOCK", unix.SYS_FCNTL, listener, unix.F_SETFL, unix.O_NONBLOCK)
+	program.Return(listener)
+	program.Call("close", unix.SYS_CLOSE, listener)
+	descriptors, err := channel.Run(ctx, program)
+	if err != nil {
+		return nil, err
+	}
+	// From Linux 6.6, this switches between the two sides without changing CPU.
+	_ = unix.IoctlSetInt(descriptors[0], unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	guard := &Guard{listener: os.NewFile(uintptr(descriptors[0]), "seccomp listener"), done: make(chan struct{})}
+	poller, err := guard.listener.SyscallConn()
+	if err != nil {
+		return nil, errors.Join(err, guard.listener.Close())
+	}
+	go guard.serveNotifications(poller)
+	return guard, nil
+}
+
+// Close stops the guard. Every process that has the filter must be dead, because
+// the guarded calls fail from now on.
+func (g *Guard) Close() error {
+	err := g.listener.Close()
+	<-g.done
+	return err
+}
+
+func (g *Guard) serveNotifications(poller syscall.RawConn) {
+	defer close(g.done)
+	var lastReservingThread uint32
+	_ = poller.Read(func(listener uintptr) (finished bool) {
+		for {
+			// The receive ioctl ignores O_NONBLOCK, so poll first.
+			events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+			if _, err := unix.Poll(events, 0); err != nil || events[0].Revents&unix.POLLERR != 0 {
+				continue // both mean that a signal interrupted the call
+			}
+			if events[0].Revents&unix.POLLIN == 0 {
+				return events[0].Revents&unix.POLLHUP != 0
+			}
+			call := &blockedCall{listener: listener}
+			if issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
+				continue // a signal interrupted the app's call
+			}
+			call.mayReserve = call.threadID != lastReservingThread
+			if err := call.handle(); err != nil {
+				slog.Warn("memory guard killed a process", "thread_id", call.threadID, "syscall", call.number, "error", err)
+			}
+			if len(call.gaps) > 0 {
+				lastReservingThread = call.threadID
+			}
+		}
+	})
+}
+
+// notification is the kernel's struct seccomp_notif.
+type notification struct {
+	id          uint64
+	threadID, _ uint32
+	number, _   uint32
+	_           uint64
+	arguments   [6]uint64
+}
+
+// response is the kernel's struct seccomp_notif_resp.
+type response struct {
+	id, _ uint64
+	errno int32
+	flags uint32
+}
+
+func issueRequest(listener, request uintptr, argument unsafe.Pointer) error {
+	for {
+		switch _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, request, uintptr(argument)); errno {
+		case 0:
+			return nil
+		case unix.EINTR:
+		default:
+			return errno
+		}
+	}
+}

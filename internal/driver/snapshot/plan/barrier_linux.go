@@ -1,0 +1,60 @@
+package plan
+
+import (
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+const (
+	futexWait, futexWake      = 0, 1
+	futexShared, futexPrivate = 0, 128
+
+	// wakeFanOut is how many waiters one thread wakes. Each of them wakes more,
+	// so that no thread pays for waking all.
+	wakeFanOut = 3
+)
+
+// The int32 variables of the barrier that all threads of all processes pass.
+var (
+	barrierCount     = syscallvm.Address(BarrierAddress) // threads that have yet to arrive
+	barrierComplete  = barrierCount.Add(4)               // set by the last one, for the root process
+	barrierReleased  = barrierCount.Add(8)               // set by the root process, for all other threads
+	initUnprivileged = barrierCount.Add(12)              // set by init, for the root process
+)
+
+func (c *compiler) wakeWaiters(flag syscallvm.Value, scope int) {
+	c.Call("wake threads", unix.SYS_FUTEX, flag, futexWake|scope, wakeFanOut)
+}
+
+func (c *compiler) setFlag(flag syscallvm.Value, scope int) {
+	c.Store(flag, 1)
+	c.wakeWaiters(flag, scope)
+}
+
+func (c *compiler) waitForFlag(flag syscallvm.Value, scope int) {
+	check, done := c.NewLabel(), c.NewLabel()
+	c.Bind(check)
+	c.JumpIfNotEqual(flag.Load(), 0, done)
+	c.CallOptional("wait for a flag", unix.SYS_FUTEX, flag, futexWait|scope, 0, 0)
+	c.JumpIfEqual(flag.Load(), 0, check)
+	c.wakeWaiters(flag, scope)
+	c.Bind(done)
+}
+
+// arriveAtBarrier counts the calling thread, whose remaining steps cannot fail.
+func (c *compiler) arriveAtBarrier() {
+	done := c.NewLabel()
+	c.DecrementAndJump(barrierCount, done)
+	c.setFlag(barrierComplete, futexShared)
+	c.Bind(done)
+}
+
+// releaseBarrier makes the root process wait for all threads, reply, and release them.
+// The reply is first, so a host that never gets it knows that the app read nothing.
+func (c *compiler) releaseBarrier() {
+	c.waitForFlag(barrierComplete, futexShared)
+	c.Reply()
+	c.closeDescriptor(syscallvm.Control())
+	c.setFlag(barrierReleased, futexShared)
+}

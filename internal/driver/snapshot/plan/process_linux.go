@@ -1,0 +1,178 @@
+package plan
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// cloneTask creates a process or thread with a given ID that starts at entry.
+func (c *compiler) cloneTask(id int, flags uint64, exitSignal unix.Signal, entry syscallvm.Value) {
+	const argumentsSize = 80
+	arguments := c.Words(flags, 0, 0, 0, exitSignal, 0, 0, 0, c.Words(id), 1)
+	c.Spawn(fmt.Sprintf("clone3 with ID %d", id), entry, unix.SYS_CLONE3, arguments, argumentsSize)
+}
+
+func (c *compiler) forkProcess(child *image.Process) {
+	c.cloneTask(child.PID, 0, unix.SIGCHLD, c.entryPoints[child])
+	if child.Zombie {
+		c.Call("wait for a zombie", unix.SYS_WAITID, unix.P_PID, child.PID, 0, unix.WEXITED|unix.WNOWAIT, 0)
+		// If the original SIGCHLD was still pending, it is queued again later.
+		c.CallOptional("discard SIGCHLD", unix.SYS_RT_SIGTIMEDWAIT, c.Words(1<<(unix.SIGCHLD-1)), 0, c.Words(0, 0), 8)
+	}
+}
+
+// forkChildren forks each child before or after the process starts its own
+// session or group, according to which the child inherited.
+func (c *compiler) forkChildren(process *image.Process) {
+	var inheriting []*image.Process
+	for _, child := range c.children[process.PID] {
+		if child.SessionID == process.PID || child.GroupID == process.PID {
+			inheriting = append(inheriting, child)
+		} else {
+			c.forkProcess(child)
+		}
+	}
+	switch process.PID {
+	case process.SessionID:
+		c.Call("setsid", unix.SYS_SETSID)
+	case process.GroupID:
+		c.Call("setpgid", unix.SYS_SETPGID, 0, 0)
+	}
+	for _, child := range inheriting {
+		c.forkProcess(child)
+	}
+	// As in a shell pipeline, the parent moves a child to the group of a sibling.
+	for _, child := range c.children[process.PID] {
+		if child.GroupID != process.GroupID && child.SessionID == process.SessionID && child.GroupID > image.InitPID {
+			c.CallOptional("setpgid", unix.SYS_SETPGID, child.PID, child.GroupID)
+		}
+	}
+}
+
+func (c *compiler) compileProcess(process *image.Process) {
+	c.Bind(c.entryPoints[process])
+	// Children are forked while the address space is still empty.
+	c.forkChildren(process)
+	if process.Zombie {
+		c.exitWithStatus(process.PID, unix.WaitStatus(process.WaitStatus))
+		return
+	}
+	c.restoreAttributes(process)
+
+	// The other threads are created while the leader maps memory.
+	threads, memoryMapped := c.threadTrees[process], c.Buffer(4)
+	if len(threads.ids) > 1 {
+		c.setFutexHashSize()
+	}
+	c.startThread(threads, 0)
+	c.restoreMemory(process)
+	c.restoreLayout(process)
+	c.setFlag(memoryMapped, futexPrivate)
+	c.restoreDescriptors(process)
+	c.restoreTimers(process)
+	c.restoreLimits(process)
+	if process.PID != image.RootPID {
+		c.closeDescriptor(syscallvm.Control())
+	}
+	for index := range threads.ids {
+		if index > 0 {
+			c.startThread(threads, index)
+		}
+		c.finishThread(process, index, memoryMapped)
+	}
+}
+
+// finishThread adds the last steps of the thread at index in the process's threadTree.
+func (c *compiler) finishThread(process *image.Process, index int, memoryMapped syscallvm.Value) {
+	isTemporary := index >= len(process.Threads)
+	if isTemporary {
+		c.setCapabilities(0)
+	} else {
+		c.restoreThread(process, &process.Threads[index])
+	}
+	var steps []prefaultStep
+	if partitions := c.threadTrees[process].partitions; index < len(partitions) {
+		steps = partitions[index]
+		c.waitForFlag(memoryMapped, futexPrivate)
+	}
+	// A read fault maps the neighboring pages too, and copying a mapped page needs
+	// a TLB shootdown. So the writes precede the reads, and the app.
+	c.prefaultPages(steps, unix.MADV_POPULATE_WRITE)
+	c.arriveAtBarrier()
+	c.prefaultPages(steps, unix.MADV_POPULATE_READ)
+	if isTemporary {
+		c.Call("exit", unix.SYS_EXIT, 0)
+		return
+	}
+	if index == 0 && process.PID == image.RootPID {
+		c.releaseBarrier()
+	}
+	c.resumeThread(&process.Threads[index])
+}
+
+func (c *compiler) exitWithStatus(pid int, status unix.WaitStatus) {
+	if status.Signaled() {
+		c.Call("disable core dumps", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
+		c.Call("raise the fatal signal", unix.SYS_KILL, pid, status.Signal())
+		c.Call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, c.Words(0), 0, 8)
+	}
+	c.Call("exit", unix.SYS_EXIT_GROUP, status.ExitStatus())
+}
+
+func (c *compiler) restoreAttributes(process *image.Process) {
+	c.Call(fmt.Sprintf("change to directory %q", process.WorkingDirectory), unix.SYS_CHDIR, process.WorkingDirectory)
+	c.Call("umask", unix.SYS_UMASK, process.Umask)
+	dumpable := 0
+	if process.Dumpable {
+		dumpable = 1
+	}
+	c.Call("PR_SET_DUMPABLE", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, dumpable)
+	if process.ChildSubreaper {
+		c.Call("PR_SET_CHILD_SUBREAPER", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1)
+	}
+	for range process.ProtectionKeyCount {
+		c.Call("pkey_alloc", unix.SYS_PKEY_ALLOC, 0, 0)
+	}
+	for _, action := range process.SignalActions {
+		c.Call("rt_sigaction", unix.SYS_RT_SIGACTION, action.Signal, c.Words(action.Handler, action.Flags, action.Restorer, action.Mask), 0, 8)
+	}
+}
+
+// restoreLimits keeps this host's limit where the saved one exceeds its hard limit.
+func (c *compiler) restoreLimits(process *image.Process) {
+	for _, limit := range process.Limits {
+		c.CallOptional("setrlimit", unix.SYS_SETRLIMIT, limit.Resource, c.Words(limit.Soft, limit.Hard))
+	}
+}
+
+func (c *compiler) encodeTimerSetting(setting image.TimerSetting) syscallvm.Value {
+	return c.Words(setting[0], setting[1], setting[2], setting[3])
+}
+
+func (c *compiler) restoreTimers(process *image.Process) {
+	for which, setting := range process.IntervalTimers {
+		if !setting.IsArmed() && which == unix.ITIMER_REAL {
+			// A periodic timer reads as disarmed while its signal is pending.
+			setting[2], setting[3] = setting[0], setting[1]
+		}
+		if setting.IsArmed() {
+			c.Call("setitimer", unix.SYS_SETITIMER, which, c.encodeTimerSetting(setting), 0)
+		}
+	}
+	for _, timer := range process.Timers {
+		// The kernel assigns IDs in sequence, so create timers until one matches.
+		event := c.Words(timer.Value, timer.Signal|timer.Notify<<32, timer.ThreadID, 0, 0, 0, 0, 0)
+		id, create, created := c.Buffer(4), c.NewLabel(), c.NewLabel()
+		c.Bind(create)
+		c.Call("timer_create", unix.SYS_TIMER_CREATE, timer.Clock, event, id)
+		c.JumpIfEqual(id.Load(), timer.ID, created)
+		c.Call("timer_delete", unix.SYS_TIMER_DELETE, id.Load())
+		c.Jump(create)
+		c.Bind(created)
+		c.Call("timer_settime", unix.SYS_TIMER_SETTIME, timer.ID, 0, c.encodeTimerSetting(timer.Setting), 0)
+	}
+}

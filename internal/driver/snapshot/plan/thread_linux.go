@@ -1,0 +1,157 @@
+package plan
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// threadFanOut is how many threads each thread but the leader creates.
+const threadFanOut = 4
+
+// threadTree is the order in which the threads of a process create each other.
+// The leader is at index 0.
+type threadTree struct {
+	leaderFanOut int
+	ids          []int
+	entries      []syscallvm.Value
+	partitions   [][]prefaultStep // of the first threads
+}
+
+// buildThreadTree lists the app's threads, followed by temporary ones if they
+// are too few to pre-fault the working set.
+func (c *compiler) buildThreadTree(process *image.Process) *threadTree {
+	tree := &threadTree{leaderFanOut: 1}
+	if c.mode == Mapped {
+		tree.partitions = partitionPrefault(process)
+	}
+	for index := range process.Threads {
+		tree.ids = append(tree.ids, process.Threads[index].ID)
+	}
+	for len(tree.ids) < len(tree.partitions) {
+		tree.ids = append(tree.ids, c.allocateThreadID())
+	}
+	for range tree.ids {
+		tree.entries = append(tree.entries, c.NewLabel())
+	}
+	if len(process.Timers) > 0 || len(process.Limits) > 1 {
+		// The leader goes on to restore timers, which need their target threads,
+		// and limits besides RLIMIT_NOFILE, which may forbid new threads.
+		tree.leaderFanOut = len(tree.ids)
+	}
+	return tree
+}
+
+func (c *compiler) allocateThreadID() int {
+	id := image.InitPID + 1
+	for c.usedIDs[id] {
+		id++
+	}
+	c.usedIDs[id] = true
+	return id
+}
+
+// setFutexHashSize stops Linux 6.17 and later from resizing the process's futex
+// table as threads are created. A resize holds the address space for two RCU
+// periods, and an exit during those scans every process of the machine.
+func (c *compiler) setFutexHashSize() {
+	const futexHash, setSlots, slotCount = 78, 1, 64
+	c.CallOptional("PR_FUTEX_HASH", unix.SYS_PRCTL, futexHash, setSlots, slotCount, 0)
+}
+
+// startThread begins the code of the thread at index, which creates its children.
+func (c *compiler) startThread(tree *threadTree, index int) {
+	const flags = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_THREAD | unix.CLONE_SYSVSEM
+	c.Bind(tree.entries[index])
+	first, count := 1, tree.leaderFanOut
+	if index > 0 {
+		first, count = 1+tree.leaderFanOut+(index-1)*threadFanOut, threadFanOut
+	}
+	for child := first; child < min(first+count, len(tree.ids)); child++ {
+		c.cloneTask(tree.ids[child], flags, 0, tree.entries[child])
+	}
+}
+
+// restoreThread sets the attributes of the calling thread that do not depend on
+// the app's memory, and drops its capabilities.
+func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
+	const setGS, setFS, robustListSize = 0x1001, 0x1002, 24
+	c.setCapabilities(0)
+	c.Call("set the FS base", unix.SYS_ARCH_PRCTL, setFS, thread.Registers.Fs_base)
+	if thread.Registers.Gs_base != 0 {
+		c.Call("set the GS base", unix.SYS_ARCH_PRCTL, setGS, thread.Registers.Gs_base)
+	}
+	c.Call("set the thread name", unix.SYS_PRCTL, unix.PR_SET_NAME, thread.Name)
+	if thread.ClearTIDAddress != 0 {
+		c.Call("set_tid_address", unix.SYS_SET_TID_ADDRESS, thread.ClearTIDAddress)
+	}
+	if thread.RobustList != 0 {
+		c.Call("set_robust_list", unix.SYS_SET_ROBUST_LIST, thread.RobustList, robustListSize)
+	}
+	if thread.ParentDeathSignal != 0 {
+		c.Call("PR_SET_PDEATHSIG", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, thread.ParentDeathSignal)
+	}
+	if process.Personality != 0 {
+		c.Call("personality", unix.SYS_PERSONALITY, process.Personality)
+	}
+	if thread.Nice > 0 {
+		c.CallOptional("setpriority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, thread.Nice)
+	}
+	// Only the receiver itself may queue a signal with a kernel-generated si_code.
+	for _, info := range thread.PendingSignals {
+		c.Call("queue a thread's signal", unix.SYS_RT_TGSIGQUEUEINFO, process.PID, thread.ID, info.Signal(), info[:])
+	}
+	if thread.ID == process.PID {
+		for _, info := range process.PendingSignals {
+			c.Call("queue a signal", unix.SYS_RT_SIGQUEUEINFO, process.PID, info.Signal(), info[:])
+		}
+	}
+}
+
+// resumeThread waits for the whole tree and then enters the app.
+func (c *compiler) resumeThread(thread *image.Thread) {
+	c.waitForFlag(barrierReleased, futexShared)
+	if thread.RseqAddress != 0 {
+		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)
+	}
+	c.SignalReturn(c.encodeContext(thread))
+}
+
+// encodeContext returns the address of the thread's struct ucontext.
+func (c *compiler) encodeContext(thread *image.Thread) syscallvm.Value {
+	const contextFlags = 7 // UC_FP_XSTATE | UC_SIGCONTEXT_SS | UC_STRICT_RESTORE_SS
+	const onStack = 1      // SS_ONSTACK is derived from rsp, not set
+	r := &thread.Registers
+	extendedState := c.AlignedBytes(encodeExtendedState(thread.ExtendedState), 64)
+	return c.Words(
+		contextFlags, 0,
+		thread.SignalStack[0], thread.SignalStack[1]&^onStack, thread.SignalStack[2],
+		r.R8, r.R9, r.R10, r.R11, r.R12, r.R13, r.R14, r.R15,
+		r.Rdi, r.Rsi, r.Rbp, r.Rbx, r.Rdx, r.Rax, r.Rcx, r.Rsp, r.Rip, r.Eflags,
+		r.Cs|r.Ss<<48,
+		0, 0, 0, 0, // err, trapno, oldmask, cr2
+		extendedState,
+		0, 0, 0, 0, 0, 0, 0, 0, // reserved
+		thread.SignalMask)
+}
+
+// encodeExtendedState adds the markers of a signal frame to an XSAVE area from
+// ptrace. Without them rt_sigreturn silently restores only the SSE registers.
+func encodeExtendedState(area []byte) []byte {
+	const firstMagic, secondMagic, softwareOffset, headerOffset = 0x46505853, 0x46505845, 464, 512
+	const componentsAMX = 3 << 17
+	const trailingSize = 128 // XRSTOR may touch components that it only initializes
+	components := binary.LittleEndian.Uint64(area[softwareOffset:]) &^ componentsAMX
+	frame := binary.LittleEndian.AppendUint32(slices.Clone(area), secondMagic)
+	software := frame[softwareOffset:headerOffset] // struct _fpx_sw_bytes
+	clear(software)
+	binary.LittleEndian.PutUint32(software, firstMagic)
+	binary.LittleEndian.PutUint32(software[4:], uint32(len(frame)))
+	binary.LittleEndian.PutUint64(software[8:], components)
+	binary.LittleEndian.PutUint32(software[16:], uint32(len(area)))
+	return append(frame, make([]byte, trailingSize)...)
+}

@@ -1,0 +1,199 @@
+package restore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// Options configures one restore.
+type Options struct {
+	// OpenSocket returns a new TCP socket of the address family in the sandbox's
+	// network namespace, which becomes the app's listener. It is required.
+	OpenSocket func(family int) (int, error)
+	Mode       plan.Mode
+}
+
+// Target is a stub that is ready for one restore.
+type Target struct {
+	channel     *syscallvm.Channel
+	image       *image.Image
+	mode        plan.Mode
+	hasPrologue bool
+}
+
+// NewTarget returns the target of a stub that has run the steps of AddPreparation.
+func NewTarget(channel *syscallvm.Channel) *Target { return &Target{channel: channel} }
+
+// StartPrologue makes the stub run program, with its capabilities, while the
+// caller goes on to Start. Wait reports its failure. It may be called once.
+func (t *Target) StartPrologue(program *syscallvm.Program, descriptors ...int) error {
+	t.hasPrologue = true
+	return t.channel.Send(program, descriptors...)
+}
+
+// Start begins the restore. When it returns, the app's listener accepts
+// connections at source.ListenAddress in the sandbox's network namespace, and
+// they queue until the app runs. After an error the caller kills pid 1.
+func (t *Target) Start(source *image.Image, options Options) error {
+	t.image, t.mode = source, options.Mode
+	// If the stub has exited, Wait has the reason.
+	if err := t.sendCommand(options); err != nil && !errors.Is(err, syscallvm.ErrClosed) {
+		return fmt.Errorf("restore: %w", err)
+	}
+	return nil
+}
+
+func (t *Target) sendCommand(options Options) error {
+	file, err := t.image.OpenFile()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if t.mode == plan.Recording {
+		// Fault-around maps only cached pages, so now it adds none.
+		if err := t.image.EvictFromPageCache(); err != nil {
+			return err
+		}
+	} else {
+		loadIntoPageCache(int(file.Fd()), t.image.WorkingSetSection())
+	}
+	summary := t.image.Summary()
+	listener, err := options.OpenSocket(summary.Listener.Family)
+	if err == nil {
+		defer unix.Close(listener)
+		err = bindListener(listener, &summary.Listener)
+	}
+	if err != nil {
+		return fmt.Errorf("listen on %s: %w", t.image.ListenAddress(), err)
+	}
+	offsets, err := formatTimeOffsets(summary)
+	if err != nil {
+		return err
+	}
+
+	command := syscallvm.NewProgram()
+	var descriptors []int
+	attach := func(descriptor int) syscallvm.Value {
+		descriptors = append(descriptors, descriptor)
+		return syscallvm.Received(len(descriptors) - 1)
+	}
+	numbers := plan.AssignDescriptors(summary)
+	command.Call("set the time namespace offsets", unix.SYS_WRITE, timeOffsetsDescriptor, offsets, len(offsets))
+	command.Call("enter the time namespace", unix.SYS_SETNS, timeNamespaceDescriptor, unix.CLONE_NEWTIME)
+	command.MoveControl(numbers.Control)
+	programFile, section := attach(int(file.Fd())), t.image.ProgramSection()
+	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
+	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
+	if t.mode != plan.Mapped {
+		compiled, size, err := t.compileToMemory()
+		if err != nil {
+			return err
+		}
+		defer compiled.Close()
+		programFile, section = attach(int(compiled.Fd())), image.Range{End: size}
+	}
+	command.Call("map the restore program", unix.SYS_MMAP, plan.LoadAddress, section.Size(),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_FIXED, programFile, section.Start)
+	for index := range descriptors {
+		command.Call("close", unix.SYS_CLOSE, syscallvm.Received(index))
+	}
+	command.Jump(syscallvm.Address(plan.LoadAddress))
+	return t.channel.Start(command, descriptors...)
+}
+
+// bindListener makes socket listen with the saved address and options.
+func bindListener(socket int, saved *image.Socket) error {
+	bound := image.ParseInternetAddress(saved.Address)
+	var address unix.Sockaddr = &unix.SockaddrInet6{Port: int(bound.Port()), Addr: bound.Addr().As16()}
+	if saved.Family == unix.AF_INET && bound.Addr().Is4() {
+		address = &unix.SockaddrInet4{Port: int(bound.Port()), Addr: bound.Addr().As4()}
+	}
+	// A reused network namespace may have connections in TIME_WAIT on the port.
+	err := unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
+	for _, option := range saved.Options {
+		err = errors.Join(err, unix.SetsockoptString(socket, option.Level, option.Name, string(option.Value)))
+	}
+	if err := errors.Join(err, unix.Bind(socket, address)); err != nil {
+		return err
+	}
+	return unix.Listen(socket, plan.ListenBacklog)
+}
+
+func (t *Target) compileProgram() (*syscallvm.Program, error) {
+	state, err := t.image.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	return plan.Compile(state, t.mode), nil
+}
+
+// compileToMemory returns a memory file with the program for a mode that the
+// image does not store.
+func (t *Target) compileToMemory() (*os.File, uint64, error) {
+	program, err := t.compileProgram()
+	if err != nil {
+		return nil, 0, err
+	}
+	code, err := program.Assemble(plan.LoadAddress)
+	if err != nil {
+		return nil, 0, err
+	}
+	descriptor, err := unix.MemfdCreate("cirrus-restore-program", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, 0, fmt.Errorf("memfd_create: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptor), "restore program")
+	if _, err := file.Write(code); err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, uint64(len(code)), nil
+}
+
+// isStoredProgram is false if another release compiled the image's program, so
+// that its addresses do not match the descriptions in program.
+func (t *Target) isStoredProgram(program *syscallvm.Program) bool {
+	file, err := t.image.OpenFile()
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	code, assembleErr := program.Assemble(plan.LoadAddress)
+	stored := make([]byte, len(code))
+	_, err = file.ReadAt(stored, int64(t.image.ProgramSection().Start))
+	return assembleErr == nil && err == nil && bytes.Equal(code, stored)
+}
+
+// Wait blocks until the restore reports success, which it does before any app
+// code runs. Otherwise it returns the step that failed, and the caller kills pid
+// 1. The error wraps image.ErrIncompatible if a file that the app uses is missing
+// or has changed.
+func (t *Target) Wait(ctx context.Context) error {
+	_, err := t.channel.Wait(ctx)
+	if err == nil && t.hasPrologue {
+		_, err = t.channel.Wait(ctx)
+	}
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, syscallvm.ErrClosed) {
+		return fmt.Errorf("restore: the app was killed or timed out (check its memory and process limits): %w", err)
+	}
+	if failure, isStep := errors.AsType[*syscallvm.StepError](err); isStep && failure.Address >= plan.LoadAddress {
+		if program, compileErr := t.compileProgram(); compileErr == nil && (t.mode != plan.Mapped || t.isStoredProgram(program)) {
+			program.DescribeError(failure, plan.LoadAddress)
+		}
+		if errors.Is(failure, plan.ErrnoChangedFile) || errors.Is(failure, unix.ENOENT) {
+			return fmt.Errorf("restore: %w: %w", image.ErrIncompatible, failure)
+		}
+	}
+	return fmt.Errorf("restore: %w", err)
+}

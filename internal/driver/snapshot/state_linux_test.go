@@ -1,0 +1,198 @@
+package snapshot_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+func bootScenario(t *testing.T, name string) *sandbox {
+	return bootApp(t, "/usr/bin/python3", "state.py", name)
+}
+
+func TestStateSurvivesRestore(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{
+		"process_tree", "shared_memory", "files", "pipes_and_events", "unix_sockets",
+		"internet_sockets", "signals", "timers", "threads_and_attributes",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forEachRestore(t, bootScenario(t, "check_"+name).saveImage(), func(t *testing.T, restored *sandbox) {
+				require.Equal(t, "ok", restored.getBody("/check"))
+			})
+		})
+	}
+}
+
+// A process that was never restored is the reference for every mode.
+func TestMappedMemoryBehavesLikeCopiedMemory(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			command := []string{"/usr/bin/python3", "differential.py", strconv.Itoa(seed)}
+			expected := bootApp(t, command...).getBody("/check")
+			require.True(t, strings.HasSuffix(expected, "complete"), expected)
+			forEachRestore(t, bootApp(t, command...).saveImage(), func(t *testing.T, restored *sandbox) {
+				require.Equal(t, expected, restored.getBody("/check"))
+			})
+		})
+	}
+}
+
+func TestUnsupportedStateIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]string{
+		"inotify_watch":         `process 2 "python3": descriptor 3 "anon_inode:inotify": an inotify watch`,
+		"netlink_socket":        "a netlink socket cannot be saved",
+		"system_v_memory":       "System V shared memory cannot be saved",
+		"descriptor_in_transit": "a descriptor in transit",
+		"stopped_process":       "a process that a signal has stopped",
+		"reserved_mapping":      "that restores reserve",
+		"reserved_tid_address":  "which restores reserve",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			booted := bootScenario(t, "create_"+name)
+			options := booted.newCheckpointOptions()
+			require.ErrorContains(t, checkpoint.Save(booted.ctx, options), expected)
+			_, err := image.Open(options.Path)
+			require.ErrorIs(t, err, image.ErrCorrupt)
+		})
+	}
+}
+
+func TestSaveReportsLimitsAndCancellation(t *testing.T) {
+	t.Parallel()
+	for expected, configure := range map[string]func(*checkpoint.Options, context.CancelFunc){
+		"more than 65536 bytes":        func(options *checkpoint.Options, _ context.CancelFunc) { options.MaxSize = 1 << 16 },
+		"no TCP listener on port 9999": func(options *checkpoint.Options, _ context.CancelFunc) { options.Port = 9999 },
+		"context canceled": func(options *checkpoint.Options, cancel context.CancelFunc) {
+			options.WriteAttachment = func(io.Writer) error { cancel(); return nil }
+		},
+	} {
+		booted := bootApp(t, "/mnt/server", "0")
+		ctx, cancel := context.WithCancel(booted.ctx)
+		options := booted.newCheckpointOptions()
+		configure(&options, cancel)
+		require.ErrorContains(t, checkpoint.Save(ctx, options), expected)
+		cancel()
+	}
+}
+
+func TestMonotonicClockContinuesAndWallClockIsCurrent(t *testing.T) {
+	t.Parallel()
+	saved := bootScenario(t, "report_clocks").saveImage()
+	// The image is restored as if it came from a host with another uptime.
+	for _, monotonic := range []time.Duration{time.Second, 1000 * 24 * time.Hour} {
+		saved.Monotonic = int64(monotonic)
+		start := time.Now()
+		var appMonotonic, appWallClock int64
+		_, err := fmt.Sscan(restoreImage(t, saved, plan.Mapped).getBody("/check"), &appMonotonic, &appWallClock)
+		require.NoError(t, err)
+		require.WithinRange(t, start.Add(time.Duration(appMonotonic)-monotonic), start, start.Add(timeout))
+		require.WithinRange(t, time.Unix(0, appWallClock), start, time.Now())
+	}
+}
+
+func TestPatchesAndAttachmentReachEveryRestore(t *testing.T) {
+	t.Parallel()
+	booted := bootScenario(t, "report_patched_memory")
+	options := booted.newCheckpointOptions()
+	options.WhileStopped = func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+		return []image.Patch{
+			{PID: processes[0].PID, Address: 0x10000000, Data: []byte{1, 2, 3, 4}},
+			{PID: processes[0].PID, Address: 0x10000004, RandomLength: 16},
+		}, nil
+	}
+	options.WriteAttachment = func(output io.Writer) error {
+		_, err := io.WriteString(output, "attached")
+		return err
+	}
+	saved, seen := optimizeImage(t, booted.saveImageWith(options)), map[string]bool{}
+	forEachRestore(t, saved, func(t *testing.T, restored *sandbox) {
+		content := restored.getBody("/check")
+		require.True(t, strings.HasPrefix(content, "01020304") && !seen[content], content)
+		seen[content] = true
+	})
+	attachment, err := saved.OpenAttachment()
+	require.NoError(t, err)
+	defer attachment.Close()
+	content, err := io.ReadAll(attachment)
+	require.NoError(t, err)
+	require.Equal(t, "attached", string(content))
+}
+
+func TestConnectionsQueueDuringTheRestore(t *testing.T) {
+	t.Parallel()
+	booted := bootApp(t, "/mnt/server", "0")
+	bootValue, saved := booted.getBody("/"), booted.saveImage()
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	prologue := syscallvm.NewProgram()
+	prologue.Call("wait for the test", unix.SYS_READ, syscallvm.Received(0), prologue.Buffer(1), 1)
+
+	s := startSandbox(t, 1)
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue, int(reader.Fd())))
+	require.NoError(t, startRestore())
+	require.Equal(t, "127.0.0.1:8080", saved.ListenAddress().String())
+	connection := s.sendRequest("/")
+	writer.Close()
+	require.Equal(t, bootValue, s.readBody(connection))
+}
+
+func TestFailedPrologueIsNamed(t *testing.T) {
+	t.Parallel()
+	saved := bootApp(t, "/mnt/server", "0").saveImage()
+	prologue := syscallvm.NewProgram()
+	prologue.Fail("mount the layers", unix.ENOMEM)
+	s := startSandbox(t, 1)
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue))
+	require.NoError(t, startRestore())
+	require.ErrorContains(t, s.target.Wait(s.ctx), "mount the layers: cannot allocate memory")
+}
+
+func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
+	t.Parallel()
+	booted := bootApp(t, "/mnt/server", "0")
+	options := booted.newCheckpointOptions()
+	saved := booted.saveImageWith(options)
+	startRestore := startSandbox(t, 1).prepareRestore(saved, restore.Options{})
+	content, err := os.ReadFile(options.Path)
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(options.Path, content, 0o600))
+	require.ErrorIs(t, startRestore(), image.ErrCorrupt)
+}
+
+func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
+	t.Parallel()
+	saved := bootScenario(t, "report_clocks").saveImage()
+	prologue := syscallvm.NewProgram()
+	prologue.Call("replace Python", unix.SYS_MOUNT, "/mnt/server", "/usr/bin/python3", 0, unix.MS_BIND, 0)
+	s := startSandbox(t, 1)
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue))
+	require.NoError(t, startRestore())
+	err := s.target.Wait(s.ctx)
+	require.ErrorIs(t, err, image.ErrIncompatible)
+	require.ErrorContains(t, err, "/usr/bin/python3")
+}

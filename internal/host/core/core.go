@@ -1,0 +1,220 @@
+// Package core combines the gate and the cap escrow of one host into a
+// single state machine, which the host process and the simulator both drive.
+//
+// The caller serializes all calls. After each call or batch of calls it checks
+// HasOutput, calls TakeOutput and executes the actions.
+package core
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+// maxTickInterval bounds Output.NextTick, so that the caller's timer arithmetic cannot overflow.
+const maxTickInterval = time.Hour
+
+// Config holds the parameters of a Core.
+type Config struct {
+	// Name is the host's node name.
+	Name   string
+	Gate   gate.Config
+	Escrow escrow.Config
+}
+
+// NewDefaultConfig returns the production parameters for the host name.
+func NewDefaultConfig(name string) Config {
+	return Config{Name: name, Gate: gate.NewDefaultConfig(), Escrow: escrow.NewDefaultConfig()}
+}
+
+// Update is a batch of stored records.
+type Update = escrow.Update
+
+// Output holds the actions that the caller must execute.
+type Output struct {
+	gate.Output
+	escrow.Actions
+	// NextTick is when Tick must be called next. It replaces the previous value.
+	NextTick time.Duration
+}
+
+// Core is the protocol state of one host.
+type Core struct {
+	gate   *gate.Gate
+	escrow *escrow.Escrow
+	timers timerheap.Heap
+	output Output
+	// announcedTick is the NextTick that the caller's timer is set to.
+	announcedTick time.Duration
+
+	admissionDeadline time.Duration
+	isDrainStarted    bool
+}
+
+// New returns a Core that admits nothing until it has an incarnation, its own
+// host record with that incarnation, and an admission deadline.
+func New(config Config) (*Core, error) {
+	if err := errors.Join(config.Gate.Validate(), config.Escrow.Validate()); err != nil {
+		return nil, err
+	}
+	// A verdict takes up to three probe rounds.
+	if config.Gate.SlotTimeout <= 3*config.Escrow.RecallTimeout {
+		return nil, fmt.Errorf("slot_timeout %v must be above 3 times recall_timeout %v", config.Gate.SlotTimeout, config.Escrow.RecallTimeout)
+	}
+	c := &Core{announcedTick: timerheap.Never}
+	c.gate = gate.New(config.Gate, &c.timers, &c.output.Output)
+	c.escrow = escrow.New(config.Name, config.Escrow, c.gate, &c.timers, &c.output.Actions)
+	return c, nil
+}
+
+// Apply loads records. When it returns, a deploy of those records may be acknowledged.
+func (c *Core) Apply(update Update, now time.Duration) {
+	c.escrow.Apply(update, now)
+	c.updateAdmission(now)
+}
+
+// SetIncarnation records a registration. A new incarnation has no grants; open leases continue.
+func (c *Core) SetIncarnation(incarnation int64, now time.Duration) {
+	c.escrow.SetIncarnation(incarnation, now)
+	c.updateAdmission(now)
+}
+
+// SetAdmissionDeadline sets the end of the admission lease. The lease of a new
+// incarnation must be set after SetIncarnation.
+func (c *Core) SetAdmissionDeadline(deadline time.Duration) {
+	c.admissionDeadline = deadline
+	if !c.escrow.IsMember() {
+		deadline = 0
+	}
+	c.gate.SetAdmissionDeadline(deadline)
+}
+
+// StartDrain makes the host take nothing new and stop its instances as they become idle.
+func (c *Core) StartDrain(now time.Duration) {
+	c.isDrainStarted = true
+	c.updateAdmission(now)
+}
+
+func (c *Core) updateAdmission(now time.Duration) {
+	c.SetAdmissionDeadline(c.admissionDeadline)
+	c.gate.SetDraining(c.isDrainStarted || c.escrow.IsDraining(), now)
+	c.escrow.Flush(now)
+}
+
+// SetLoad records the host's load level.
+func (c *Core) SetLoad(load gate.Load, _ time.Duration) { c.gate.SetLoad(load) }
+
+// Acquire returns a Leased, Rejected or Pending decision.
+func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
+	if service := c.escrow.FindService(request.Service); service != nil {
+		return c.gate.Acquire(service, request, now)
+	}
+	decision := gate.Decision{Status: gate.Rejected, Code: failure.Unavailable, Session: request.Session, Stream: request.Stream}
+	// Only the home can tell that a service does not exist.
+	switch homeName, isThisHost := c.escrow.FindHome(request.Service); {
+	case isThisHost && c.gate.CanAdmit(now):
+		decision.Code = failure.ServiceNotFound
+	case !isThisHost && homeName != "":
+		decision.Hosts = []string{homeName}
+	}
+	return decision
+}
+
+// CountArrivals counts request ahead of its Acquire, and reports whether that would shed it.
+func (c *Core) CountArrivals(request gate.Request, now time.Duration) (shouldShed bool) {
+	service := c.escrow.FindService(request.Service)
+	return service != nil && c.gate.CountArrivals(service, &request, now)
+}
+
+// CountInstanceWaiters returns the requests of the service key that have a slot and wait for an instance.
+func (c *Core) CountInstanceWaiters(key string) int {
+	if service := c.escrow.FindService(key); service != nil {
+		return service.CountInstanceWaiters()
+	}
+	return 0
+}
+
+// ShedWaiters rejects at most maxCount of those requests, newest first.
+func (c *Core) ShedWaiters(key string, maxCount int, now time.Duration) {
+	if service := c.escrow.FindService(key); service != nil {
+		c.gate.ShedWaiters(service, maxCount, now)
+	}
+}
+
+// Release ends a lease or cancels a pending request.
+func (c *Core) Release(lease gate.LeaseID, outcome gate.Outcome, now time.Duration) {
+	c.gate.Release(lease, outcome, now)
+}
+
+// FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
+func (c *Core) FinishRestore(instance gate.InstanceID, code failure.Code, now time.Duration) {
+	c.gate.FinishRestore(instance, code, now)
+}
+
+// RemoveInstance reports that a restored instance has exited, whether or not it was asked to stop.
+func (c *Core) RemoveInstance(instance gate.InstanceID, now time.Duration) {
+	c.gate.RemoveInstance(instance, now)
+}
+
+// Receive handles a message from the authenticated host sender.
+func (c *Core) Receive(sender string, message escrow.Message, now time.Duration) {
+	c.escrow.Receive(sender, message, now)
+	c.escrow.Flush(now)
+}
+
+// Tick runs the timers that are due. HasOutput is true afterwards.
+func (c *Core) Tick(now time.Duration) {
+	c.timers.FireDue(now)
+	c.escrow.Flush(now)
+	c.announcedTick = timerheap.Never
+}
+
+// HasOutput reports whether TakeOutput has actions or an earlier NextTick.
+func (c *Core) HasOutput() bool {
+	output := &c.output
+	return len(output.Decisions)+len(output.Restores)+len(output.Stops)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
+		c.escrow.NeedsFlush() || c.announcedTick == timerheap.Never || c.timers.GetNextDeadline() < c.announcedTick
+}
+
+// TakeOutput replaces the content of output with the pending actions, reusing its slices.
+func (c *Core) TakeOutput(output *Output, now time.Duration) {
+	c.escrow.Flush(now)
+	c.announcedTick = min(c.timers.GetNextDeadline(), now+maxTickInterval)
+	c.output.NextTick = c.announcedTick
+	*output, c.output = c.output, Output{
+		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Stops: output.Stops[:0]},
+		Actions: escrow.Actions{Messages: output.Messages[:0], HolderUpdates: output.HolderUpdates[:0]},
+	}
+}
+
+// IsReady reports whether the host has loaded its records and may admit.
+func (c *Core) IsReady(now time.Duration) bool { return c.gate.CanAdmit(now) }
+
+// CountHomes returns the number of shards whose home is this host.
+func (c *Core) CountHomes() int { return c.escrow.CountHomes() }
+
+// GetTotals returns the host's counters in constant time.
+func (c *Core) GetTotals() gate.Totals {
+	totals := c.gate.GetTotals()
+	totals.ServiceCount = c.escrow.CountServices()
+	return totals
+}
+
+// GetGrantedSlots returns this host's share of the cap of the service key.
+func (c *Core) GetGrantedSlots(key string) int {
+	if service := c.escrow.FindService(key); service != nil {
+		return service.GetGrant().Slots
+	}
+	return 0
+}
+
+// ListLeases returns the leases and waiting requests of the service key.
+func (c *Core) ListLeases(key string) []gate.LeaseInfo { return c.gate.ListLeases(key) }
+
+// ListInstances returns the instances of the service key, or of all services if key is empty.
+func (c *Core) ListInstances(key string) []gate.InstanceInfo { return c.gate.ListInstances(key) }

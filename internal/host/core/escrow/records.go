@@ -1,0 +1,67 @@
+// Package escrow implements the escrow that keeps a service's cap across hosts.
+//
+// The home of a shard keeps a ledger of the slots that each other host may be
+// using, and its own gate has the rest. The other hosts are holders. For each
+// service, the sum over hosts of max(grant, open) never exceeds the cap at the
+// moment of an admission.
+//
+// The package has no I/O, goroutine, lock or clock.
+package escrow
+
+// HostState is the membership state of one incarnation of a host.
+type HostState uint8
+
+// The states. Fenced and Dead are final for an incarnation.
+const (
+	Active HostState = iota
+	// Suspect hosts are silent, but may still admit.
+	Suspect
+	// Fenced hosts admit nothing, but may have open leases.
+	Fenced
+	// Dead hosts have no instances.
+	Dead
+)
+
+// Host is the stored record of a host.
+type Host struct {
+	Name string
+	// Machine is equal for hosts that share CPUs.
+	Machine string
+	// Version is the store revision of the record's last write.
+	Version int64
+	// Incarnation increases with each registration. An earlier incarnation is
+	// either the same process or has no live instance.
+	Incarnation int64
+	State       HostState
+	Draining    bool
+	// OpenSlotsKnown means that every router has stopped using this fenced host.
+	// OpenSlots then bounds its open requests for each service key.
+	OpenSlotsKnown bool
+	OpenSlots      map[string]uint32
+}
+
+// Shard is the stored record of a shard.
+type Shard struct {
+	Index uint32
+	// Version is the store revision of the record's last write.
+	Version int64
+	// Epoch increases when Home changes.
+	Epoch    int64
+	Home     string
+	Standby  string
+	Replicas []string
+	// Holders lists the other hosts that may have grants or leases: former replicas and spill targets.
+	Holders []string
+}
+
+// HolderUpdate changes Shard.Holders, on the condition that the shard record is
+// still at ShardVersion and the sender's host record still has Incarnation.
+type HolderUpdate struct {
+	Shard        uint32
+	ShardVersion int64
+	Incarnation  int64
+	Add          []string
+	Remove       []string
+	// SpreadingService is the key of the service that needs the hosts of Add.
+	SpreadingService string
+}

@@ -1,0 +1,163 @@
+package escrow
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// shard is this host's state for one shard. It outlives the host's membership
+// in the shard, so that the promise is never forgotten.
+type shard struct {
+	escrow   *Escrow
+	record   Shard
+	isLoaded bool
+	services []*service
+	timer    timerheap.Timer
+
+	// promise is the highest ballot seen, and homeName its home. Messages of lower ballots are ignored.
+	promise  Ballot
+	homeName string
+	isHome   bool
+
+	// The state of a holder.
+	needsInventory bool
+	pendingReports []Report
+	nextReportAt   time.Duration
+	// sequenceFloor is the highest grant applied to a row that has been unloaded.
+	// New rows start from it, so that a duplicate is not applied a second time.
+	sequenceFloor uint64
+
+	// The state of a home. links follows the order of listMembers.
+	links              []*link
+	linkedVersion      int64 // the version of record that links reflects
+	nextHolderUpdateAt time.Duration
+	// earlySenders has the hosts whose messages arrived before the record that lists them, and were dropped.
+	earlySenders []string
+}
+
+// listMembers returns the hosts that may have grants, in order of preference.
+func (s *Shard) listMembers() []string {
+	var names []string
+	for _, name := range slices.Concat([]string{s.Home, s.Standby}, s.Replicas, s.Holders) {
+		if name != "" && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func (s *shard) setRecord(record Shard, now time.Duration) {
+	if record.Version < s.record.Version || record.Version == s.record.Version && s.isLoaded {
+		return
+	}
+	s.record = record
+	s.nextHolderUpdateAt = 0
+	if !slices.Contains(record.listMembers(), s.escrow.name) {
+		s.leave(now)
+	} else if !s.isLoaded {
+		s.isLoaded, s.needsInventory = true, true
+	}
+}
+
+// leave stops admission, because deploys no longer wait for this host.
+func (s *shard) leave(now time.Duration) {
+	s.stepDown(now)
+	s.isLoaded = false
+	for _, service := range s.services {
+		s.escrow.gate.SetGrant(&service.Service, gate.Grant{}, now)
+	}
+}
+
+func (s *shard) unload(now time.Duration) {
+	s.leave(now)
+	for _, service := range s.services {
+		s.sequenceFloor = max(s.sequenceFloor, service.appliedSequence)
+		s.escrow.gate.RemoveService(&service.Service, now)
+		delete(s.escrow.services, service.Record.Key)
+	}
+	s.services = nil
+}
+
+// updateRole makes this host the home or a holder, as the records and the promise require.
+func (s *shard) updateRole(now time.Duration) {
+	escrow := s.escrow
+	if !s.isLoaded {
+		return
+	}
+	s.raisePromise(Ballot{s.record.Epoch, escrow.getOrCreateHost(s.record.Home).Incarnation}, s.record.Home, now)
+	switch {
+	case !escrow.IsMember():
+		s.stepDown(now)
+	case s.homeName == escrow.name:
+		isTakeover := !s.isHome
+		if isTakeover {
+			s.takeOver(now)
+		}
+		s.updateLinks(isTakeover, now)
+	case s.needsInventory:
+		// The home's collect may have arrived before the record, so do not wait for its retransmission.
+		s.sendInventory(now)
+	}
+}
+
+func (s *shard) raisePromise(ballot Ballot, homeName string, now time.Duration) {
+	if !ballot.isAfter(s.promise) {
+		return
+	}
+	s.stepDown(now)
+	s.promise, s.homeName = ballot, homeName
+	s.needsInventory, s.sequenceFloor = true, 0
+	for _, service := range s.services {
+		service.appliedSequence = 0
+	}
+}
+
+// takeOver starts a ledger for each service. The host's own grant is the first recovered slots.
+func (s *shard) takeOver(now time.Duration) {
+	s.isHome = true
+	for _, service := range s.services {
+		service.ledger = &ledger{}
+		service.ledger.recoverSlots(service.GetGrant().Slots, service.Record.CapVersion)
+		service.inheritSpread(service.GetGrant().Spread, now)
+		service.NoteUsage()
+	}
+}
+
+// stepDown discards the ledgers. The gate keeps the slots that were not granted
+// to others, and serves from them until the next home recalls them.
+func (s *shard) stepDown(now time.Duration) {
+	if !s.isHome {
+		return
+	}
+	s.isHome = false
+	for _, link := range s.links {
+		link.close()
+	}
+	s.links = nil
+	for _, service := range s.services {
+		service.stopScaler()
+		service.ledger = nil
+		grant := service.GetGrant()
+		s.escrow.gate.SetGrant(&service.Service, gate.Grant{Slots: grant.Slots, Reserve: grant.Slots, Spread: grant.Spread}, now)
+	}
+}
+
+func (s *shard) runTimer(now time.Duration) {
+	if s.isHome {
+		s.removeUnusedHolders(now)
+	} else {
+		s.sendDueReports()
+	}
+}
+
+// resolveService returns the row of a key that a peer names, or nil if the key belongs to another shard.
+func (s *shard) resolveService(key string) *service {
+	if naming.ComputeShard(key, s.escrow.shardCount) != s.record.Index {
+		return nil
+	}
+	return s.escrow.getOrCreateService(key)
+}

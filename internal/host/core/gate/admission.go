@@ -1,0 +1,270 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+// The numbers of requests between calls of Observer.NoteGrowth, normally and on a busy host.
+const growthNoticeInterval, busyGrowthNoticeInterval = 256, 8
+
+// Acquire admits, queues or rejects request. If the reaper has already claimed
+// the last instance, the request waits for a new one.
+func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Decision {
+	lease := g.leases.allocate()
+	lease.service = service
+	lease.session, lease.stream = request.Session, request.Stream
+	lease.requestedRevision, lease.isPreview = request.Revision, request.Preview
+	lease.acquiredAt = now
+
+	if !g.CanAdmit(now) {
+		return g.rejectLease(lease, failure.Unavailable, now)
+	}
+	revision := service.chooseRevision(request.Revision)
+	if revision == nil {
+		return g.rejectLease(lease, failure.ServiceNotFound, now)
+	}
+	if g.CountArrivals(service, &request, now) || request.IsOverloaded {
+		return g.shedLease(lease, now)
+	}
+	activity := g.activateService(service)
+	switch {
+	case activity.openCount < service.grant.Slots:
+		g.takeSlot(lease, revision, now)
+		if instance := lease.pool.findFreeInstance(); instance != nil {
+			return g.assignInstance(lease, instance, now)
+		}
+		lease.pool.waiters.pushBack(lease)
+	case service.grant.IsWholeCap && service.Record.QueueTimeout == 0:
+		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
+	case activity.slotQueue.length >= g.config.MaxQueueLength:
+		return g.rejectLease(lease, failure.QueueFull, now)
+	default:
+		g.lastTicket++
+		lease.ticket = g.lastTicket
+		activity.slotQueue.pushBack(lease)
+		service.Observer.NoteUsage()
+	}
+	g.waiterCount++
+	return g.startWaiting(lease, now)
+}
+
+// CountArrivals adds request to the demand, and reports whether Acquire would shed it.
+func (g *Gate) CountArrivals(service *Service, request *Request, now time.Duration) (shouldShed bool) {
+	count := uint64(1)
+	if request.IsCounted {
+		count = 0
+	} else if request.IsThrottled {
+		count = uint64(request.HeldCount)
+	}
+	service.arrivalCount += count
+	if service.arrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval < count {
+		service.Observer.NoteGrowth(now)
+	}
+	return service.isAtOpenLimit()
+}
+
+// startWaiting returns Pending, or the decision on lease if the update makes one at once.
+func (g *Gate) startWaiting(lease *lease, now time.Duration) Decision {
+	decision := lease.buildDecision(Pending, now)
+	start := len(g.output.Decisions)
+	g.updateService(lease.service, now)
+	for i := start; i < len(g.output.Decisions); i++ {
+		if g.output.Decisions[i].Lease == decision.Lease {
+			decision = g.output.Decisions[i]
+			g.output.Decisions = slices.Delete(g.output.Decisions, i, i+1)
+			break
+		}
+	}
+	return decision
+}
+
+// Release ends a lease or cancels a pending request. It never cancels a restore.
+func (g *Gate) Release(id LeaseID, outcome Outcome, now time.Duration) {
+	lease := g.leases.find(id)
+	if lease == nil {
+		return
+	}
+	service, instance := lease.service, lease.instance
+	g.detachLease(lease)
+	g.leases.recycle(lease)
+	if instance != nil {
+		instance.lastUsedAt = now
+		g.recordOutcome(instance, outcome, now)
+		hasWaiters := service.activity.slotQueue.length > 0 || instance.pool.waiters.length > 0
+		if !hasWaiters && instance.state == Ready && !g.isReapable(instance, now) {
+			return
+		}
+	}
+	g.updateService(service, now)
+}
+
+func (g *Gate) takeSlot(lease *lease, revision *Revision, now time.Duration) {
+	service := lease.service
+	lease.pool = service.getOrCreatePool(revision)
+	lease.admittedAt = now
+	lease.pool.openCount++
+	service.activity.openCount++
+	if lease.requestedRevision == 0 {
+		service.splitPhase += goldenRatioStep
+	}
+}
+
+func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duration) Decision {
+	lease.instance = instance
+	instance.leases.pushBack(lease)
+	instance.requestCount++
+	instance.isPreviewed = lease.isPreview
+	g.leaseCount++
+	decision := lease.buildDecision(Leased, now)
+	decision.Instance = instance.id
+	return decision
+}
+
+// detachLease removes lease from its list and frees its slot. A freed slot above
+// the reserve leaves the grant, unless a queued request is about to take it.
+func (g *Gate) detachLease(lease *lease) {
+	service, activity := lease.service, lease.service.activity
+	switch {
+	case lease.instance != nil:
+		lease.instance.leases.remove(lease)
+		g.leaseCount--
+	case lease.pool != nil:
+		lease.pool.waiters.remove(lease)
+		g.waiterCount--
+	default:
+		activity.slotQueue.remove(lease)
+		g.waiterCount--
+	}
+	if lease.pool != nil {
+		lease.pool.openCount--
+		activity.openCount--
+	}
+	demand := activity.openCount + activity.slotQueue.length
+	activity.probe.minimumDemand = min(activity.probe.minimumDemand, demand)
+	if service.grant.IsWatched || demand >= min(service.grant.Slots, service.grant.Reserve) {
+		service.shrinkGrant(demand)
+		service.Observer.NoteUsage()
+	}
+}
+
+// updateSlotQueue admits queued requests in order and refuses those that timed out.
+func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
+	activity := service.activity
+	if !g.CanAdmit(now) {
+		g.rejectAll(&activity.slotQueue, failure.Unavailable, now)
+	}
+	if service.grant.IsWholeCap {
+		activity.probe.confirmedTicket = g.lastTicket
+	}
+	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
+		revision := service.chooseRevision(lease.requestedRevision)
+		deadline, code := g.computeQueueDeadline(lease)
+		switch {
+		case revision == nil:
+			g.rejectWaiter(lease, failure.ServiceNotFound, now)
+		case service.isAtOpenLimit():
+			g.shedWaiter(lease, now)
+		case activity.openCount < service.grant.Slots:
+			activity.slotQueue.remove(lease)
+			g.takeSlot(lease, revision, now)
+			lease.pool.waiters.pushBack(lease)
+		case g.isDue(service, deadline, now):
+			g.rejectWaiter(lease, code, now)
+		default:
+			return
+		}
+	}
+}
+
+// computeQueueDeadline returns when, and with which code, a request that waits for a slot is refused.
+func (g *Gate) computeQueueDeadline(lease *lease) (time.Duration, failure.Code) {
+	queueTimeout := lease.service.Record.QueueTimeout
+	if lease.ticket <= lease.service.activity.probe.confirmedTicket {
+		return lease.acquiredAt + queueTimeout, failure.ConcurrencyLimit
+	}
+	return lease.acquiredAt + max(queueTimeout, g.config.SlotTimeout), failure.Unavailable
+}
+
+func (g *Gate) rejectAll(waiters *leaseList, code failure.Code, now time.Duration) {
+	for waiters.head != nil {
+		g.rejectWaiter(waiters.head, code, now)
+	}
+}
+
+func (g *Gate) rejectWaiter(lease *lease, code failure.Code, now time.Duration) {
+	g.detachLease(lease)
+	g.output.Decisions = append(g.output.Decisions, g.rejectLease(lease, code, now))
+}
+
+// rejectLease recycles lease, which must be in no list, and returns its rejection.
+func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) Decision {
+	if code == failure.ServiceNotFound && !lease.service.Observer.IsAuthoritative() {
+		code = failure.Unavailable
+	}
+	decision := Decision{
+		Status: Rejected, Code: code,
+		Lease: lease.id, Session: lease.session, Stream: lease.stream, Waited: now - lease.acquiredAt,
+	}
+	switch code {
+	case failure.ServiceNotFound:
+		// A connection whose pinned revision is gone can still reach the service without its pin.
+		if !lease.isPreview && lease.service.chooseRevision(0) != nil {
+			decision.Code, decision.Superseded = failure.Unavailable, true
+		}
+	case failure.Unavailable, failure.NoCapacity, failure.RestoreFailed:
+		decision.Hosts = lease.service.Observer.Redirect(code, now)
+	}
+	g.leases.recycle(lease)
+	return decision
+}
+
+// shedLease rejects a request that this host has no time for. Unlike a lack of
+// memory, that does not move the service away.
+func (g *Gate) shedLease(lease *lease, now time.Duration) Decision {
+	decision := lease.buildDecision(Rejected, now)
+	decision.Code, decision.IsShed, decision.Hosts = failure.NoCapacity, true, lease.service.grant.Spread
+	g.leases.recycle(lease)
+	return decision
+}
+
+func (g *Gate) shedWaiter(lease *lease, now time.Duration) {
+	g.detachLease(lease)
+	g.output.Decisions = append(g.output.Decisions, g.shedLease(lease, now))
+}
+
+// CountInstanceWaiters returns the requests that have a slot and wait for an instance.
+func (s *Service) CountInstanceWaiters() (count int) {
+	if s.activity != nil {
+		for _, pool := range s.activity.pools {
+			count += pool.waiters.length
+		}
+	}
+	return count
+}
+
+// ShedWaiters rejects the newest requests that wait for an instance, at most maxCount.
+func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
+	if service.activity == nil {
+		return
+	}
+	for _, pool := range service.activity.pools {
+		for ; maxCount > 0 && pool.waiters.tail != nil; maxCount-- {
+			g.shedWaiter(pool.waiters.tail, now)
+		}
+	}
+	g.updateService(service, now)
+}
+
+func (l *lease) buildDecision(status Status, now time.Duration) Decision {
+	decision := Decision{Status: status, Lease: l.id, Session: l.session, Stream: l.stream, Waited: now - l.acquiredAt}
+	if l.pool != nil {
+		decision.Revision = l.pool.revision.Number
+		decision.Deadline = l.pool.revision.Deadline
+		decision.Superseded = l.pool.revision.Weight == 0 && !l.isPreview
+		decision.Hosts = l.service.grant.Spread
+	}
+	return decision
+}

@@ -1,0 +1,155 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+func TestCapCountsAllRevisionsAndRequestsThatWaitForRestore(t *testing.T) {
+	f := newFixture(t, 2, 10)
+	first := f.acquireLease(Request{})
+	f.setWeights(1, 0, 100)
+	f.queueRequests(1)
+	require.Equal(t, failure.ConcurrencyLimit, f.acquireOne().Code)
+	f.Release(first.Lease, Completed, f.now)
+	f.queueRequests(1)
+}
+
+func TestRepeatedReleaseFreesNoOtherLease(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	first := f.acquireLease(Request{})
+	f.Release(first.Lease, Completed, f.now)
+	f.acquireLease(Request{})
+	for _, stale := range []LeaseID{first.Lease, 0, 1 << 20} {
+		f.Release(stale, Completed, f.now)
+	}
+	require.Equal(t, failure.ConcurrencyLimit, f.acquireOne().Code)
+}
+
+func TestQueueIsOrderedAndBounded(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.service.Record.QueueTimeout, f.config.MaxQueueLength = time.Minute, 2
+	holder := f.acquireLease(Request{})
+	next := f.acquireOne()
+	f.queueRequests(1)
+	require.Equal(t, failure.QueueFull, f.acquireOne().Code)
+	require.Len(t, f.ListLeases("app"), 3)
+
+	f.advanceClock(time.Minute - 1)
+	f.Release(holder.Lease, Completed, f.now)
+	require.Equal(t, []Decision{{
+		Status: Leased, Lease: next.Lease, Revision: 1, Instance: holder.Instance, Waited: time.Minute - 1, Deadline: time.Hour,
+	}}, f.takeDecisions())
+	f.advanceClock(1)
+	f.requireRejections(1, failure.ConcurrencyLimit)
+}
+
+func TestExpiredAdmissionLeaseAdmitsNothingAndCutsNothing(t *testing.T) {
+	f := newFixture(t, 2, 2)
+	f.service.Record.QueueTimeout, f.otherHosts = time.Minute, []string{"standby"}
+	first := f.acquireLease(Request{})
+	f.acquireLease(Request{})
+	f.queueRequests(1)
+	f.SetAdmissionDeadline(f.now)
+	f.Release(first.Lease, Completed, f.now)
+	f.requireRejections(1, failure.Unavailable)
+	require.Equal(t, f.otherHosts, f.acquireOne().Hosts)
+	f.advanceClock(time.Hour)
+	require.Empty(t, f.output.Stops)
+}
+
+func TestTrafficSplitHoldsForSparseRequests(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.setWeights(1, 70, 0, 25, 5)
+	counts := map[naming.Revision]int{}
+	for range 200 {
+		lease := f.acquireLease(Request{})
+		counts[lease.Revision]++
+		f.Release(lease.Lease, Completed, f.now)
+		f.requireDormant()
+	}
+	require.InDeltaMapValues(t, map[naming.Revision]int{1: 140, 3: 50, 4: 10}, counts, 2)
+}
+
+func TestRevisionChoice(t *testing.T) {
+	for name, test := range map[string]struct {
+		request      Request
+		revision     naming.Revision
+		code         failure.Code
+		isSuperseded bool
+	}{
+		"unpinned":           {Request{}, 3, failure.None, false},
+		"pinned to current":  {Request{Revision: 3}, 3, failure.None, false},
+		"pinned to previous": {Request{Revision: 2}, 2, failure.None, true},
+		"preview":            {Request{Revision: 2, Preview: true}, 2, failure.None, false},
+		"pinned to removed":  {Request{Revision: 1}, 0, failure.Unavailable, true},
+		"preview of removed": {Request{Revision: 1, Preview: true}, 0, failure.ServiceNotFound, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, 1)
+			f.setWeights(2, 0, 100)
+			decision := f.Acquire(f.service, test.request, f.now)
+			require.Equal(t, test.revision, decision.Revision)
+			require.Equal(t, test.code, decision.Code)
+			require.Equal(t, test.isSuperseded, decision.Superseded)
+		})
+	}
+}
+
+func TestDeleteRejectsWaitersAndKeepsStreams(t *testing.T) {
+	f := newFixture(t, 2, 1)
+	f.service.Record.QueueTimeout = time.Minute
+	stream := f.acquireLease(Request{})
+	f.queueRequests(2)
+	f.setWeights(1)
+	f.requireRejections(2, failure.ServiceNotFound)
+	f.finishRestores(failure.None)
+	f.advanceClock(time.Hour)
+	require.Len(t, f.output.Stops, 1)
+	require.NotEqual(t, stream.Instance, f.output.Stops[0].Instance)
+	f.Release(stream.Lease, Completed, f.now)
+	f.requireDormant()
+}
+
+func TestGrantAboveReserveShrinksAsRequestsEnd(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	leases := []Decision{f.acquireLease(Request{}), f.acquireLease(Request{}), f.acquireLease(Request{})}
+	f.SetGrant(f.service, Grant{Slots: 10, Reserve: 1}, f.now)
+	for index, expected := range []int{2, 1, 1} {
+		f.Release(leases[index].Lease, Completed, f.now)
+		require.Equal(t, expected, f.service.GetGrant().Slots)
+	}
+}
+
+func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.SetGrant(f.service, Grant{}, f.now)
+	f.queueRequests(2)
+	require.Zero(t, f.ProbeDemand(f.service))
+	f.queueRequests(3)
+	require.Equal(t, 2, f.ProbeDemand(f.service))
+	f.ConfirmSaturation(f.service, f.now)
+	f.requireRejections(2, failure.ConcurrencyLimit)
+	f.advanceClock(f.config.SlotTimeout)
+	f.requireRejections(3, failure.Unavailable)
+	f.requireDormant()
+}
+
+func TestOverloadedRequestCountsAsDemandAndTakesNoSlot(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.service.grant.Spread = []string{"a", "b", "c"}
+	for _, request := range []Request{{}, {IsThrottled: true}, {IsThrottled: true, HeldCount: 5}} {
+		request.IsOverloaded = true
+		decision := f.Acquire(f.service, request, f.now)
+		require.Equal(t, Rejected, decision.Status)
+		require.Equal(t, failure.NoCapacity, decision.Code)
+		require.Equal(t, f.service.grant.Spread, decision.Hosts)
+	}
+	require.EqualValues(t, 6, f.service.GetUsage().ArrivalCount)
+	f.requireDormant()
+}

@@ -1,0 +1,105 @@
+package gate
+
+import (
+	"fmt"
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/timerheap"
+)
+
+// Config holds the gate's parameters.
+type Config struct {
+	// WakeTimeout bounds the wait for an instance, from the admission to a slot.
+	WakeTimeout time.Duration
+	// SlotTimeout bounds the wait for a slot while it is unknown whether the service is at its cap.
+	SlotTimeout time.Duration
+	// SlowRestoreTimeout is the age at which a restore stops counting against
+	// MaxParallelRestores and one more may start beside it.
+	SlowRestoreTimeout time.Duration
+	// RestoreTimeout is the age at which a restore is cancelled as failed.
+	RestoreTimeout      time.Duration
+	MaxParallelRestores int
+	// MaxQueueLength bounds the requests of one service that wait for a slot.
+	MaxQueueLength int
+}
+
+// NewDefaultConfig returns the production parameters.
+func NewDefaultConfig() Config {
+	return Config{
+		WakeTimeout:         10 * time.Second,
+		SlotTimeout:         8 * time.Second,
+		SlowRestoreTimeout:  2 * time.Second,
+		RestoreTimeout:      30 * time.Second,
+		MaxParallelRestores: 64,
+		MaxQueueLength:      10_000,
+	}
+}
+
+// Validate checks the parameters against each other.
+func (c Config) Validate() error {
+	switch {
+	case c.SlotTimeout <= 0:
+		return fmt.Errorf("slot_timeout %v must be positive", c.SlotTimeout)
+	case c.SlowRestoreTimeout <= 0 || c.SlowRestoreTimeout >= c.WakeTimeout:
+		return fmt.Errorf("slow_restore_timeout %v must be positive and below wake_timeout %v", c.SlowRestoreTimeout, c.WakeTimeout)
+	case c.RestoreTimeout < c.WakeTimeout:
+		return fmt.Errorf("restore_timeout %v is below wake_timeout %v", c.RestoreTimeout, c.WakeTimeout)
+	case c.MaxParallelRestores < 1:
+		return fmt.Errorf("max_parallel_restores %d is below the minimum of 1", c.MaxParallelRestores)
+	case c.MaxQueueLength < 1:
+		return fmt.Errorf("max_queue_length %d is below the minimum of 1", c.MaxQueueLength)
+	}
+	return nil
+}
+
+// Gate holds the leases and instances of one host. The caller owns the table of services.
+type Gate struct {
+	config Config
+	timers *timerheap.Heap
+	output *Output
+
+	admissionDeadline time.Duration
+	load              Load
+	isDraining        bool
+
+	leases      leaseTable
+	lastTicket  uint64
+	leaseCount  int
+	waiterCount int
+
+	instances    map[InstanceID]*instance
+	lastInstance InstanceID
+	// restoreQueue holds the pools that need a restore, served round-robin.
+	restoreQueue []*pool
+	// restoreCount counts the restores in progress that are not slow.
+	restoreCount int
+}
+
+// New returns a gate that schedules on timers and appends its actions to output.
+func New(config Config, timers *timerheap.Heap, output *Output) *Gate {
+	return &Gate{config: config, timers: timers, output: output, instances: map[InstanceID]*instance{}}
+}
+
+// SetAdmissionDeadline sets the time from which no request gets a slot.
+func (g *Gate) SetAdmissionDeadline(deadline time.Duration) { g.admissionDeadline = deadline }
+
+// CanAdmit reports whether the admission lease is valid and the host is not draining.
+func (g *Gate) CanAdmit(now time.Duration) bool { return now < g.admissionDeadline && !g.isDraining }
+
+// SetLoad records the host's load level.
+func (g *Gate) SetLoad(load Load) { g.load = load }
+
+// GetLoad returns the host's load level.
+func (g *Gate) GetLoad() Load { return g.load }
+
+// SetDraining starts or ends a drain, in which the gate takes nothing new and
+// stops each instance as soon as it is idle.
+func (g *Gate) SetDraining(isDraining bool, now time.Duration) {
+	if g.isDraining == isDraining {
+		return
+	}
+	g.isDraining = isDraining
+	for _, instance := range g.selectInstances("") {
+		g.updateService(instance.pool.service, now)
+	}
+}

@@ -1,0 +1,90 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+// pool holds the instances of one revision and the requests that wait for them.
+type pool struct {
+	service *Service
+	// revision outlives its entry in the record, with weight zero.
+	revision  Revision
+	isRemoved bool
+	// instances excludes Stopping ones and is ordered oldest first.
+	instances []*instance
+	// waiters is empty while a Ready instance is below its concurrency.
+	waiters   leaseList
+	openCount int
+
+	isQueued bool // in Gate.restoreQueue
+	// isWarmingUp asks for a first instance although no request waits.
+	isWarmingUp bool
+	// failureCount counts consecutive failed restores.
+	failureCount int
+	// No restore starts before retryAt, for the reason retryCode.
+	retryAt   time.Duration
+	retryCode failure.Code
+}
+
+func (s *Service) getOrCreatePool(revision *Revision) *pool {
+	for _, pool := range s.activity.pools {
+		if pool.revision.Number == revision.Number {
+			return pool
+		}
+	}
+	created := &pool{service: s, revision: *revision}
+	s.activity.pools = append(s.activity.pools, created)
+	return created
+}
+
+func (p *pool) getConcurrency() int { return max(1, int(p.revision.InstanceConcurrency)) }
+
+// findFreeInstance packs leases onto the oldest instances, so that surplus ones go idle.
+func (p *pool) findFreeInstance() *instance {
+	concurrency := p.getConcurrency()
+	for _, instance := range p.instances {
+		if instance.state == Ready && instance.leases.length < concurrency {
+			return instance
+		}
+	}
+	return nil
+}
+
+func (g *Gate) updatePool(pool *pool, now time.Duration) {
+	service := pool.service
+	if revision := service.findRevision(pool.revision.Number); revision != nil {
+		pool.revision = *revision
+	} else {
+		pool.revision.Weight, pool.isRemoved, pool.isWarmingUp = 0, true, false
+		g.rejectAll(&pool.waiters, failure.ServiceNotFound, now)
+	}
+	g.assignWaiters(pool, false, now)
+	for pool.waiters.head != nil && g.isDue(service, pool.waiters.head.admittedAt+g.config.WakeTimeout, now) {
+		g.rejectWaiter(pool.waiters.head, failure.WakeTimeout, now)
+	}
+	pool.instances = slices.DeleteFunc(pool.instances, func(instance *instance) bool {
+		g.updateInstance(instance, now)
+		return instance.state == Stopping
+	})
+	g.planRestore(pool, now)
+	if pool.failureCount > 0 && g.isDue(service, pool.retryAt+failureRetention, now) {
+		pool.failureCount = 0
+	}
+}
+
+func (g *Gate) assignWaiters(pool *pool, isAfterRestore bool, now time.Duration) {
+	for lease := pool.waiters.head; lease != nil; lease = pool.waiters.head {
+		instance := pool.findFreeInstance()
+		if instance == nil {
+			return
+		}
+		pool.waiters.remove(lease)
+		g.waiterCount--
+		decision := g.assignInstance(lease, instance, now)
+		decision.Woke = isAfterRestore || lease.admittedAt < instance.readyAt
+		g.output.Decisions = append(g.output.Decisions, decision)
+	}
+}

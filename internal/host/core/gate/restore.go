@@ -1,0 +1,200 @@
+package gate
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+const (
+	// The first failed restore is retried at once. Later ones back off exponentially,
+	// and for at least as long as they took.
+	minimumBackoff = 100 * time.Millisecond
+	maximumBackoff = 5 * time.Second
+	// failureRetention is how long after its back-off a pool remembers failures.
+	failureRetention = 30 * time.Second
+	// capacityRetryInterval is the delay after a restore that found no memory.
+	capacityRetryInterval = 100 * time.Millisecond
+)
+
+// WarmUp starts one instance of each revision that has traffic and no instance.
+// It returns false if the host takes no new work.
+func (g *Gate) WarmUp(service *Service, now time.Duration) bool {
+	canStart := g.CanAdmit(now)
+	for i := range service.Record.Revisions {
+		if revision := &service.Record.Revisions[i]; revision.Weight > 0 && canStart {
+			g.activateService(service)
+			pool := service.getOrCreatePool(revision)
+			pool.isWarmingUp = len(pool.instances) == 0
+			canStart = !pool.isWarmingUp || g.checkRestoreAllowed(pool, now) != failure.NoCapacity
+		}
+	}
+	g.updateService(service, now)
+	return canStart
+}
+
+// IsWarm reports whether a revision that has traffic has a Ready instance.
+func (s *Service) IsWarm() bool {
+	return s.activity != nil && slices.ContainsFunc(s.activity.pools, func(pool *pool) bool {
+		return pool.revision.Weight > 0 && pool.countInstances().ready > 0
+	})
+}
+
+// FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
+// After a failure the instance is gone, and RemoveInstance is not needed.
+func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration) {
+	instance := g.instances[id]
+	if instance == nil {
+		return
+	}
+	if instance.state != Restoring {
+		if code != failure.None {
+			g.RemoveInstance(id, now)
+		}
+		return
+	}
+	pool := instance.pool
+	if code == failure.None {
+		g.setInstanceState(instance, Ready)
+		instance.readyAt, instance.lastUsedAt = now, now
+		if instance.isSlow {
+			pool.failureCount = 0 // Its waiters may be gone, so that no request will verify it.
+		}
+		if pool.waiters.length == 0 {
+			pool.service.Observer.NoteUsage()
+		}
+		g.assignWaiters(pool, true, now)
+	} else {
+		g.setInstanceState(instance, Stopping)
+		delete(g.instances, id)
+		if code == failure.NoCapacity {
+			pool.retryAt, pool.retryCode = now+capacityRetryInterval, code
+		} else {
+			instance.recordRestoreFailure(now)
+		}
+	}
+	g.updateService(pool.service, now)
+}
+
+func (i *instance) recordRestoreFailure(now time.Duration) {
+	if i.isVerified {
+		return
+	}
+	i.isVerified = true
+	pool := i.pool
+	pool.retryAt, pool.retryCode = now, failure.RestoreFailed
+	if pool.failureCount > 0 {
+		pool.retryAt += min(max(minimumBackoff<<min(pool.failureCount-1, 16), now-i.startedAt), maximumBackoff)
+	}
+	pool.failureCount++
+}
+
+type instanceCounts struct {
+	ready, restoring, slow int
+}
+
+func (p *pool) countInstances() (counts instanceCounts) {
+	for _, instance := range p.instances {
+		switch {
+		case instance.state == Ready:
+			counts.ready++
+		case instance.state == Restoring && instance.isSlow:
+			counts.slow++
+		case instance.state == Restoring:
+			counts.restoring++
+		}
+	}
+	return counts
+}
+
+// needsRestore reports whether demand calls for a further restore now. The first
+// is single-flight, and afterwards the instances at most double per restore time,
+// so that a burst of short requests drains before it starts instances it does not need.
+func (p *pool) needsRestore(counts instanceCounts) bool {
+	if p.isWarmingUp {
+		return true
+	}
+	concurrency := p.getConcurrency()
+	requiredCount := (p.openCount + concurrency - 1) / concurrency
+	return p.waiters.length > counts.restoring*concurrency &&
+		counts.restoring < max(1, counts.ready) &&
+		counts.ready+counts.restoring+counts.slow <= requiredCount
+}
+
+// checkRestoreAllowed returns None, or the reason why pool cannot start a restore.
+func (g *Gate) checkRestoreAllowed(pool *pool, now time.Duration) failure.Code {
+	switch {
+	case now < pool.retryAt:
+		return pool.retryCode
+	case g.load == LoadFull:
+		return failure.NoCapacity
+	default:
+		return failure.None
+	}
+}
+
+// planRestore queues a restore for the waiters of pool. If none may start, it
+// rejects the waiters that are better served by another host or by a prompt refusal.
+func (g *Gate) planRestore(pool *pool, now time.Duration) {
+	if pool.waiters.length == 0 && !pool.isWarmingUp {
+		return
+	}
+	counts := pool.countInstances()
+	if pool.failureCount > 1 && counts.ready == 0 && counts.slow > 0 {
+		// This restore probably hangs like the last ones. It continues, but nothing waits for it.
+		pool.isWarmingUp = false
+		g.rejectAll(&pool.waiters, failure.RestoreFailed, now)
+		return
+	}
+	code := g.checkRestoreAllowed(pool, now)
+	if code == failure.None {
+		if !pool.isQueued && pool.needsRestore(counts) {
+			pool.isQueued = true
+			g.restoreQueue = append(g.restoreQueue, pool)
+		}
+		return
+	}
+	if counts == (instanceCounts{}) {
+		pool.isWarmingUp = false
+		g.rejectAll(&pool.waiters, code, now)
+		return
+	}
+	coveredCount := (counts.restoring + counts.slow) * pool.getConcurrency()
+	if code == failure.NoCapacity && pool.waiters.length > coveredCount && len(pool.service.Observer.Redirect(code, now)) > 0 {
+		for pool.waiters.length > coveredCount {
+			g.rejectWaiter(pool.waiters.tail, code, now)
+		}
+	}
+	g.timers.ScheduleBy(&pool.service.activity.timer, max(pool.retryAt, now+capacityRetryInterval))
+}
+
+// startRestores starts one restore per queued pool in turn, so that no service delays the others.
+func (g *Gate) startRestores(now time.Duration) {
+	for len(g.restoreQueue) > 0 && g.restoreCount < g.config.MaxParallelRestores {
+		pool := g.restoreQueue[0]
+		g.restoreQueue[0] = nil
+		g.restoreQueue = g.restoreQueue[1:]
+		pool.isQueued = false
+		if !pool.needsRestore(pool.countInstances()) {
+			continue
+		}
+		timer := &pool.service.activity.timer
+		if g.checkRestoreAllowed(pool, now) != failure.None {
+			g.timers.ScheduleBy(timer, now)
+			continue
+		}
+		pool.isWarmingUp = false
+		g.lastInstance++
+		started := &instance{id: g.lastInstance, pool: pool, startedAt: now}
+		g.instances[started.id] = started
+		pool.instances = append(pool.instances, started)
+		g.restoreCount++
+		g.output.Restores = append(g.output.Restores, started.buildAction())
+		g.timers.ScheduleBy(timer, now+g.config.SlowRestoreTimeout)
+		if len(pool.instances) > 1 {
+			pool.service.Observer.NoteGrowth(now)
+		}
+		g.planRestore(pool, now)
+	}
+}

@@ -1,0 +1,209 @@
+// Package gate admits requests on one host. It owns the leases, the instances'
+// lifecycles, the queues of waiting requests and the idle reaper.
+//
+// The package has no I/O, goroutine, lock or clock. The caller serializes all
+// calls and passes the time as a duration on one monotonic clock.
+package gate
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// LeaseID identifies a request from Acquire until its release or rejection.
+// Zero is never a valid ID, and a stale ID is ignored.
+type LeaseID uint64
+
+// InstanceID identifies an instance. IDs start at 1 and are never reused.
+type InstanceID uint64
+
+// SessionID identifies the router session that owns a lease. The caller assigns it.
+type SessionID uint64
+
+// Record is the part of a service's stored record that admission needs.
+type Record struct {
+	Key string
+	// Generation orders the records of one service. An older record is ignored.
+	Generation int64
+	// CreateRevision is the store revision of the service's first record.
+	CreateRevision int64
+	// CapVersion increases when Cap is lowered or the service is deleted, which
+	// voids the grants issued before.
+	CapVersion   uint64
+	Cap          int
+	QueueTimeout time.Duration
+	// Revisions lists the retained revisions. A deleted service has none.
+	Revisions []Revision
+}
+
+// Revision holds the admission settings of one revision.
+type Revision struct {
+	Number naming.Revision
+	// Weight is the revision's share of unpinned requests. Zero means superseded.
+	Weight              uint32
+	InstanceConcurrency uint32
+	IdleTimeout         time.Duration
+	// Deadline limits the duration of a lease.
+	Deadline time.Duration
+}
+
+// Request asks for a lease.
+type Request struct {
+	// Service is not retained, so it may alias a read buffer.
+	Service string
+	// Revision is the revision that the client connection is pinned to, or the
+	// previewed one. Zero lets the gate choose.
+	Revision naming.Revision
+	Preview  bool
+	Session  SessionID
+	// Stream is an opaque value that every Decision on this request repeats.
+	Stream uint64
+	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
+	IsOverloaded bool
+	// IsThrottled makes the request count as HeldCount arrivals, which a router has held back.
+	IsThrottled bool
+	HeldCount   uint32
+	// IsCounted means that CountArrivals has already been called for the request.
+	IsCounted bool
+}
+
+// Status is the kind of a Decision.
+type Status uint8
+
+// A request is Pending at most once, then Leased or Rejected.
+const (
+	// Pending means that the request waits. Its next Decision arrives in
+	// Output.Decisions. Revision is set if it has a slot and waits for an instance.
+	Pending Status = iota + 1
+	// Leased means that the request may be delivered. The caller must call Release.
+	Leased
+	// Rejected is final and needs no Release.
+	Rejected
+)
+
+// Decision is the gate's answer to a Request.
+type Decision struct {
+	Status Status
+	// Code is the reason for Rejected.
+	Code failure.Code
+	// Superseded means that the client connection must close after this request.
+	Superseded bool
+	// IsShed means that the request was rejected for lack of CPU. Hosts is then the spread.
+	IsShed bool
+	// Woke means that the request waited for a restore.
+	Woke     bool
+	Lease    LeaseID
+	Session  SessionID
+	Stream   uint64
+	Revision naming.Revision
+	Instance InstanceID
+	// Waited is the time since Acquire.
+	Waited time.Duration
+	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
+	Deadline time.Duration
+	// Hosts lists, for Leased, all hosts to spread the service's requests over
+	// (empty: the home alone), and for Rejected, the hosts to try next. The slice
+	// is never modified, by the gate or by the caller.
+	Hosts []string
+}
+
+// Outcome tells Release what a lease revealed about its instance.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// Aborted means that the client, the session or the deadline ended the request before a response.
+	Aborted Outcome = iota
+	// Completed means that the instance sent response headers.
+	Completed
+	// Failed means that the instance closed the connection without a response.
+	Failed
+	// Unreachable means that the instance refused the connection.
+	Unreachable
+)
+
+// Load is the host's assessment of its own resources.
+type Load uint8
+
+// The load levels.
+const (
+	LoadNormal Load = iota
+	// LoadBusy means that CPU is scarce, so heavy services spread to other machines.
+	LoadBusy
+	// LoadFull means that no further instance fits in memory.
+	LoadFull
+)
+
+// InstanceAction asks the caller to restore or to stop an instance.
+type InstanceAction struct {
+	Instance InstanceID
+	Service  string
+	Revision naming.Revision
+	// RequestCount is the number of leases that the instance has had.
+	RequestCount uint64
+}
+
+// Output holds the actions that the caller must execute, in the order of the fields.
+type Output struct {
+	// Decisions holds the results of pending requests and the expired leases.
+	Decisions []Decision
+	// Restores are each answered by exactly one call of FinishRestore.
+	Restores []InstanceAction
+	// Stops are each answered by RemoveInstance when the instance's processes are
+	// gone. A stop of an instance that is still being restored cancels the restore.
+	Stops []InstanceAction
+}
+
+// LeaseInfo describes a lease or a waiting request to an operator.
+type LeaseInfo struct {
+	Lease    LeaseID
+	Session  SessionID
+	Stream   uint64
+	Revision naming.Revision
+	// Instance is zero while the request waits.
+	Instance   InstanceID
+	AcquiredAt time.Duration
+	// Deadline is when the lease expires or the wait times out.
+	Deadline time.Duration
+}
+
+// InstanceState is the lifecycle of an instance. It only moves forward.
+type InstanceState uint8
+
+// The states. Only Ready and Retiring instances have leases.
+const (
+	Restoring InstanceState = iota
+	Ready
+	// Retiring instances are broken. They take no new lease and stop after the last release.
+	Retiring
+	Stopping
+)
+
+// String returns the name that operators see.
+func (s InstanceState) String() string {
+	return [...]string{"restoring", "ready", "retiring", "stopping"}[s]
+}
+
+// InstanceInfo describes an instance to an operator.
+type InstanceInfo struct {
+	Instance     InstanceID
+	Service      string
+	Revision     naming.Revision
+	State        InstanceState
+	LeaseCount   int
+	RequestCount uint64
+	StartedAt    time.Duration
+	// IdleDeadline is when the reaper stops the instance, if it is Ready and LeaseCount is zero.
+	IdleDeadline time.Duration
+}
+
+// Totals counts the objects of the whole host.
+type Totals struct {
+	ServiceCount  int
+	InstanceCount int
+	// LeaseCount counts requests on instances, and WaiterCount those that wait for a slot or an instance.
+	LeaseCount  int
+	WaiterCount int
+}

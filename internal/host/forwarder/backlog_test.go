@@ -1,0 +1,85 @@
+package forwarder
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+// slowInstance uses the whole startBudget for each connection.
+type slowInstance struct{ *fakeInstance }
+
+func (i slowInstance) Connect() (int, error) {
+	time.Sleep(startBudget)
+	return i.fakeInstance.Connect()
+}
+
+// startBurst sends callCount requests in one write, each of which needs a slow connection.
+func startBurst(t *testing.T, service string, callCount int) (*fixture, []*call) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.grant.Endpoint.instance = slowInstance{f.instance}
+	f.publishGrant()
+	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 2\r\n\r\nok", false))
+	calls := make([]*call, callCount)
+	f.routerLoop.Call(func() {
+		for index := range calls {
+			calls[index] = &call{fixture: f, changed: make(chan struct{}, 1)}
+			calls[index].stream = f.client.Open(&session.Acquire{Service: service}, calls[index])
+			calls[index].stream.WriteHead(&getHead)
+		}
+	})
+	return f, calls
+}
+
+func (f *fixture) waitForPong() {
+	pong := make(chan struct{})
+	f.routerLoop.Call(func() { f.client.Ping(func() { close(pong) }) })
+	<-pong
+}
+
+func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
+	f, calls := startBurst(t, "hot", 600)
+	calls[0].waitForEnd().requireComplete(t, "ok")
+	f.waitForPong()
+	f.performCall(getHead).requireComplete(t, "ok")
+	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
+	require.Less(t, int(f.leaseCount.Load()), len(calls)/2, "queued requests hold leases")
+	countCompleted(t, calls)
+}
+
+func TestPostponedRequestsAreCountedOnceAndShedOnArrival(t *testing.T) {
+	f, calls := startBurst(t, "surge", 4*maxStartsPerRound)
+	require.Equal(t, session.RetryLater, calls[len(calls)-1].waitForEnd().rejection.Retry)
+	for _, started := range calls {
+		started.waitForEnd()
+	}
+	require.EqualValues(t, len(calls), f.arrivalCount.Load())
+}
+
+func TestBacklogReturnsExpiredRequestsToTheRouter(t *testing.T) {
+	f, calls := startBurst(t, "hot", 3000)
+	completedCount := countCompleted(t, calls)
+	require.GreaterOrEqual(t, completedCount, MinQueueLength)
+	require.Less(t, completedCount, len(calls)/2)
+	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
+	require.EqualValues(t, len(calls), f.arrivalCount.Load())
+	require.Zero(t, f.leaseCount.Load())
+}
+
+// countCompleted requires that every other call was shed.
+func countCompleted(t *testing.T, calls []*call) (completedCount int) {
+	for _, started := range calls {
+		if ended := started.waitForEnd(); ended.rejection.Code == failure.None {
+			ended.requireComplete(t, "ok")
+			completedCount++
+		} else {
+			require.Equal(t, failure.NoCapacity, ended.rejection.Code)
+			require.Equal(t, session.RetryLater, ended.rejection.Retry)
+		}
+	}
+	return completedCount
+}

@@ -1,0 +1,101 @@
+package forwarder
+
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/transport/reactor"
+)
+
+// maxIdleConnections bounds the descriptors that the idle pools of a Server hold.
+const maxIdleConnections = 4096
+
+// idlePool holds one loop's idle HTTP/1.1 connections to one endpoint, oldest first.
+type idlePool struct {
+	worker      *worker
+	endpoint    *Endpoint
+	connections []*appConn
+	timer       reactor.Timer
+	isClosed    bool
+}
+
+func (w *worker) getPool(endpoint *Endpoint) *idlePool {
+	pool := w.pools[endpoint]
+	if pool == nil {
+		pool = &idlePool{worker: w, endpoint: endpoint}
+		if pool.isClosed = !endpoint.addPool(pool); !pool.isClosed {
+			w.pools[endpoint] = pool
+		}
+	}
+	return pool
+}
+
+// takeConnection returns the most recently used connection if it is safe to reuse, or else a new one.
+func (p *idlePool) takeConnection() (*appConn, error) {
+	if count := len(p.connections); count > 0 {
+		newest, now := p.connections[count-1], p.worker.loop.Now()
+		p.endpoint.reuse.recordSurvival(now - p.connections[0].idleSince)
+		if !newest.conn.HasPendingInput() && p.endpoint.reuse.allowReuse(now-newest.idleSince, now) {
+			p.removeAt(count - 1)
+			return newest, nil
+		}
+		// The oldest connection stays even if it is unusable, because its age widens the reuse window.
+		if count > 1 {
+			p.removeAt(count - 1)
+			newest.close()
+		}
+	}
+	return dialApp(p)
+}
+
+// putConnection keeps a connection whose exchange is complete, or closes it.
+func (p *idlePool) putConnection(idle *appConn) {
+	if p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
+		idle.close()
+		return
+	}
+	idle.idleSince = p.worker.loop.Now()
+	p.connections = append(p.connections, idle)
+	p.worker.idleCount.Add(1)
+	if !p.timer.IsActive() {
+		p.worker.loop.StartTimer(&p.timer, maxIdleTime, p)
+	}
+}
+
+// discardConnection removes a connection on which the app sent a close or stray bytes.
+func (p *idlePool) discardConnection(idle *appConn) {
+	now := p.worker.loop.Now()
+	p.endpoint.reuse.recordClose(now-idle.idleSince, now)
+	p.removeAt(slices.Index(p.connections, idle))
+	idle.close()
+}
+
+func (p *idlePool) removeAt(index int) {
+	p.connections = slices.Delete(p.connections, index, index+1)
+	p.worker.idleCount.Add(-1)
+}
+
+func (p *idlePool) closeOldest() {
+	if len(p.connections) > 0 {
+		p.connections[0].close()
+		p.removeAt(0)
+	}
+}
+
+func (p *idlePool) OnTimer() {
+	for len(p.connections) > 0 {
+		if remaining := p.connections[0].idleSince + maxIdleTime - p.worker.loop.Now(); remaining > 0 {
+			p.worker.loop.StartTimer(&p.timer, remaining, p)
+			return
+		}
+		p.closeOldest()
+	}
+}
+
+func (p *idlePool) close() {
+	for len(p.connections) > 0 {
+		p.closeOldest()
+	}
+	p.isClosed = true
+	p.worker.loop.StopTimer(&p.timer)
+	delete(p.worker.pools, p.endpoint)
+}

@@ -1,0 +1,111 @@
+package forwarder
+
+import (
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+// worker is the forwarder's state on one loop. Only its counters are read elsewhere.
+type worker struct {
+	loop     *reactor.Loop
+	admitter Admitter
+	logger   *slog.Logger
+	timeouts session.Timeouts
+
+	sessions       map[*routerSession]struct{}
+	isClosing      bool
+	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
+	pools          map[*Endpoint]*idlePool
+	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
+	backlog        backlog
+
+	// Every exchange on the loop reuses these within one callback.
+	response http1.Response
+	scratch  []byte
+
+	sessionCount  atomic.Int64
+	dialCount     atomic.Int64
+	outcomeCounts [OutcomeCount]atomic.Int64
+}
+
+// routerSession is one session from a router.
+type routerSession struct {
+	*worker
+	session *session.Server
+	owner   Owner
+}
+
+func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *worker {
+	return &worker{
+		loop:           loop,
+		admitter:       config.Admitter,
+		logger:         config.Logger,
+		timeouts:       config.Timeouts,
+		sessions:       map[*routerSession]struct{}{},
+		sessionsClosed: make(chan struct{}),
+		pools:          map[*Endpoint]*idlePool{},
+		idleCount:      idleCount,
+		backlog:        backlog{loop: loop, queues: map[string]*serviceQueue{}},
+		scratch:        make([]byte, 0, 1024),
+	}
+}
+
+func (w *worker) startSession(handshake *session.Handshake, owner Owner, isDraining bool) {
+	if w.isClosing {
+		_ = handshake.Conn.NetConn().Close()
+		return
+	}
+	router := &routerSession{worker: w, owner: owner}
+	var err error
+	if router.session, err = session.Serve(w.loop, handshake, w.timeouts, router); err != nil {
+		w.logger.Warn("cannot start a session", "router", owner.Router.Name, "error", err)
+		return
+	}
+	w.sessions[router] = struct{}{}
+	w.sessionCount.Add(1)
+	if isDraining {
+		router.session.Drain()
+	}
+}
+
+func (w *worker) drainSessions() {
+	for router := range w.sessions {
+		router.session.Drain()
+	}
+}
+
+// closeSessions half-closes each session and lets the router close it. A full
+// close could become a TCP reset that discards the ends of complete responses.
+func (w *worker) closeSessions() {
+	w.isClosing = true
+	for router := range w.sessions {
+		router.session.CloseWrite()
+	}
+	w.signalIfClosed()
+}
+
+func (w *worker) signalIfClosed() {
+	if w.isClosing && len(w.sessions) == 0 {
+		close(w.sessionsClosed)
+	}
+}
+
+func (r *routerSession) NewStreamHandler(stream *session.ServerStream) session.ServerStreamHandler {
+	return &exchange{router: r, stream: stream}
+}
+
+func (r *routerSession) OnClosed(err error) {
+	log := r.logger.Debug
+	if errors.Is(err, session.ErrProtocol) || errors.Is(err, session.ErrPeerUnreachable) || errors.Is(err, session.ErrPeerUnresponsive) {
+		log = r.logger.Warn
+	}
+	log("session ended", "router", r.owner.Router.Name, "error", err)
+	delete(r.sessions, r)
+	r.sessionCount.Add(-1)
+	r.signalIfClosed()
+}

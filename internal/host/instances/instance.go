@@ -1,0 +1,151 @@
+package instances
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// instance is the shell's part of one gate instance. One goroutine, runInstance,
+// takes it from restore to exit.
+type instance struct {
+	cost costSampler // used only by monitorSaturation
+
+	id         gate.InstanceID
+	serviceKey string
+	revision   naming.Revision
+	baseline   *sharedBaseline
+	// stop ends the context of runInstance.
+	stop context.CancelFunc
+
+	// Set by runInstance before it reports the restore, and constant afterwards.
+	name     string
+	endpoint *forwarder.Endpoint
+	process  driver.Instance
+	files    provision.Files
+	output   *logs.Writer
+
+	// Guarded by Shell.mutex.
+	unmeteredRequestCount uint64
+	meteredUntil          time.Duration
+	isLeasable            bool // written only by runInstance
+}
+
+func (s *Shell) formatInstanceName(id gate.InstanceID) string {
+	return s.instancePrefix + strconv.FormatUint(uint64(id), 10)
+}
+
+func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
+	ctx, stop := context.WithCancel(s.ctx)
+	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, baseline: s.retainBaselineLocked(action.Service), stop: stop}
+	s.instances[started.id] = started
+	if !s.isMonitoringLoad {
+		s.isMonitoringLoad = true
+		s.goroutines.Go(s.monitorLoad)
+	}
+	s.goroutines.Add(1)
+	s.deferWakeUpLocked(func() { go s.runInstance(ctx, started) })
+}
+
+func (s *Shell) stopInstanceLocked(action gate.InstanceAction) {
+	if stopped := s.instances[action.Instance]; stopped != nil {
+		s.deferWakeUpLocked(stopped.stop)
+	}
+}
+
+func (s *Shell) runInstance(ctx context.Context, i *instance) {
+	defer s.goroutines.Done()
+	defer i.stop()
+	startTime := s.config.ReadClock()
+	i.name = s.formatInstanceName(i.id)
+	err := s.restoreInstance(ctx, i)
+	if errors.Is(err, driver.ErrCorruptSnapshot) && !i.isLeasable {
+		err = s.restoreInstance(ctx, i) // The file has been deleted, so this attempt obtains another.
+	}
+	if err != nil {
+		s.removeInstance(i, s.recordRestoreFailure(ctx, i, err))
+		return
+	}
+	restoreDuration := s.config.ReadClock() - startTime
+	s.metrics.restores.WithLabelValues(resultReady).Inc()
+	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
+	s.config.Usage.AddWake(i.serviceKey, restoreDuration)
+
+	select {
+	case <-ctx.Done():
+	case <-i.process.Exited():
+		s.metrics.crashes.Inc()
+	}
+	s.endProcess(i, driver.DefaultGracePeriod)
+	if err := i.process.ExitError(); err != nil {
+		s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
+	}
+	s.removeInstance(i, failure.None)
+}
+
+// markLeasable lets the gate assign requests to the instance.
+func (s *Shell) markLeasable(i *instance) {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	i.isLeasable, i.meteredUntil = true, now
+	if l := s.limiters[i.serviceKey]; l != nil {
+		l.instances = append(l.instances, i)
+	}
+	s.core.FinishRestore(i.id, failure.None, now)
+}
+
+// removeInstance reports that the instance has no process. restoreCode says why, if it never became leasable.
+func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	delete(s.instances, i.id)
+	if i.baseline.instanceCount--; i.baseline.instanceCount == 0 {
+		delete(s.baselines, i.serviceKey)
+	}
+	if i.isLeasable {
+		s.meterInstanceLocked(i, now)
+		s.core.RemoveInstance(i.id, now)
+	} else {
+		s.core.FinishRestore(i.id, restoreCode, now)
+	}
+}
+
+// endProcess stops the app if it still runs, waits for its exit and releases its files.
+func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) {
+	i.endpoint.Close()
+	i.process.Stop(gracePeriod)
+	select {
+	case <-i.process.Exited():
+	case <-s.ctx.Done():
+		i.process.Stop(0)
+		<-i.process.Exited()
+	}
+	i.output.Close()
+	i.files.Release()
+}
+
+// MeterInstances adds to the usage meter what the running instances have consumed so far.
+func (s *Shell) MeterInstances() {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	for _, running := range s.instances {
+		if running.isLeasable {
+			s.meterInstanceLocked(running, now)
+		}
+	}
+}
+
+func (s *Shell) meterInstanceLocked(i *instance, now time.Duration) {
+	s.config.Usage.AddConsumption(i.serviceKey, now-i.meteredUntil, i.unmeteredRequestCount)
+	i.meteredUntil, i.unmeteredRequestCount = now, 0
+}

@@ -1,0 +1,115 @@
+package instances
+
+import (
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+// gateOutcomes maps every other outcome to gate.Aborted, the zero value.
+var gateOutcomes = [forwarder.OutcomeCount]gate.Outcome{
+	forwarder.OutcomeCompleted:      gate.Completed,
+	forwarder.OutcomeInstanceFailed: gate.Failed,
+	forwarder.OutcomeUnreachable:    gate.Unreachable,
+}
+
+// lease implements forwarder.Lease.
+type lease struct {
+	shell *Shell
+	id    gate.LeaseID
+}
+
+// Acquire implements forwarder.Admitter.
+func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (forwarder.Lease, forwarder.Decision) {
+	now := s.lockCore()
+	routerIndex, isKnown := s.routerIndexes[request.Owner.Router.Name]
+	if !isKnown {
+		routerIndex = uint64(len(s.routerIndexes))
+		s.routerIndexes[request.Owner.Router.Name] = routerIndex
+	}
+	decision := s.core.Acquire(gate.Request{
+		Service:      request.Service,
+		Revision:     request.Revision,
+		Preview:      request.IsPreview,
+		Session:      gate.SessionID(request.Owner.SessionID),
+		Stream:       routerIndex,
+		IsOverloaded: request.IsOverloaded || s.isAtLimitLocked(request.Service),
+		IsThrottled:  request.IsThrottled,
+		HeldCount:    request.HeldCount,
+		IsCounted:    request.IsCounted,
+	}, now)
+	if decision.Status == gate.Pending {
+		s.waiters[decision.Lease] = waiter
+	}
+	result := s.convertDecisionLocked(&decision)
+	if len(s.waiters) >= minMonitoredCount || result.Endpoint != nil && result.Endpoint.CountQueued() >= minMonitoredCount {
+		s.startSaturationMonitorLocked()
+	}
+	s.unlockCore(now)
+	if decision.Status == gate.Rejected {
+		return nil, result
+	}
+	return &lease{shell: s, id: decision.Lease}, result
+}
+
+// CountArrival implements forwarder.Admitter.
+func (s *Shell) CountArrival(acquire *session.Acquire) (shouldShed bool) {
+	now := s.lockCore()
+	defer s.unlockCore(now)
+	request := gate.Request{Service: acquire.Service, IsThrottled: acquire.IsThrottled, HeldCount: acquire.HeldCount}
+	return s.core.CountArrivals(request, now)
+}
+
+func (l *lease) Release(outcome forwarder.Outcome) {
+	now := l.shell.lockCore()
+	delete(l.shell.waiters, l.id)
+	l.shell.core.Release(l.id, gateOutcomes[outcome], now)
+	l.shell.unlockCore(now)
+}
+
+func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
+	if waiter := s.waiters[decision.Lease]; waiter != nil {
+		delete(s.waiters, decision.Lease)
+		result := s.convertDecisionLocked(decision)
+		s.deferWakeUpLocked(func() { waiter.Deliver(result) })
+	}
+}
+
+func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder.Decision) {
+	switch decision.Status {
+	case gate.Pending:
+		// With a revision, the router sends the request while the instance restores.
+		result.Leased.Revision = decision.Revision
+	case gate.Leased:
+		leased := s.instances[decision.Instance]
+		leased.unmeteredRequestCount++
+		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
+		result.Leased = session.Leased{
+			Revision:     decision.Revision,
+			Instance:     leased.name,
+			IsSuperseded: decision.Superseded,
+			Holders:      decision.Hosts,
+		}
+		if decision.Woke {
+			result.Leased.WakeDuration = max(decision.Waited, 1)
+		}
+	case gate.Rejected:
+		result.Rejection = session.Rejection{Code: decision.Code, Retry: selectRetry(decision), Holders: decision.Hosts}
+		s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
+	}
+	return result
+}
+
+func selectRetry(decision *gate.Decision) session.Retry {
+	switch {
+	case decision.IsShed:
+		return session.RetryLater
+	case decision.Superseded:
+		return session.RetryUnpinned
+	case decision.Code == failure.Unavailable || len(decision.Hosts) > 0:
+		return session.RetryElsewhere
+	default:
+		return session.RetryNever
+	}
+}

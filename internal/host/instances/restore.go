@@ -1,0 +1,123 @@
+package instances
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+var errRevisionRemoved = errors.New("the revision has been removed")
+
+// restoreInstance returns nil when the app runs. After an error no process and no handle remains.
+func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
+	settings, isFound := s.config.Catalog.FindRevision(i.serviceKey, i.revision)
+	if !isFound {
+		return errRevisionRemoved
+	}
+	i.files, err = s.config.Provisioner.Acquire(ctx, provision.Request{
+		ServiceKey: i.serviceKey, Revision: i.revision, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
+	})
+	if err != nil {
+		return err
+	}
+	i.output = s.config.Logs.NewWriter(i.serviceKey, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
+	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
+		Snapshot:          i.files.Snapshot.Snapshot,
+		SnapshotPath:      i.files.Snapshot.Path,
+		ArtifactDirectory: i.files.Artifact.Path,
+		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
+		Log:               i.output.WriteChunk,
+	})
+	if err != nil {
+		defer i.files.Release()
+		return s.recordSnapshotResult(i, err)
+	}
+	protocol := forwarder.ProtocolHTTP1
+	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
+		protocol = forwarder.ProtocolH2C
+	}
+	i.endpoint = forwarder.NewEndpoint(i.process, protocol, &i.baseline.BaselineTracker)
+	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
+		s.endProcess(i, 0)
+	}
+	return err
+}
+
+// completeRestore waits for the app to run and makes the instance leasable.
+//
+// In an overlapped restore the lease comes first, so the request is already in
+// the app's socket when the app resumes (journal/072). The gate takes that
+// restore for finished, and neither counts it nor times it out. So there are
+// only a few at once, each has a short timeout, and the router's retry after a
+// failure takes the ordinary order.
+func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
+	if i.files.Snapshot.HasLastRestoreFailed.Load() || !s.overlapSlots.TryAcquire(1) {
+		err := waitUntilRestored(ctx, i.process)
+		if err == nil {
+			s.markLeasable(i)
+		}
+		return err
+	}
+	defer s.overlapSlots.Release(1)
+	i.endpoint.BeginOverlap()
+	s.markLeasable(i)
+	// After a pause of this process the app may be serving although Restored is not
+	// closed yet, so only the driver can decide whether the timeout ends the instance.
+	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, func() {
+		i.files.Snapshot.HasLastRestoreFailed.Store(true) // This must precede the retry.
+		i.process.AbortRestore()
+	}).Stop()
+	err := waitUntilRestored(ctx, i.process)
+	i.endpoint.EndOverlap()
+	return err
+}
+
+func waitUntilRestored(ctx context.Context, process driver.Instance) (err error) {
+	select {
+	case <-process.Restored():
+	case <-process.Exited():
+		err = fmt.Errorf("the instance ended before its first request: %w", process.ExitError())
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	select {
+	case <-process.Restored():
+		return nil // The first select is random when several cases are ready.
+	default:
+		return err
+	}
+}
+
+func (s *Shell) recordSnapshotResult(i *instance, err error) error {
+	i.files.Snapshot.HasLastRestoreFailed.Store(err != nil)
+	if errors.Is(err, driver.ErrCorruptSnapshot) {
+		return errors.Join(err, s.config.Provisioner.RejectSnapshot(i.files.Snapshot, err))
+	}
+	return err
+}
+
+func (s *Shell) recordRestoreFailure(ctx context.Context, i *instance, err error) failure.Code {
+	code := failure.RestoreFailed
+	if errors.Is(err, driver.ErrNoCapacity) || provision.IsDiskFull(err) {
+		code = failure.NoCapacity
+		s.config.FreeMemory()
+	}
+	if ctx.Err() != nil {
+		s.metrics.restores.WithLabelValues(resultCanceled).Inc()
+	} else {
+		s.metrics.restores.WithLabelValues(code.String()).Inc()
+		err = provision.OmitAppOutput(err)
+		slog.Warn("restore failed", "service", i.serviceKey, "revision", i.revision, "error", err)
+		s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("cannot restore instance %s: %v", i.name, err))
+	}
+	return code
+}

@@ -1,0 +1,59 @@
+package rewrite
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+const (
+	forwardedRequest = "GET /a HTTP/1.0|Host: h:1|X-Forwarded-For: 192.0.2.1|X-Forwarded-For: 192.0.2.2|X-Forwarded-Proto: https|" +
+		"X-Real-Ip: 192.0.2.1|Forwarded: for=192.0.2.1|Cirrus-Request-Id: 1|traceparent: p|tracestate: s||"
+	defaultFields = `X-Forwarded-For: ::1|X-Forwarded-Host: h:1|X-Forwarded-Proto: http|Forwarded: for="[::1]";host="h:1";proto=http|`
+)
+
+func expandLineEndings(text string) []byte { return []byte(strings.ReplaceAll(text, "|", "\r\n")) }
+
+func TestAppendAppHead(t *testing.T) {
+	for name, test := range map[string]struct {
+		isTrusted         bool
+		request, expected string
+	}{
+		"untrusted client": {false, forwardedRequest, "GET /a HTTP/1.1|Host: h:1|traceparent: p|tracestate: s|" + defaultFields + "Via: 1.0 cirrus|"},
+		"trusted proxy": {true, forwardedRequest, "GET /a HTTP/1.1|Host: h:1|X-Forwarded-Proto: https|X-Real-Ip: 192.0.2.1|traceparent: p|tracestate: s|" +
+			`X-Forwarded-For: 192.0.2.1, 192.0.2.2, ::1|X-Forwarded-Host: h:1|Forwarded: for=192.0.2.1, for="[::1]";host="h:1";proto=http|Via: 1.0 cirrus|`},
+		"hop-by-hop fields": {false, "OPTIONS * HTTP/1.1|Host: h:1|Connection: Upgrade, A|Upgrade: H2C|HTTP2-Settings: x|A: 1|Keep-Alive: 1|Max-Forwards: 3||",
+			"OPTIONS * HTTP/1.1|Host: h:1|Max-Forwards: 2|" + defaultFields + "Via: 1.1 cirrus|"},
+	} {
+		var request http1.Request
+		_, err := request.Parse(expandLineEndings(test.request))
+		require.NoError(t, err)
+		head := AppendAppHead(nil, &request, &Peer{Address: netip.IPv6Loopback(), IsTrusted: test.isTrusted}, &session.RequestID{})
+		require.Equal(t, string(expandLineEndings(test.expected+"Cirrus-Request-Id: "+strings.Repeat("0", 32)+"||")), string(head), name)
+	}
+}
+
+// FuzzAppendAppHead checks that the app gets exactly one head, with the client's host and framing.
+func FuzzAppendAppHead(f *testing.F) {
+	f.Add(expandLineEndings(forwardedRequest), true)
+	f.Add(expandLineEndings("PUT http://a?b HTTP/1.1|Host: h|Connection: content-length, te|Content-Length: 3|TE: trailers||"), false)
+	f.Add(expandLineEndings("POST / HTTP/1.1|Host: h|Connection: upgrade|Upgrade: websocket|Transfer-Encoding: chunked||"), false)
+	f.Fuzz(func(t *testing.T, input []byte, isTrusted bool) {
+		var request, rewritten http1.Request
+		if length, _ := request.Parse(input); length == 0 || length > 2048 {
+			return
+		}
+		head := AppendAppHead(nil, &request, &Peer{Address: netip.IPv6Loopback(), IsTrusted: isTrusted}, &session.RequestID{})
+		length, err := rewritten.Parse(head)
+		require.NoError(t, err)
+		require.Len(t, head, length)
+		require.Equal(t, string(request.Host), string(rewritten.Host))
+		require.Equal(t, request.NewBodyDecoder(), rewritten.NewBodyDecoder())
+		require.Equal(t, SelectFraming(&request), SelectFraming(&rewritten))
+	})
+}

@@ -1,0 +1,174 @@
+// Package session multiplexes requests over one mTLS connection from a router
+// (the Client) to a host (the Server). A session belongs to one reactor.Loop:
+// every method is called, and every callback runs, on that loop. No method
+// invokes a callback before it returns. A slice or pointer passed to a callback
+// is valid only during the call, and a slice passed to a method is copied.
+//
+// One stream carries one request:
+//
+//	client: ACQUIRE  HEAD  DATA*  END
+//	server: LEASED+  HEAD+  DATA*  END     or     LEASED*  REJECTED
+//
+// Either side may send RESET at any time. DATA holds body bytes without chunk
+// framing, and after a 101 response the raw bytes of the upgraded connection.
+// The client's END is a half-close. The server's END, REJECTED and RESET end
+// the stream in both directions, and follow the release of its lease.
+package session
+
+import (
+	"net/http"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// Hello identifies one process of a node.
+type Hello struct {
+	Name        string
+	Incarnation uint64
+}
+
+// RequestID is the binary form of the Cirrus-Request-Id header, which shows it in hexadecimal.
+type RequestID [16]byte
+
+// Acquire asks a host for a lease.
+type Acquire struct {
+	Service string // the service key
+	// Revision is the revision that the client connection is pinned to, or zero.
+	Revision naming.Revision
+	// IsPreview means that the host name selected Revision, and no pin did.
+	IsPreview bool
+	// IsFailover means that the router found the service's home silent or unreachable.
+	IsFailover bool
+	// IsRedirected means that the router chose this host from Holders.
+	IsRedirected bool
+	// MayDeferLeased lets the host hold back a Leased without IsRestoring until
+	// the response head, for at most MaxLeasedDelay. That saves a write, a read
+	// and a wake-up. Set it when nothing in the router waits for the Leased.
+	MayDeferLeased bool
+	RequestID      RequestID
+	// IsThrottled means that the router has held the request after a RetryLater.
+	// The host then counts HeldCount new requests as demand, in place of this one.
+	IsThrottled bool
+	HeldCount   uint32
+}
+
+// MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.
+const MaxLeasedDelay = 100 * time.Millisecond
+
+// Leased reports that the stream holds a lease. One with IsRestoring is followed
+// by another without it once the instance accepts the request, or by a Rejection.
+type Leased struct {
+	Revision     naming.Revision
+	Instance     string
+	IsSuperseded bool     // the client connection must close after the response
+	IsRestoring  bool     // the request waits for a restore
+	Holders      []string // names of other hosts that admit requests for the service
+	// WakeDuration is how long the request waited for a restore, or zero if it did not.
+	WakeDuration time.Duration
+}
+
+// Retry tells a router what to do after a Rejection.
+type Retry uint8
+
+// The values of Retry. They travel in frames, so they never change.
+const (
+	// RetryNever refuses the request with the Rejection's code.
+	RetryNever Retry = iota
+	// RetryElsewhere tries Holders and then the shard's other replicas.
+	RetryElsewhere
+	// RetryAfterRefresh is RetryElsewhere, and the router's shard map is stale.
+	RetryAfterRefresh
+	// RetryUnpinned means that the pinned revision no longer admits requests.
+	RetryUnpinned
+	// RetryHere tries the same host again, which has other instances or restores one.
+	RetryHere
+	// RetryLater means that the host has more of the service's requests than it
+	// has CPU for. The router holds them, and Holders is the service's spread.
+	RetryLater
+)
+
+// Rejection guarantees that no byte of the request reached an instance.
+type Rejection struct {
+	Code       failure.Code // the refusal, should the router not retry
+	Retry      Retry
+	RetryAfter time.Duration // zero selects the router's default
+	Holders    []string      // names of hosts to try, best first
+}
+
+// BodyFraming says how the host frames a request's DATA for the app.
+type BodyFraming uint8
+
+// The values of BodyFraming. They travel in frames, so they never change.
+const (
+	// BodyNone means that the head is the whole request: no DATA or END follows.
+	BodyNone BodyFraming = iota
+	// BodySized means that the head has a Content-Length above zero.
+	BodySized
+	// BodyChunked means that the head has "Transfer-Encoding: chunked".
+	BodyChunked
+	// BodyUpgrade means that the head has Connection and Upgrade fields and no
+	// body. DATA and END may follow only after a 101 response.
+	BodyUpgrade
+)
+
+// RequestHead is the head of a request. The host does not parse it for an HTTP/1.1 app.
+type RequestHead struct {
+	// Text is the HTTP/1.1 head exactly as the app receives it, with the framing
+	// field and the final empty line.
+	Text         []byte
+	Framing      BodyFraming
+	IsHeadMethod bool
+}
+
+// UnknownLength is the BodyLength of a chunked, close-delimited or upgraded response.
+const UnknownLength = -1
+
+// ResponseHead is the head of an informational or final response. The host has
+// validated it, so a router need not parse it for an HTTP/1.1 client.
+type ResponseHead struct {
+	// Text is "HTTP/1.1 STATUS REASON\r\n" and the field lines, each ending in
+	// CRLF, without the final empty line. It has no Transfer-Encoding, Cirrus-*
+	// or hop-by-hop field, except Connection and Upgrade in a 101 response. It
+	// has Content-Length if that delimits the body, or describes an omitted one.
+	Text   []byte
+	Status int
+	// BodyLength is the number of DATA bytes that follow, or UnknownLength.
+	BodyLength int64
+}
+
+// IsInterim reports a 1xx status other than 101: another head follows.
+func (h *ResponseHead) IsInterim() bool {
+	return h.Status < http.StatusOK && h.Status != http.StatusSwitchingProtocols
+}
+
+// ClientStreamHandler receives a stream's events in the router. Exactly one of
+// OnRejected, OnEnd and OnReset is its last call, unless Reset came first.
+type ClientStreamHandler interface {
+	OnLeased(leased *Leased)
+	OnRejected(rejection *Rejection)
+	OnHead(head *ResponseHead)
+	BodyHandler
+}
+
+// ServerStreamHandler receives a stream's events in the host.
+type ServerStreamHandler interface {
+	OnAcquire(acquire *Acquire)
+	OnHead(head *RequestHead)
+	BodyHandler
+}
+
+// BodyHandler receives the events that both ends of a stream have.
+type BodyHandler interface {
+	// OnData must take all of data. The peer stops sending until Consume
+	// reports that the bytes have left this process.
+	OnData(data []byte)
+	// OnEnd reports a complete body. trailers holds zero or more field lines,
+	// each ending in CRLF.
+	OnEnd(trailers []byte)
+	// OnWritable follows a Write that returned false, once writing may resume.
+	OnWritable()
+	// OnReset ends the stream. When the session dies, code is failure.HostLost.
+	OnReset(code failure.Code)
+}
