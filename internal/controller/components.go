@@ -43,16 +43,17 @@ func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err err
 		}
 	}
 	artifacts := artifacts.New(storage)
+	deployer := deploy.New(deploy.Config{
+		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
+		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
+	})
 	return &publicapi.Server{
-		Manager:     access.NewManager(s, services, c.credentials),
-		Store:       s,
-		Catalog:     services,
-		Credentials: c.credentials,
-		Deployer: deploy.New(deploy.Config{
-			Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
-			DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
-		}),
-		Domains:      domains.NewRegistry(s, c.credentials.DataKey),
+		Manager:      access.NewManager(s, services, c.credentials),
+		Store:        s,
+		Catalog:      services,
+		Credentials:  c.credentials,
+		Deployer:     deployer,
+		Domains:      domains.NewRegistry(s, c.credentials.DataKey, deployer.PushRecord),
 		Hosts:        hosts,
 		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, Metrics: c.metrics}),
 		Quorum:       c.member,
@@ -89,7 +90,7 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
 	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
 	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
-	return []func(context.Context) error{hub.Run, parts.Members.Run, parts.Repository.Run}
+	return []func(context.Context) error{hub.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists}
 }
 
 func (c *controller) registerGauge(name, help string, read func() int) {

@@ -83,6 +83,7 @@ func buildRecord(previous *clusterv1.ServiceRecord, settings settings, generatio
 	record.Revisions = append(slices.Clone(retained), &clusterv1.RevisionRecord{
 		Revision: record.LastRevision, InstanceConcurrency: uint32(settings.instanceConcurrency), IdleTimeoutNanos: int64(settings.idleTimeout),
 	})
+	record.PreviewRevisions = []uint64{previous.LastRevision}
 	record.Traffic = []*clusterv1.TrafficTarget{{Revision: record.LastRevision, Percent: 100}}
 	if settings.previousPercent > 0 && len(retained) > 0 {
 		record.Traffic[0].Percent -= settings.previousPercent

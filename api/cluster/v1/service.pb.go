@@ -74,7 +74,7 @@ type ServiceRecord struct {
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	// See package naming.
 	Key string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// Store revision of the last deploy, rollback, traffic change or delete.
+	// Store revision of the last deploy, rollback, delete, or change of traffic, domains or previews.
 	Generation int64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A tombstone has no revisions. Open streams continue; nothing new is admitted.
 	Deleted bool `protobuf:"varint,4,opt,name=deleted,proto3" json:"deleted,omitempty"`
@@ -93,6 +93,16 @@ type ServiceRecord struct {
 	CreateRevision int64 `protobuf:"varint,11,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
 	// Retained revisions that once had the most traffic. A rollback selects the last one.
 	RollbackStack []uint64 `protobuf:"varint,12,rep,packed,name=rollback_stack,json=rollbackStack,proto3" json:"rollback_stack,omitempty"`
+	// The custom domains whose requests a gate admits, in ascending order.
+	Domains []string `protobuf:"bytes,13,rep,name=domains,proto3" json:"domains,omitempty"`
+	// Revisions that answer at their preview host name even without traffic.
+	PreviewRevisions []uint64 `protobuf:"varint,14,rep,packed,name=preview_revisions,json=previewRevisions,proto3" json:"preview_revisions,omitempty"`
+	// Random, and different after a delete. Zero in a service of the first release. See naming.ServiceIdentity.
+	ServiceId uint64 `protobuf:"fixed64,15,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	// ProjectRecord.id of the project that owns the service.
+	ProjectId string `protobuf:"bytes,16,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	// Lower revision numbers belong to deleted services with the same key.
+	FirstRevision uint64 `protobuf:"varint,17,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +219,41 @@ func (x *ServiceRecord) GetRollbackStack() []uint64 {
 		return x.RollbackStack
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetDomains() []string {
+	if x != nil {
+		return x.Domains
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetPreviewRevisions() []uint64 {
+	if x != nil {
+		return x.PreviewRevisions
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetProjectId() string {
+	if x != nil {
+		return x.ProjectId
+	}
+	return ""
+}
+
+func (x *ServiceRecord) GetFirstRevision() uint64 {
+	if x != nil {
+		return x.FirstRevision
+	}
+	return 0
 }
 
 type TrafficTarget struct {
@@ -390,7 +435,7 @@ func (x *RevisionRecord) GetCpuMillicores() uint32 {
 	return 0
 }
 
-// DomainRecord maps a custom domain to a service.
+// DomainRecord maps a custom domain to a service. For routers it is a hint: ServiceRecord.domains decides.
 type DomainRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
@@ -402,8 +447,10 @@ type DomainRecord struct {
 	CertificatePem []byte `protobuf:"bytes,5,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
 	// Encrypted in the store, and plain PEM in a router's feed.
 	PrivateKeyPem []byte `protobuf:"bytes,6,opt,name=private_key_pem,json=privateKeyPem,proto3" json:"private_key_pem,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Services that have lost the domain, and whose hosts may not have confirmed that.
+	PreviousServiceKeys []string `protobuf:"bytes,7,rep,name=previous_service_keys,json=previousServiceKeys,proto3" json:"previous_service_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DomainRecord) Reset() {
@@ -478,11 +525,18 @@ func (x *DomainRecord) GetPrivateKeyPem() []byte {
 	return nil
 }
 
+func (x *DomainRecord) GetPreviousServiceKeys() []string {
+	if x != nil {
+		return x.PreviousServiceKeys
+	}
+	return nil
+}
+
 var File_cluster_v1_service_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\xee\x03\n" +
+	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\x9a\x05\n" +
 	"\rServiceRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1e\n" +
@@ -499,7 +553,14 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\rlast_revision\x18\n" +
 	" \x01(\x04R\flastRevision\x12'\n" +
 	"\x0fcreate_revision\x18\v \x01(\x03R\x0ecreateRevision\x12%\n" +
-	"\x0erollback_stack\x18\f \x03(\x04R\rrollbackStack\"E\n" +
+	"\x0erollback_stack\x18\f \x03(\x04R\rrollbackStack\x12\x18\n" +
+	"\adomains\x18\r \x03(\tR\adomains\x12+\n" +
+	"\x11preview_revisions\x18\x0e \x03(\x04R\x10previewRevisions\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x0f \x01(\x06R\tserviceId\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x10 \x01(\tR\tprojectId\x12%\n" +
+	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\"\xeb\x03\n" +
@@ -515,7 +576,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\x125\n" +
 	"\x17create_time_unix_millis\x18\n" +
 	" \x01(\x03R\x14createTimeUnixMillis\x12%\n" +
-	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\"\xd5\x01\n" +
+	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\"\x89\x02\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -523,7 +584,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"serviceKey\x12\x18\n" +
 	"\adeleted\x18\x04 \x01(\bR\adeleted\x12'\n" +
 	"\x0fcertificate_pem\x18\x05 \x01(\fR\x0ecertificatePem\x12&\n" +
-	"\x0fprivate_key_pem\x18\x06 \x01(\fR\rprivateKeyPem*;\n" +
+	"\x0fprivate_key_pem\x18\x06 \x01(\fR\rprivateKeyPem\x122\n" +
+	"\x15previous_service_keys\x18\a \x03(\tR\x13previousServiceKeys*;\n" +
 	"\vAppProtocol\x12\x16\n" +
 	"\x12APP_PROTOCOL_HTTP1\x10\x00\x12\x14\n" +
 	"\x10APP_PROTOCOL_H2C\x10\x01B0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"

@@ -40,7 +40,9 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			}
 			preparedSnapshotKey = boot.SnapshotKey
 		}
-		if !request.NoTraffic {
+		if request.NoTraffic {
+			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
+		} else {
 			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
 		}
 		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)

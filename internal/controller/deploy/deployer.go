@@ -108,7 +108,7 @@ func (d *Deployer) applyChange(ctx context.Context, key string, request idempote
 	if err != nil {
 		return 0, err
 	}
-	return revision, d.runStep(progress, StepPush, "updating the hosts", func() error { return d.pushRecord(ctx, key) })
+	return revision, d.runStep(progress, StepPush, "updating the hosts", func() error { return d.PushRecord(ctx, key) })
 }
 
 func (d *Deployer) commitChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (uint64, error) {

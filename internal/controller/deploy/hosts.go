@@ -151,10 +151,10 @@ func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSna
 	group.Wait()
 }
 
-// pushRecord returns nil once every host of the service has applied its record or is
+// PushRecord returns nil once every host of the service has applied its record or is
 // fenced. The mirror must have reached the commit. A host that joins the shard
 // later does so at a later store revision, so its feed has the record.
-func (d *Deployer) pushRecord(ctx context.Context, key string) error {
+func (d *Deployer) PushRecord(ctx context.Context, key string) error {
 	record, err := proto.Marshal(d.config.Store.Services.Get(key))
 	if err != nil {
 		return err

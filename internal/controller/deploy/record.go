@@ -74,6 +74,10 @@ func assignTraffic(record *clusterv1.ServiceRecord, traffic []*clusterv1.Traffic
 	record.RollbackStack = slices.DeleteFunc(append(record.RollbackStack, previous), func(revision uint64) bool {
 		return revision == primary || revision == 0
 	})
+	// A revision that gains traffic keeps its preview only for as long as it has traffic.
+	record.PreviewRevisions = slices.DeleteFunc(record.PreviewRevisions, func(revision uint64) bool {
+		return GetTrafficPercent(record.Traffic, revision) == 0 && GetTrafficPercent(traffic, revision) > 0
+	})
 	record.Traffic = traffic
 	limit := uint32(primarySettings.GetMaxConcurrency())
 	if limit < record.MaxConcurrency || record.CapVersion == 0 {
@@ -92,7 +96,8 @@ func pruneRevisions(record *clusterv1.ServiceRecord) (pruned []uint64) {
 		pruned = append(pruned, revision)
 		return true
 	})
-	record.RollbackStack = slices.DeleteFunc(record.RollbackStack, func(revision uint64) bool { return slices.Contains(pruned, revision) })
+	isPruned := func(revision uint64) bool { return slices.Contains(pruned, revision) }
+	record.RollbackStack, record.PreviewRevisions = slices.DeleteFunc(record.RollbackStack, isPruned), slices.DeleteFunc(record.PreviewRevisions, isPruned)
 	return pruned
 }
 

@@ -38,12 +38,16 @@ var nameProfile = idna.New(idna.MapForLookup(), idna.VerifyDNSLength(true), idna
 
 // Registry is safe for concurrent use.
 type Registry struct {
-	store   *store.Store
-	dataKey *seal.Key
+	store      *store.Store
+	dataKey    *seal.Key
+	pushRecord PushFunc
 
 	// These indexes of the live domains are accessed only by an observer and inside store.View.
 	byService, byProject domainIndex
 }
+
+// PushFunc returns nil once no host admits requests under an older record of the service.
+type PushFunc func(ctx context.Context, serviceKey string) error
 
 // domainIndex maps a service key or project, and then a domain name, to the record.
 type domainIndex map[string]map[string]*clusterv1.DomainRecord
@@ -56,8 +60,8 @@ func (i domainIndex) addRecord(key string, record *clusterv1.DomainRecord) {
 }
 
 // NewRegistry returns the registry of the domains in s.
-func NewRegistry(s *store.Store, dataKey *seal.Key) *Registry {
-	r := &Registry{store: s, dataKey: dataKey, byService: domainIndex{}, byProject: domainIndex{}}
+func NewRegistry(s *store.Store, dataKey *seal.Key, pushRecord PushFunc) *Registry {
+	r := &Registry{store: s, dataKey: dataKey, pushRecord: pushRecord, byService: domainIndex{}, byProject: domainIndex{}}
 	s.Domains.Observe(func(name string, previous, current *clusterv1.DomainRecord) {
 		delete(r.byService[previous.GetServiceKey()], name)
 		delete(r.byProject[getOwner(previous)], name)
@@ -161,17 +165,17 @@ func (r *Registry) SetDomain(ctx context.Context, serviceKey string, request *ci
 	if err != nil {
 		return nil, err
 	}
-	_, err = r.store.Update(ctx, func(txn *store.Transaction) (err error) {
-		r.store.View(func(int64) { err = r.planRecord(txn, record, isAdmin) })
-		return err
+	err = r.replaceRecord(ctx, record, func(txn *store.Transaction, previous *clusterv1.DomainRecord) error {
+		return r.checkAssignment(txn, previous, record, isAdmin)
 	})
 	return describeDomain(record), err
 }
 
-func (r *Registry) planRecord(txn *store.Transaction, record *clusterv1.DomainRecord, isAdmin bool) error {
+// checkAssignment checks ownership and quotas, and makes txn conditional on the project's quota.
+func (r *Registry) checkAssignment(txn *store.Transaction, previous, record *clusterv1.DomainRecord, isAdmin bool) error {
 	s := r.store
 	projectName := getOwner(record)
-	previous, service, project := s.Domains.Get(record.Name), s.Services.Get(record.ServiceKey), s.Projects.Get(projectName)
+	service, project := s.Services.Get(record.ServiceKey), s.Projects.Get(projectName)
 	if err := catalog.CheckLive(record.ServiceKey, service); err != nil {
 		return err
 	}
@@ -188,8 +192,7 @@ func (r *Registry) planRecord(txn *store.Transaction, record *clusterv1.DomainRe
 	if len(r.byService[service.Key]) >= maxServiceDomainCount && previous.GetServiceKey() != service.Key {
 		return rpcerror.New(connect.CodeResourceExhausted, "service %q has the maximum of %d domains", service.Key, maxServiceDomainCount)
 	}
-	// Rewriting the project and the service unchanged makes this transaction conflict
-	// with another addition under the quota, and with the deletion of the service.
+	// Rewriting the project unchanged makes this transaction conflict with another addition under the quota.
 	if limit := int(project.GetQuota().GetMaxDomains()); limit > 0 && getOwner(previous) == "" {
 		if len(r.byProject[projectName]) >= limit {
 			return rpcerror.New(connect.CodeResourceExhausted, "project %q has reached its quota of %d domains", projectName, limit)
@@ -197,10 +200,6 @@ func (r *Registry) planRecord(txn *store.Transaction, record *clusterv1.DomainRe
 		s.Projects.Expect(txn, projectName, project.StoreRevision)
 		s.Projects.Put(txn, projectName, project)
 	}
-	s.Services.Expect(txn, service.Key, service.StoreRevision)
-	s.Services.Put(txn, service.Key, service)
-	s.Domains.Expect(txn, record.Name, previous.GetStoreRevision())
-	s.Domains.Put(txn, record.Name, record)
 	return nil
 }
 
@@ -210,27 +209,20 @@ func (r *Registry) DeleteDomain(ctx context.Context, project, text string) error
 	if err != nil {
 		return err
 	}
-	_, err = r.store.Update(ctx, func(txn *store.Transaction) error {
-		record := r.store.Domains.Get(name)
-		if getOwner(record) != project {
+	return r.replaceRecord(ctx, &clusterv1.DomainRecord{Name: name, Deleted: true}, func(_ *store.Transaction, previous *clusterv1.DomainRecord) error {
+		if getOwner(previous) != project {
 			return rpcerror.NewNotFound("domain %q not found in project %q", name, project)
 		}
-		r.putTombstone(txn, record)
 		return nil
 	})
-	return err
 }
 
 // DeleteServiceDomains adds the deletion of a service's domains to txn.
 func (r *Registry) DeleteServiceDomains(txn *store.Transaction, serviceKey string) {
 	for _, record := range r.listRecords(r.byService, serviceKey) {
-		r.putTombstone(txn, record)
+		r.store.Domains.Expect(txn, record.Name, record.StoreRevision)
+		r.store.Domains.Put(txn, record.Name, &clusterv1.DomainRecord{Name: record.Name, Deleted: true, PreviousServiceKeys: append([]string{serviceKey}, record.PreviousServiceKeys...)})
 	}
-}
-
-func (r *Registry) putTombstone(txn *store.Transaction, record *clusterv1.DomainRecord) {
-	r.store.Domains.Expect(txn, record.Name, record.StoreRevision)
-	r.store.Domains.Put(txn, record.Name, &clusterv1.DomainRecord{Name: record.Name, Deleted: true})
 }
 
 func (r *Registry) listRecords(index domainIndex, key string) (records []*clusterv1.DomainRecord) {

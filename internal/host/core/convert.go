@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -32,9 +33,16 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		}
 		for _, target := range record.Traffic {
 			if target.Revision == revision.Revision {
-				converted.Revisions[i].Weight += target.Percent
+				converted.Revisions[i].Weight += uint16(target.Percent)
 			}
 		}
+		converted.Revisions[i].IsPreviewDisabled = converted.Revisions[i].Weight == 0 && !slices.Contains(record.PreviewRevisions, revision.Revision)
+	}
+	if len(record.Domains) > 0 {
+		converted.Domains = make(map[string]bool, len(record.Domains))
+	}
+	for _, name := range record.Domains {
+		converted.Domains[name] = true
 	}
 	return converted
 }

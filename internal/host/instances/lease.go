@@ -30,6 +30,7 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	}
 	decision := s.core.Acquire(gate.Request{
 		Service:      request.Service,
+		Domain:       request.Domain,
 		Revision:     request.Revision,
 		Preview:      request.IsPreview,
 		Session:      gate.SessionID(request.Owner.SessionID),

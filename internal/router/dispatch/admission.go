@@ -57,6 +57,7 @@ type admission struct {
 	request  heldRequest
 	lease    rewrite.Lease
 	timer    reactor.Timer
+	domain   string // routing.Route.Domain
 
 	triedHosts      []*routing.Host // in this round
 	hints           []string
@@ -86,6 +87,7 @@ type admission struct {
 func newAdmission(exchange *Exchange, request Request) *admission {
 	a := admissionPool.Get().(*admission)
 	a.exchange, a.refusalCode, a.isAwaited = exchange, request.Refusal, request.IsAwaited
+	a.domain = request.Route.Domain
 	a.request.initialize(request, &exchange.id)
 	exchange.dispatcher.load.unansweredRequests.Add(1)
 	return a
@@ -120,6 +122,10 @@ func (a *admission) releaseBuffer() {
 // tryNextHost opens a stream to the next candidate, waits for the next round, or refuses.
 func (a *admission) tryNextHost() {
 	e := a.exchange
+	if a.domain != "" && !a.refreshDomainRoute() {
+		e.refuse(failure.ServiceNotFound, 0)
+		return
+	}
 	if !a.reserveBuffer() {
 		e.refuse(failure.QueueFull, 0)
 		return
@@ -177,6 +183,7 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 	isComplete := a.request.isEnded || a.request.head.Framing == session.BodyNone || a.request.head.Framing == session.BodyUpgrade
 	message := session.Acquire{
 		Service:        e.service,
+		Domain:         a.domain,
 		Revision:       e.revision,
 		IsPreview:      e.isPreview,
 		IsFailover:     len(replicas) > 0 && host != replicas[0] && !d.checkUsable(replicas[0]),

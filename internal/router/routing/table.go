@@ -21,6 +21,8 @@ const maxAuthorityLength = 253 + len(".:65535")
 // Route is what a host name selects. The zero value selects no service.
 type Route struct {
 	Service string
+	// Domain is the host name if it is a custom domain. The gate checks that Service still has it.
+	Domain string
 	// Preview is the revision that a preview host name selects, or zero.
 	Preview naming.Revision
 }
@@ -45,13 +47,13 @@ func (h *Host) IsAdmitting() bool {
 
 // Domain is a custom domain.
 type Domain struct {
-	service string
+	name, service string
 	// GetCertificate is nil unless a certificate was supplied. It parses it on first use.
 	GetCertificate func() (*tls.Certificate, error)
 }
 
 func newDomain(record *clusterv1.DomainRecord) *Domain {
-	domain := &Domain{service: record.GetServiceKey()}
+	domain := &Domain{name: record.GetName(), service: record.GetServiceKey()}
 	if len(record.GetCertificatePem()) > 0 {
 		domain.GetCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
 			certificate, err := tls.X509KeyPair(record.GetCertificatePem(), record.GetPrivateKeyPem())
@@ -167,7 +169,7 @@ func (t *Table) Resolve(hostName string) Route {
 		}
 	}
 	if domain := t.GetDomain(hostName); domain != nil {
-		return Route{Service: domain.service}
+		return Route{Service: domain.service, Domain: domain.name}
 	}
 	return Route{}
 }

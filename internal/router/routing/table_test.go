@@ -20,7 +20,7 @@ func TestResolveHostNames(t *testing.T) {
 	for authority, expected := range map[string]Route{
 		"Hello.APPS.test.:8080":    {Service: "hello"},
 		"r3--hello.acme.apps.test": {Service: "hello.acme", Preview: 3},
-		"SHOP.test:":               {Service: "shop.acme"},
+		"SHOP.test:":               {Service: "shop.acme", Domain: "shop.test"},
 	} {
 		require.Equal(t, expected, table.Resolve(NormalizeHost(authority)), authority)
 	}

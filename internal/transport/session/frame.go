@@ -144,7 +144,7 @@ func (r *payloadReader) readFlags(flags ...*bool) {
 func (a *Acquire) encode(output []byte) []byte {
 	output = appendFlags(output, a.IsPreview, a.IsFailover, a.IsRedirected, a.MayDeferLeased, a.IsThrottled)
 	output = append(binary.AppendUvarint(output, uint64(a.Revision)), a.RequestID[:]...)
-	if output = appendStrings(output, a.Service); a.IsThrottled {
+	if output = appendStrings(output, a.Service, a.Domain); a.IsThrottled {
 		output = binary.AppendUvarint(output, uint64(a.HeldCount))
 	}
 	return output
@@ -156,6 +156,7 @@ func (a *Acquire) decode(payload []byte) (ok bool) {
 	a.Revision = naming.Revision(reader.readUint())
 	copy(a.RequestID[:], reader.readBytes(uint64(len(a.RequestID))))
 	a.Service = reader.readString(a.Service)
+	a.Domain = reader.readString(a.Domain)
 	if a.HeldCount = 0; a.IsThrottled {
 		a.HeldCount = uint32(reader.readUint())
 	}

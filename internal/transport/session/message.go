@@ -35,6 +35,8 @@ type RequestID [16]byte
 // Acquire asks a host for a lease.
 type Acquire struct {
 	Service string // the service key
+	// Domain is the custom domain that selected Service, or empty.
+	Domain string
 	// Revision is the revision that the client connection is pinned to, or zero.
 	Revision naming.Revision
 	// IsPreview means that the host name selected Revision, and no pin did.

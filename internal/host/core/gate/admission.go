@@ -22,7 +22,11 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if !g.CanAdmit(now) {
 		return g.rejectLease(lease, failure.Unavailable, now)
 	}
-	revision := service.chooseRevision(request.Revision)
+	if request.Domain != "" && !service.Record.Domains[request.Domain] {
+		// Either the router or this host is stale. The router retries, and resolves the domain again.
+		return g.rejectLease(lease, failure.Unavailable, now)
+	}
+	revision := lease.chooseRevision()
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
@@ -49,6 +53,15 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	}
 	g.waiterCount++
 	return g.startWaiting(lease, now)
+}
+
+// chooseRevision returns nil if no revision may serve the request.
+func (l *lease) chooseRevision() *Revision {
+	revision := l.service.chooseRevision(l.requestedRevision)
+	if revision != nil && l.isPreview && revision.IsPreviewDisabled {
+		return nil
+	}
+	return revision
 }
 
 // CountArrivals adds request to the demand, and reports whether Acquire would shed it.
@@ -160,7 +173,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		activity.probe.confirmedTicket = g.lastTicket
 	}
 	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
-		revision := service.chooseRevision(lease.requestedRevision)
+		revision := lease.chooseRevision()
 		deadline, code := g.computeQueueDeadline(lease)
 		switch {
 		case revision == nil:

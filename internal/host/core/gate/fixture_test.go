@@ -45,7 +45,7 @@ func (f *fixture) addService(key string, serviceCap int, instanceConcurrency uin
 }
 
 // setWeights deploys consecutive revisions from first, with the weights given.
-func (f *fixture) setWeights(first naming.Revision, weights ...uint32) {
+func (f *fixture) setWeights(first naming.Revision, weights ...uint16) {
 	record := f.service.Record
 	template := record.Revisions[0]
 	record.Generation, record.Revisions = record.Generation+1, nil

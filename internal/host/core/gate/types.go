@@ -36,13 +36,17 @@ type Record struct {
 	QueueTimeout time.Duration
 	// Revisions lists the retained revisions. A deleted service has none.
 	Revisions []Revision
+	// Domains is the set of the service's custom domains. It is nil if there is none.
+	Domains map[string]bool
 }
 
 // Revision holds the admission settings of one revision.
 type Revision struct {
 	Number naming.Revision
 	// Weight is the revision's share of unpinned requests. Zero means superseded.
-	Weight              uint32
+	Weight uint16
+	// IsPreviewDisabled refuses requests through the revision's preview host name.
+	IsPreviewDisabled   bool
 	InstanceConcurrency uint32
 	IdleTimeout         time.Duration
 	// Deadline limits the duration of a lease.
@@ -53,6 +57,8 @@ type Revision struct {
 type Request struct {
 	// Service is not retained, so it may alias a read buffer.
 	Service string
+	// Domain is the custom domain that the router mapped to Service, or empty. It is not retained.
+	Domain string
 	// Revision is the revision that the client connection is pinned to, or the
 	// previewed one. Zero lets the gate choose.
 	Revision naming.Revision
