@@ -53,7 +53,7 @@ func (directAccess) openSocket(member pidfd, family int) (int, error) {
 }
 
 func (directAccess) openLayer(s *slot, directory string) (int, error) {
-	users, err := unix.Open(s.formatProcPath("ns/user"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	users, err := s.openOuterUserNamespace()
 	if err != nil {
 		return -1, fmt.Errorf("open the sandbox's user namespace: %w", err)
 	}

@@ -21,10 +21,6 @@ import (
 )
 
 const (
-	// firstUserID plus the keeper's pid is a slot's user and group ID, which is
-	// unique even among the hosts of one machine. The range is above those that
-	// systemd and shadow-utils allocate.
-	firstUserID = 0x7000_0000
 	// maxOpenFiles bounds the descriptors of each process of an app.
 	maxOpenFiles = 65536
 	// socketDrainTimeout bounds the wait for the sockets of an ended sandbox.
@@ -53,7 +49,7 @@ func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
 		return nil, err
 	}
 	s := &slot{keeper: keeper}
-	for _, step := range []func(context.Context, *Config) error{s.createNamespaces, s.joinCgroup, s.restrictKeeper} {
+	for _, step := range []func(context.Context, *Config) error{s.createOuterUserNamespace, s.createNamespaces, s.joinCgroup, s.restrictKeeper} {
 		if err := step(ctx, &p.config); err != nil {
 			return nil, errors.Join(err, s.destroy())
 		}
@@ -67,24 +63,19 @@ func (s *slot) formatProcPath(name string) string {
 
 func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	program := syscallvm.NewProgram()
-	addSetName(program, "cirrus-keeper")
-	// If the whole machine runs out of memory, an instance is killed before the host.
-	addWriteFile(program, "/proc/self/oom_score_adj", "1000")
-	if config.IsPrivileged {
-		program.Call(stepCreateUserNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWUSER)
-	}
+	addBecomeAppUser(program)
 	program.Call(stepCreateNetworkNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWNET)
 	addSocket := func(family, socketType, protocol int) syscallvm.Value {
 		return program.CallResult("create a socket", unix.SYS_SOCKET, family, socketType, protocol)
 	}
-	addTransfer(program, addOpenOwnPidfd(program), addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE))
+	addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE))
 	if config.Proxy != nil {
 		addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER),
 			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0))
 	}
 	descriptors, err := s.keeper.Run(ctx, program)
 	if err != nil {
-		return explainFirstReply(err)
+		return err
 	}
 	var files []*os.File
 	for _, descriptor := range descriptors {
@@ -92,13 +83,10 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 		defer file.Close()
 		files = append(files, file)
 	}
-	if s.keeperPID, err = pidfd(descriptors[0]).readPID(); err != nil {
+	if err := egress.EnableLoopback(descriptors[0]); err != nil || config.Proxy == nil {
 		return err
 	}
-	if err := egress.EnableLoopback(descriptors[1]); err != nil || config.Proxy == nil {
-		return err
-	}
-	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[1], Netfilter: files[2], TCP: files[3], UDP: files[4]})
+	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[0], Netfilter: files[1], TCP: files[2], UDP: files[3]})
 	return err
 }
 
@@ -130,18 +118,8 @@ func (s *slot) joinCgroup(ctx context.Context, config *Config) (err error) {
 
 // restrictKeeper applies the restrictions that every sandbox inherits. The
 // keeper retains its capabilities, which a sandbox drops before the app runs.
-func (s *slot) restrictKeeper(ctx context.Context, config *Config) error {
+func (s *slot) restrictKeeper(ctx context.Context, _ *Config) error {
 	program := syscallvm.NewProgram()
-	if config.IsPrivileged {
-		for _, name := range []string{"uid_map", "gid_map"} {
-			if err := os.WriteFile(s.formatProcPath(name), fmt.Appendf(nil, "0 %d 1", firstUserID+s.keeperPID), 0); err != nil {
-				return err
-			}
-		}
-		program.Call("set the group ID", unix.SYS_SETRESGID, 0, 0, 0)
-		program.Call("set the user ID", unix.SYS_SETRESUID, 0, 0, 0)
-		program.Call("regain ownership of /proc/self", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 1)
-	}
 	program.Call("create a cgroup namespace", unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP)
 	// The app keeps its CPU share, but does not preempt the event loop that wakes it (journal 160).
 	program.Try("select SCHED_BATCH", unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_BATCH, program.Words(0))
@@ -188,8 +166,7 @@ func addResourceLimits(program *syscallvm.Program) error {
 	return nil
 }
 
-// addPrivilegeRestrictions ensures that a descendant without capabilities can
-// never regain any, although its user ID inside the namespace is 0.
+// addPrivilegeRestrictions ensures that a descendant without capabilities can never regain any.
 func addPrivilegeRestrictions(program *syscallvm.Program) error {
 	const secureNoRoot, secureNoRootLocked = 1 << 0, 1 << 1
 	program.Call("set securebits", unix.SYS_PRCTL, unix.PR_SET_SECUREBITS, secureNoRoot|secureNoRootLocked)

@@ -23,6 +23,10 @@ const (
 	Hostname         = "cirrus"
 )
 
+// UserID is the user and group ID of an app inside its sandbox. It is not 0,
+// because servers that start as root expect to be able to change their user.
+const UserID = 1000
+
 var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/nix/store"}
 
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"}
@@ -36,11 +40,12 @@ var configurationPatterns = []string{
 	"/etc/perl", "/etc/php", "/etc/pki/ca-trust", "/etc/pki/java", "/etc/pki/tls/cert.pem", "/etc/pki/tls/certs",
 	"/etc/pki/tls/openssl.cnf", "/etc/protocols", "/etc/python3*", "/etc/services", "/etc/ssl/cert.pem",
 	"/etc/ssl/certs", "/etc/ssl/openssl.cnf",
+	"/etc/nginx/*_params", "/etc/nginx/fastcgi.conf", "/etc/nginx/mime.types",
 }
 
 var generatedFiles = map[string][]byte{
-	"/etc/passwd":        []byte("root:x:0:0::" + ScratchDirectory + ":/bin/sh\nnobody:x:65534:65534::/:/bin/false\n"),
-	"/etc/group":         []byte("root:x:0:\nnogroup:x:65534:\n"),
+	"/etc/passwd":        fmt.Appendf(nil, "root:x:0:0::/:/bin/false\napp:x:%[1]d:%[1]d::%s:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n", UserID, ScratchDirectory),
+	"/etc/group":         fmt.Appendf(nil, "root:x:0:\napp:x:%d:\nnogroup:x:65534:\n", UserID),
 	"/etc/hostname":      []byte(Hostname + "\n"),
 	"/etc/hosts":         []byte("127.0.0.1 localhost " + Hostname + "\n"),
 	"/etc/nsswitch.conf": []byte("passwd: files\ngroup: files\nhosts: files dns\n"),
@@ -54,6 +59,13 @@ var symlinks = map[string]string{
 	"/dev/random": "urandom", // the same generator since Linux 5.6
 	"/dev/shm":    ScratchDirectory,
 	"/var/tmp":    ScratchDirectory,
+	// Packaged servers have these paths compiled in for pid files, logs and temporary files.
+	"/run":                  ScratchDirectory,
+	"/var/run":              ScratchDirectory,
+	"/var/cache/nginx":      ScratchDirectory,
+	"/var/lib/nginx":        ScratchDirectory,
+	"/var/lib/php/sessions": ScratchDirectory,
+	"/var/log/nginx":        ScratchDirectory,
 	// Without this link ICU opens every file under zoneinfo, which takes 20 ms of Node's first response.
 	"/etc/localtime": "/usr/share/zoneinfo/Etc/UTC",
 }
