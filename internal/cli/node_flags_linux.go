@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
 
 // defaultPorts differ by role so that one machine can run a node of each.
@@ -56,6 +57,7 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 		return err
 	}
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Name))
+	go checkedfile.RunScrubber(command.Context(), config.DataDir, filepath.Dir(pki.KeyPairPath(config.DataDir)))
 	if role != pki.RoleController { // A controller signs its own certificates.
 		go func() {
 			if err := clusterclient.RenewCertificates(command.Context(), *config); err != nil && command.Context().Err() == nil {

@@ -248,7 +248,7 @@ type Node struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// "controller", "router" or "host".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "active", "suspect", "fenced" or "dead"; for a controller, "active", "learner" or "unreachable".
+	// "active", "unhealthy", "suspect", "fenced" or "dead"; for a controller, "active", "unhealthy", "learner" or "unreachable".
 	State             string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Draining          bool   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Machine           string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`
@@ -258,7 +258,9 @@ type Node struct {
 	HomeShardCount    int32  `protobuf:"varint,9,opt,name=home_shard_count,json=homeShardCount,proto3" json:"home_shard_count,omitempty"`
 	ReplicaShardCount int32  `protobuf:"varint,10,opt,name=replica_shard_count,json=replicaShardCount,proto3" json:"replica_shard_count,omitempty"`
 	// True for the controller that leads the store.
-	Leader        bool `protobuf:"varint,11,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader bool `protobuf:"varint,11,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Why the node is unhealthy, or still a learner.
+	Problem       string `protobuf:"bytes,12,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,13 @@ func (x *Node) GetLeader() bool {
 		return x.Leader
 	}
 	return false
+}
+
+func (x *Node) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 type ListNodesRequest struct {
@@ -566,8 +575,10 @@ func (x *DrainNodeResponse) GetWarning() string {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Remove a controller although that leaves too few copies of an artifact.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +618,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RemoveNodeResponse struct {
@@ -1481,7 +1499,7 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"adminToken\"\x15\n" +
 	"\x13CreateBackupRequest\"!\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xb4\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xce\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +
@@ -1494,7 +1512,8 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x10home_shard_count\x18\t \x01(\x05R\x0ehomeShardCount\x12.\n" +
 	"\x13replica_shard_count\x18\n" +
 	" \x01(\x05R\x11replicaShardCount\x12\x16\n" +
-	"\x06leader\x18\v \x01(\bR\x06leader\"\x12\n" +
+	"\x06leader\x18\v \x01(\bR\x06leader\x12\x18\n" +
+	"\aproblem\x18\f \x01(\tR\aproblem\"\x12\n" +
 	"\x10ListNodesRequest\"\x93\x01\n" +
 	"\x11ListNodesResponse\x12%\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0f.cirrus.v1.NodeR\x05nodes\x12\x1f\n" +
@@ -1505,9 +1524,10 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"-\n" +
 	"\x11DrainNodeResponse\x12\x18\n" +
-	"\awarning\x18\x01 \x01(\tR\awarning\"'\n" +
+	"\awarning\x18\x01 \x01(\tR\awarning\"=\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\".\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\".\n" +
 	"\x12RemoveNodeResponse\x12\x18\n" +
 	"\awarning\x18\x01 \x01(\tR\awarning\"\x8d\x03\n" +
 	"\x05Quota\x12&\n" +

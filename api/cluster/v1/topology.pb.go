@@ -289,6 +289,8 @@ type NodeRecord struct {
 	// In the record of a REMOVED router, it means that all its requests have ended.
 	OpenSlotsKnown bool              `protobuf:"varint,13,opt,name=open_slots_known,json=openSlotsKnown,proto3" json:"open_slots_known,omitempty"`
 	OpenSlots      map[string]uint32 `protobuf:"bytes,14,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The failed health check that the node has reported, or empty.
+	Problem string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The remaining fields are described in internal/membership.Record.
 	DiskId            string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	ProcessId         uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
@@ -428,6 +430,13 @@ func (x *NodeRecord) GetOpenSlots() map[string]uint32 {
 		return x.OpenSlots
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 func (x *NodeRecord) GetDiskId() string {
@@ -805,7 +814,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\x9b\a\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\xb5\a\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -823,7 +832,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
 	"\x10open_slots_known\x18\r \x01(\bR\x0eopenSlotsKnown\x12K\n" +
 	"\n" +
-	"open_slots\x18\x0e \x03(\v2,.cirrus.cluster.v1.NodeRecord.OpenSlotsEntryR\topenSlots\x12\x17\n" +
+	"open_slots\x18\x0e \x03(\v2,.cirrus.cluster.v1.NodeRecord.OpenSlotsEntryR\topenSlots\x12\x18\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x17\n" +
 	"\adisk_id\x18\x14 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x15 \x01(\x06R\tprocessId\x122\n" +

@@ -219,8 +219,10 @@ type Status struct {
 	State    *PeerState `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	// Leader only: by member ID, the last Raft index that the member acknowledged.
 	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,8,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Why the controller is not ready, or empty.
+	Problem       string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
@@ -307,6 +309,13 @@ func (x *Status) GetAcknowledgedIndexes() map[uint64]uint64 {
 		return x.AcknowledgedIndexes
 	}
 	return nil
+}
+
+func (x *Status) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
 }
 
 type AddLearnerRequest struct {
@@ -670,6 +679,87 @@ func (*CopyArtifactResponse) Descriptor() ([]byte, []int) {
 	return file_controller_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
+type RepairArtifactsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairArtifactsRequest) Reset() {
+	*x = RepairArtifactsRequest{}
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairArtifactsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairArtifactsRequest) ProtoMessage() {}
+
+func (x *RepairArtifactsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairArtifactsRequest.ProtoReflect.Descriptor instead.
+func (*RepairArtifactsRequest) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{12}
+}
+
+type RepairArtifactsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// PROJECT/DIGEST
+	IncompleteKeys []string `protobuf:"bytes,1,rep,name=incomplete_keys,json=incompleteKeys,proto3" json:"incomplete_keys,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairArtifactsResponse) Reset() {
+	*x = RepairArtifactsResponse{}
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairArtifactsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairArtifactsResponse) ProtoMessage() {}
+
+func (x *RepairArtifactsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairArtifactsResponse.ProtoReflect.Descriptor instead.
+func (*RepairArtifactsResponse) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RepairArtifactsResponse) GetIncompleteKeys() []string {
+	if x != nil {
+		return x.IncompleteKeys
+	}
+	return nil
+}
+
 var File_controller_v1_peer_proto protoreflect.FileDescriptor
 
 const file_controller_v1_peer_proto_rawDesc = "" +
@@ -690,7 +780,7 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
 	"\x10GetStatusRequest\x12-\n" +
-	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\"\x87\x03\n" +
+	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\"\xa1\x03\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x12\n" +
@@ -699,7 +789,8 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\thas_store\x18\x05 \x01(\bR\bhasStore\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x125\n" +
 	"\x05state\x18\a \x01(\v2\x1f.cirrus.controller.v1.PeerStateR\x05state\x12h\n" +
-	"\x14acknowledged_indexes\x18\b \x03(\v25.cirrus.controller.v1.Status.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x1aF\n" +
+	"\x14acknowledged_indexes\x18\b \x03(\v25.cirrus.controller.v1.Status.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x12\x18\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"c\n" +
@@ -719,15 +810,19 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x13CopyArtifactRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"\x16\n" +
-	"\x14CopyArtifactResponse2\xb0\x02\n" +
+	"\x14CopyArtifactResponse\"\x18\n" +
+	"\x16RepairArtifactsRequest\"B\n" +
+	"\x17RepairArtifactsResponse\x12'\n" +
+	"\x0fincomplete_keys\x18\x01 \x03(\tR\x0eincompleteKeys2\xb0\x02\n" +
 	"\rQuorumService\x12Q\n" +
 	"\tGetStatus\x12&.cirrus.controller.v1.GetStatusRequest\x1a\x1c.cirrus.controller.v1.Status\x12_\n" +
 	"\n" +
 	"AddLearner\x12'.cirrus.controller.v1.AddLearnerRequest\x1a(.cirrus.controller.v1.AddLearnerResponse\x12k\n" +
-	"\x0ePromoteLearner\x12+.cirrus.controller.v1.PromoteLearnerRequest\x1a,.cirrus.controller.v1.PromoteLearnerResponse2\xe1\x01\n" +
+	"\x0ePromoteLearner\x12+.cirrus.controller.v1.PromoteLearnerRequest\x1a,.cirrus.controller.v1.PromoteLearnerResponse2\xd1\x02\n" +
 	"\x11RepositoryService\x12e\n" +
 	"\fGetLocalBlob\x12).cirrus.controller.v1.GetLocalBlobRequest\x1a*.cirrus.controller.v1.GetLocalBlobResponse\x12e\n" +
-	"\fCopyArtifact\x12).cirrus.controller.v1.CopyArtifactRequest\x1a*.cirrus.controller.v1.CopyArtifactResponseB6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
+	"\fCopyArtifact\x12).cirrus.controller.v1.CopyArtifactRequest\x1a*.cirrus.controller.v1.CopyArtifactResponse\x12n\n" +
+	"\x0fRepairArtifacts\x12,.cirrus.controller.v1.RepairArtifactsRequest\x1a-.cirrus.controller.v1.RepairArtifactsResponseB6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
 
 var (
 	file_controller_v1_peer_proto_rawDescOnce sync.Once
@@ -741,41 +836,45 @@ func file_controller_v1_peer_proto_rawDescGZIP() []byte {
 	return file_controller_v1_peer_proto_rawDescData
 }
 
-var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_controller_v1_peer_proto_goTypes = []any{
-	(*Member)(nil),                 // 0: cirrus.controller.v1.Member
-	(*PeerState)(nil),              // 1: cirrus.controller.v1.PeerState
-	(*GetStatusRequest)(nil),       // 2: cirrus.controller.v1.GetStatusRequest
-	(*Status)(nil),                 // 3: cirrus.controller.v1.Status
-	(*AddLearnerRequest)(nil),      // 4: cirrus.controller.v1.AddLearnerRequest
-	(*AddLearnerResponse)(nil),     // 5: cirrus.controller.v1.AddLearnerResponse
-	(*PromoteLearnerRequest)(nil),  // 6: cirrus.controller.v1.PromoteLearnerRequest
-	(*PromoteLearnerResponse)(nil), // 7: cirrus.controller.v1.PromoteLearnerResponse
-	(*GetLocalBlobRequest)(nil),    // 8: cirrus.controller.v1.GetLocalBlobRequest
-	(*GetLocalBlobResponse)(nil),   // 9: cirrus.controller.v1.GetLocalBlobResponse
-	(*CopyArtifactRequest)(nil),    // 10: cirrus.controller.v1.CopyArtifactRequest
-	(*CopyArtifactResponse)(nil),   // 11: cirrus.controller.v1.CopyArtifactResponse
-	nil,                            // 12: cirrus.controller.v1.PeerState.DurableIndexesEntry
-	nil,                            // 13: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	(*Member)(nil),                  // 0: cirrus.controller.v1.Member
+	(*PeerState)(nil),               // 1: cirrus.controller.v1.PeerState
+	(*GetStatusRequest)(nil),        // 2: cirrus.controller.v1.GetStatusRequest
+	(*Status)(nil),                  // 3: cirrus.controller.v1.Status
+	(*AddLearnerRequest)(nil),       // 4: cirrus.controller.v1.AddLearnerRequest
+	(*AddLearnerResponse)(nil),      // 5: cirrus.controller.v1.AddLearnerResponse
+	(*PromoteLearnerRequest)(nil),   // 6: cirrus.controller.v1.PromoteLearnerRequest
+	(*PromoteLearnerResponse)(nil),  // 7: cirrus.controller.v1.PromoteLearnerResponse
+	(*GetLocalBlobRequest)(nil),     // 8: cirrus.controller.v1.GetLocalBlobRequest
+	(*GetLocalBlobResponse)(nil),    // 9: cirrus.controller.v1.GetLocalBlobResponse
+	(*CopyArtifactRequest)(nil),     // 10: cirrus.controller.v1.CopyArtifactRequest
+	(*CopyArtifactResponse)(nil),    // 11: cirrus.controller.v1.CopyArtifactResponse
+	(*RepairArtifactsRequest)(nil),  // 12: cirrus.controller.v1.RepairArtifactsRequest
+	(*RepairArtifactsResponse)(nil), // 13: cirrus.controller.v1.RepairArtifactsResponse
+	nil,                             // 14: cirrus.controller.v1.PeerState.DurableIndexesEntry
+	nil,                             // 15: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
 }
 var file_controller_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: cirrus.controller.v1.PeerState.members:type_name -> cirrus.controller.v1.Member
-	12, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
+	14, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
 	1,  // 2: cirrus.controller.v1.Status.state:type_name -> cirrus.controller.v1.PeerState
-	13, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	15, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
 	0,  // 4: cirrus.controller.v1.AddLearnerResponse.members:type_name -> cirrus.controller.v1.Member
 	2,  // 5: cirrus.controller.v1.QuorumService.GetStatus:input_type -> cirrus.controller.v1.GetStatusRequest
 	4,  // 6: cirrus.controller.v1.QuorumService.AddLearner:input_type -> cirrus.controller.v1.AddLearnerRequest
 	6,  // 7: cirrus.controller.v1.QuorumService.PromoteLearner:input_type -> cirrus.controller.v1.PromoteLearnerRequest
 	8,  // 8: cirrus.controller.v1.RepositoryService.GetLocalBlob:input_type -> cirrus.controller.v1.GetLocalBlobRequest
 	10, // 9: cirrus.controller.v1.RepositoryService.CopyArtifact:input_type -> cirrus.controller.v1.CopyArtifactRequest
-	3,  // 10: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
-	5,  // 11: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
-	7,  // 12: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
-	9,  // 13: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
-	11, // 14: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
+	12, // 10: cirrus.controller.v1.RepositoryService.RepairArtifacts:input_type -> cirrus.controller.v1.RepairArtifactsRequest
+	3,  // 11: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
+	5,  // 12: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
+	7,  // 13: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
+	9,  // 14: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
+	11, // 15: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
+	13, // 16: cirrus.controller.v1.RepositoryService.RepairArtifacts:output_type -> cirrus.controller.v1.RepairArtifactsResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -792,7 +891,7 @@ func file_controller_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_peer_proto_rawDesc), len(file_controller_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

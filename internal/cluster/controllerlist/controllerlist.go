@@ -3,12 +3,11 @@
 package controllerlist
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
 
 func getPath(dataDir string) string {
@@ -17,7 +16,7 @@ func getPath(dataDir string) string {
 
 // Load returns the stored addresses together with configured, sorted and without duplicates.
 func Load(dataDir string, configured []string) []string {
-	data, _ := os.ReadFile(getPath(dataDir)) // The file is a hint, and the feed replaces it.
+	data, _ := checkedfile.ReadText(getPath(dataDir)) // The file is a hint, and the feed replaces it.
 	addresses := append(strings.Fields(string(data)), configured...)
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
@@ -26,8 +25,8 @@ func Load(dataDir string, configured []string) []string {
 // Save replaces the stored addresses, unless they are unchanged.
 func Save(dataDir string, addresses []string) error {
 	content := strings.Join(slices.Sorted(slices.Values(addresses)), "\n") + "\n"
-	if data, _ := os.ReadFile(getPath(dataDir)); string(data) == content {
+	if data, _ := checkedfile.ReadText(getPath(dataDir)); string(data) == content {
 		return nil
 	}
-	return atomicfile.Write(getPath(dataDir), []byte(content), 0o600)
+	return checkedfile.WriteText(getPath(dataDir), []byte(content))
 }

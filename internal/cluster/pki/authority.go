@@ -5,7 +5,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -53,7 +52,7 @@ func NewAuthority() (*Authority, error) {
 
 // LoadAuthority reads the authority that Save wrote to dataDir.
 func LoadAuthority(dataDir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(AuthorityCertificatePath(dataDir), AuthorityKeyPath(dataDir))
+	pair, err := readKeyPair(AuthorityCertificatePath(dataDir), AuthorityKeyPath(dataDir))
 	if err != nil {
 		return nil, fmt.Errorf("load certificate authority: %w", err)
 	}

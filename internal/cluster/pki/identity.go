@@ -4,17 +4,18 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
 
 // Role is the kind of a node.
@@ -90,7 +91,7 @@ func Install(dataDir string, authorityPEM, certificatePEM []byte, key crypto.Sig
 
 // Load reads the credentials in dataDir.
 func Load(dataDir string) (*Identity, error) {
-	authorityPEM, err := os.ReadFile(AuthorityCertificatePath(dataDir))
+	authorityPEM, err := checkedfile.ReadText(AuthorityCertificatePath(dataDir))
 	if err != nil {
 		return nil, fmt.Errorf("load node credentials: %w", err)
 	}
@@ -98,7 +99,7 @@ func Load(dataDir string) (*Identity, error) {
 	if !roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, fmt.Errorf("%s contains no PEM certificate", AuthorityCertificatePath(dataDir))
 	}
-	keyPair, err := tls.LoadX509KeyPair(KeyPairPath(dataDir), KeyPairPath(dataDir))
+	keyPair, err := readKeyPair(KeyPairPath(dataDir), KeyPairPath(dataDir))
 	if err != nil {
 		return nil, fmt.Errorf("load node credentials: %w", err)
 	}
@@ -157,6 +158,15 @@ func (i *Identity) ClientTLS(role Role, name string) *tls.Config {
 	}
 }
 
+func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificatePEM, certificateError := checkedfile.ReadText(certificatePath)
+	keyPEM, keyError := checkedfile.ReadText(keyPath)
+	if err := cmp.Or(certificateError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificatePEM, keyPEM)
+}
+
 func writeKeyPair(dataDir string, certificatePEM []byte, key crypto.Signer) (*tls.Certificate, error) {
 	keyPEM, err := encodeKey(key)
 	if err != nil {
@@ -173,5 +183,5 @@ func writePrivateFile(path string, data []byte) error {
 	if err := atomicfile.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return atomicfile.Write(path, data, 0o600)
+	return checkedfile.WriteText(path, data)
 }

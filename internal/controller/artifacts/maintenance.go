@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 const (
 	// repairRetryInterval replaces GarbageRetention while an artifact is incomplete.
 	repairRetryInterval = 30 * time.Second
+	// startRetryInterval replaces both while a starting controller waits for a pass.
+	startRetryInterval = time.Second
 	// scrubInterval is how often a repair also verifies the content of the blobs.
 	scrubInterval = 24 * time.Hour
 )
@@ -25,16 +28,17 @@ func (r *Repository) Run(ctx context.Context) error {
 	lastPassTime, lastScrubTime := time.Now().Add(-r.config.GarbageRetention), time.Now()
 	for {
 		interval := r.config.GarbageRetention
-		if r.CountIncomplete() > 0 {
+		if errors.Is(r.CheckCopies(), errNotRepaired) {
+			interval = min(interval, startRetryInterval)
+		} else if r.CountIncomplete() > 0 {
 			interval = min(interval, repairRetryInterval)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case key := <-r.repairQueue:
-			if _, err := r.repairArtifact(ctx, key, false); err != nil {
-				r.incompleteCount.Add(1)
-			}
+			_, err := r.repairArtifact(ctx, key, false)
+			r.recordRepair(key, err)
 		case <-time.After(interval - time.Since(lastPassTime)):
 			shouldScrub := time.Since(lastScrubTime) > scrubInterval
 			if err := r.Maintain(ctx, shouldScrub); err != nil && ctx.Err() == nil {
@@ -49,7 +53,19 @@ func (r *Repository) Run(ctx context.Context) error {
 
 // CountIncomplete returns the number of artifacts that the last repair could not complete on this disk.
 func (r *Repository) CountIncomplete() int {
-	return int(r.incompleteCount.Load())
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.repairErrors)
+}
+
+func (r *Repository) recordRepair(key string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		delete(r.repairErrors, key)
+	} else {
+		r.repairErrors[key] = err
+	}
 }
 
 // Maintain makes one pass of repair and garbage collection.
@@ -69,16 +85,15 @@ func (r *Repository) repairAll(ctx context.Context, shouldScrub bool) (isLive fu
 		return nil, err
 	}
 	liveBlobs, uncertainProjects := map[[2]string]bool{}, map[string]bool{}
-	var incompleteCount int64
 	for _, key := range r.config.Store.Artifacts.ListKeys() {
 		project, _ := splitKey(key)
 		blobs, err := r.repairArtifact(ctx, key, shouldScrub)
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
+		r.recordRepair(key, err)
 		if err != nil {
 			slog.Warn("cannot repair an artifact", "artifact", key, "error", err)
-			incompleteCount++
 			// Without the manifest, any blob of the project may belong to the artifact.
 			uncertainProjects[project] = uncertainProjects[project] || blobs == nil
 		}
@@ -86,7 +101,10 @@ func (r *Repository) repairAll(ctx context.Context, shouldScrub bool) (isLive fu
 			liveBlobs[[2]string{project, digest}] = true
 		}
 	}
-	r.incompleteCount.Store(incompleteCount)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasRepairedAll = true
+	maps.DeleteFunc(r.repairErrors, func(key string, _ error) bool { return r.config.Store.Artifacts.Get(key) == nil })
 	return func(project, digest string) bool {
 		return uncertainProjects[project] || liveBlobs[[2]string{project, digest}]
 	}, nil

@@ -4,14 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
-	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/artifact"
@@ -19,21 +17,17 @@ import (
 
 // Persist makes an uploaded artifact durable. It writes the artifact's record before
 // it counts any copy, so no sweep can delete a blob that it has counted. The error
-// has connect.CodeAborted if the client must upload again.
+// has connect.CodeAborted if the client must upload again. Copies are counted even if
+// the record says durable, since disks may have failed or been replaced after that.
 func (r *Repository) Persist(ctx context.Context, project, digest string) error {
 	if err := validateBlobName(project, digest); err != nil {
 		return err
 	}
-	for !r.config.Store.Artifacts.Get(store.FormatArtifactKey(project, digest)).GetDurable() {
-		err := r.tryPersist(ctx, project, digest)
-		if errors.Is(err, errBlobMissing) {
-			return rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
-		}
-		if err != nil && !errors.Is(err, store.ErrConflict) {
-			return err
-		}
+	err := store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest) })
+	if errors.Is(err, errBlobMissing) {
+		return rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
 	}
-	return nil
+	return err
 }
 
 func (r *Repository) tryPersist(ctx context.Context, project, digest string) error {
@@ -43,21 +37,21 @@ func (r *Repository) tryPersist(ctx context.Context, project, digest string) err
 	}
 	key := store.FormatArtifactKey(project, digest)
 	record := r.config.Store.Artifacts.Get(key)
-	if record.GetDurable() {
-		return nil
-	}
 	if record == nil {
 		record = &controllerv1.ArtifactRecord{StorageId: rand.Text()}
 		if record.StoreRevision, err = r.replaceRecord(ctx, key, 0, record); err != nil {
 			return err
 		}
 	}
-	if r.config.Bucket != nil {
+	switch {
+	case record.InBucket && r.config.Bucket == nil:
+		err = rpcerror.NewFailedPrecondition("artifact %s is in a bucket, but controller %q has no --artifact-bucket", digest, r.config.Identity.Name)
+	case record.InBucket || (!record.Durable && r.config.Bucket != nil):
 		err = r.copyToBucket(ctx, project, blobs, record.StorageId)
-	} else if err = r.copyToDisk(ctx, project, blobs); err == nil {
-		err = r.copyToMajority(ctx, project, digest)
+	default:
+		err = r.copyToMajority(ctx, project, digest, blobs)
 	}
-	if err != nil {
+	if err != nil || record.Durable {
 		return err
 	}
 	// The same storage ID proves that the record has existed throughout the copy.
@@ -119,11 +113,11 @@ func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (dig
 	return slices.Compact(digests), manifest.ComputeSize(), nil
 }
 
+// copyToDisk returns nil once this disk has a verified, durable copy of each blob.
 func (r *Repository) copyToDisk(ctx context.Context, project string, blobs []string) error {
 	err := forEachParallel(ctx, blobs, func(ctx context.Context, _ int, digest string) error {
-		if r.config.Disk.Retain(project, digest) {
-			return nil
-		}
+		r.config.Disk.Retain(project, digest)
+		// GetBlob verifies a local file and deletes a corrupt one. Put skips one that exists.
 		data, _, err := r.GetBlob(ctx, project, digest)
 		if err != nil {
 			return err
@@ -143,52 +137,4 @@ func (r *Repository) copyToBucket(ctx context.Context, project string, blobs []s
 			return data, err
 		})
 	})
-}
-
-// copyToMajority counts this controller's copy. The controllers that it does not wait for repair themselves.
-func (r *Repository) copyToMajority(ctx context.Context, project, digest string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	voters := slices.DeleteFunc(slices.Clone(r.config.ListMembers()), (*controllerv1.Member).GetIsLearner)
-	results := make(chan error, len(voters))
-	for _, voter := range voters {
-		go func() { results <- r.requestCopy(ctx, voter, project, digest) }()
-	}
-	var failures error
-	copyCount, code := 0, connect.CodeUnavailable
-	for range voters {
-		err := <-results
-		if err == nil {
-			if copyCount++; 2*copyCount > len(voters) {
-				return nil
-			}
-		}
-		if failures = errors.Join(failures, err); connect.CodeOf(err) == connect.CodeResourceExhausted {
-			code = connect.CodeResourceExhausted
-		}
-	}
-	return rpcerror.New(code, "only %d of %d controllers stored the artifact: %w", copyCount, len(voters), failures)
-}
-
-func (r *Repository) requestCopy(ctx context.Context, voter *controllerv1.Member, project, digest string) error {
-	if voter.Name == r.config.Identity.Name {
-		return nil
-	}
-	_, err := r.newPeerClient(voter).CopyArtifact(ctx, connect.NewRequest(&controllerv1.CopyArtifactRequest{Project: project, Digest: digest}))
-	if err != nil {
-		return fmt.Errorf("%s: %w", voter.Name, err)
-	}
-	return nil
-}
-
-// CopyArtifact implements controllerv1connect.RepositoryServiceHandler.
-func (r *Repository) CopyArtifact(ctx context.Context, request *connect.Request[controllerv1.CopyArtifactRequest]) (*connect.Response[controllerv1.CopyArtifactResponse], error) {
-	// The caller has every blob.
-	isCaller := func(member *controllerv1.Member) bool { return member.Name == node.GetCaller(ctx).Name }
-	r.preferredPeer.Store(int64(max(0, slices.IndexFunc(r.config.ListMembers(), isCaller))))
-	blobs, _, err := r.ListBlobs(ctx, request.Msg.Project, request.Msg.Digest)
-	if err == nil {
-		err = r.copyToDisk(ctx, request.Msg.Project, blobs)
-	}
-	return connect.NewResponse(&controllerv1.CopyArtifactResponse{}), err
 }

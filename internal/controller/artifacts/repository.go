@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,19 +56,25 @@ type Repository struct {
 	// preferredPeer is the index of the member that last supplied a blob.
 	preferredPeer atomic.Int64
 	// repairQueue has the keys of artifacts that have just become durable.
-	repairQueue     chan string
-	incompleteCount atomic.Int64
+	repairQueue chan string
 	// bucketSizes, by project, is accessed only by an observer and inside store.View.
 	bucketSizes map[string]int64
+
+	mutex sync.Mutex
+	// repairErrors has, by key, why the last repair left an artifact incomplete on this disk.
+	repairErrors map[string]error
+	// hasRepairedAll is set by the first pass over all artifacts.
+	hasRepairedAll bool
 }
 
 // New returns a repository. Its background work starts with Run.
 func New(config Config) *Repository {
 	r := &Repository{
-		config:      config,
-		httpClient:  node.NewRPCClient(config.Identity, pki.RoleController, ""),
-		repairQueue: make(chan string, repairQueueLength),
-		bucketSizes: map[string]int64{},
+		config:       config,
+		httpClient:   node.NewRPCClient(config.Identity, pki.RoleController, ""),
+		repairQueue:  make(chan string, repairQueueLength),
+		bucketSizes:  map[string]int64{},
+		repairErrors: map[string]error{},
 	}
 	startRevision := config.Store.GetRevision()
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {

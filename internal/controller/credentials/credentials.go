@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
 
 const minAdminTokenLength = 16
@@ -53,9 +54,9 @@ func GetAdminTokenPath(dataDir string) string {
 
 // Load reads the credentials in a controller's data directory.
 func Load(dataDir string) (*Credentials, error) {
-	certificatePEM, certificateError := os.ReadFile(pki.AuthorityCertificatePath(dataDir))
-	keyPEM, keyError := os.ReadFile(pki.AuthorityKeyPath(dataDir))
-	token, tokenError := os.ReadFile(GetAdminTokenPath(dataDir))
+	certificatePEM, certificateError := checkedfile.ReadText(pki.AuthorityCertificatePath(dataDir))
+	keyPEM, keyError := checkedfile.ReadText(pki.AuthorityKeyPath(dataDir))
+	token, tokenError := checkedfile.ReadText(GetAdminTokenPath(dataDir))
 	err := errors.Join(certificateError, keyError, tokenError)
 	if err != nil {
 		return nil, fmt.Errorf("load the controller's credentials: %w", err)
@@ -89,9 +90,9 @@ func computeFingerprint(certificate *x509.Certificate) string {
 func (f Files) Save(dataDir string) error {
 	return errors.Join(
 		atomicfile.MkdirAll(filepath.Dir(pki.AuthorityKeyPath(dataDir)), 0o700),
-		atomicfile.Write(pki.AuthorityCertificatePath(dataDir), f.AuthorityCertificatePEM, 0o600),
-		atomicfile.Write(pki.AuthorityKeyPath(dataDir), f.AuthorityKeyPEM, 0o600),
-		atomicfile.Write(GetAdminTokenPath(dataDir), []byte(f.AdminToken+"\n"), 0o600),
+		checkedfile.WriteText(pki.AuthorityCertificatePath(dataDir), f.AuthorityCertificatePEM),
+		checkedfile.WriteText(pki.AuthorityKeyPath(dataDir), f.AuthorityKeyPEM),
+		checkedfile.WriteText(GetAdminTokenPath(dataDir), []byte(f.AdminToken+"\n")),
 	)
 }
 
@@ -101,7 +102,7 @@ func Generate(dataDir string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(authority.Save(dataDir), atomicfile.Write(GetAdminTokenPath(dataDir), []byte(rand.Text()+"\n"), 0o600))
+	return errors.Join(authority.Save(dataDir), checkedfile.WriteText(GetAdminTokenPath(dataDir), []byte(rand.Text()+"\n")))
 }
 
 // SignNodeKey returns the PEM certificate of peer for a public key in PKIX form.

@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -65,4 +67,16 @@ func TestReadTextAcceptsChangesByOperator(t *testing.T) {
 	require.NoError(t, os.Remove(path))
 	_, err := ReadText(path)
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestScrubberRepairsUnreadFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "token")
+		require.NoError(t, WriteText(path, []byte(token)))
+		require.NoError(t, os.Truncate(path, 3))
+		go RunScrubber(t.Context(), filepath.Dir(path))
+		time.Sleep(scrubInterval)
+		synctest.Wait()
+		requireContent(t, os.ReadFile, path, token)
+	})
 }

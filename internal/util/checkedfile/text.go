@@ -2,27 +2,34 @@ package checkedfile
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
-// bytesPerError sets how many bytes of a text file may differ from its spare copy
-// before the change counts as a replacement: one, and one more for each bytesPerError.
-const bytesPerError = 128
+const (
+	spareSuffix   = ".spare"
+	scrubInterval = time.Minute
+	// bytesPerError sets how many bytes of a text file may differ from its spare copy
+	// before the change counts as a replacement: one, and one more for each bytesPerError.
+	bytesPerError = 128
+)
 
 // textMutex keeps ReadText from seeing a file and its spare copy between the two writes of WriteText.
 var textMutex sync.Mutex
 
 func getSparePath(path string) string {
-	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".spare")
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+spareSuffix)
 }
 
 // WriteText stores a private text file that other programs read and operators may
@@ -59,6 +66,26 @@ func ReadText(path string) ([]byte, error) {
 		slog.Error("cannot repair a file or its spare copy", "error", err)
 	}
 	return content, nil
+}
+
+// RunScrubber repairs the text files in directories until ctx ends, so that both copies of
+// a file that is rarely read do not become corrupt one after the other.
+func RunScrubber(ctx context.Context, directories ...string) {
+	for ticks := time.Tick(scrubInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		for _, directory := range directories {
+			entries, _ := os.ReadDir(directory) // The node's health check reports a failed disk.
+			for _, entry := range entries {
+				if name, isSpare := strings.CutSuffix(entry.Name(), spareSuffix); isSpare {
+					_, _ = ReadText(filepath.Join(directory, strings.TrimPrefix(name, ".")))
+				}
+			}
+		}
+	}
 }
 
 // isCorruptionOf tells corruption from an operator's replacement of the file. Corrupt

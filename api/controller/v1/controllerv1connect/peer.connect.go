@@ -50,6 +50,9 @@ const (
 	// RepositoryServiceCopyArtifactProcedure is the fully-qualified name of the RepositoryService's
 	// CopyArtifact RPC.
 	RepositoryServiceCopyArtifactProcedure = "/cirrus.controller.v1.RepositoryService/CopyArtifact"
+	// RepositoryServiceRepairArtifactsProcedure is the fully-qualified name of the RepositoryService's
+	// RepairArtifacts RPC.
+	RepositoryServiceRepairArtifactsProcedure = "/cirrus.controller.v1.RepositoryService/RepairArtifacts"
 )
 
 // QuorumServiceClient is a client for the cirrus.controller.v1.QuorumService service.
@@ -181,6 +184,8 @@ type RepositoryServiceClient interface {
 	GetLocalBlob(context.Context, *connect.Request[v1.GetLocalBlobRequest]) (*connect.Response[v1.GetLocalBlobResponse], error)
 	// Returns once every blob of the artifact is durable on this controller's disk.
 	CopyArtifact(context.Context, *connect.Request[v1.CopyArtifactRequest]) (*connect.Response[v1.CopyArtifactResponse], error)
+	// Copies what this controller lacks of all artifacts, and names those for which that failed.
+	RepairArtifacts(context.Context, *connect.Request[v1.RepairArtifactsRequest]) (*connect.Response[v1.RepairArtifactsResponse], error)
 }
 
 // NewRepositoryServiceClient constructs a client for the cirrus.controller.v1.RepositoryService
@@ -206,13 +211,20 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(repositoryServiceMethods.ByName("CopyArtifact")),
 			connect.WithClientOptions(opts...),
 		),
+		repairArtifacts: connect.NewClient[v1.RepairArtifactsRequest, v1.RepairArtifactsResponse](
+			httpClient,
+			baseURL+RepositoryServiceRepairArtifactsProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("RepairArtifacts")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // repositoryServiceClient implements RepositoryServiceClient.
 type repositoryServiceClient struct {
-	getLocalBlob *connect.Client[v1.GetLocalBlobRequest, v1.GetLocalBlobResponse]
-	copyArtifact *connect.Client[v1.CopyArtifactRequest, v1.CopyArtifactResponse]
+	getLocalBlob    *connect.Client[v1.GetLocalBlobRequest, v1.GetLocalBlobResponse]
+	copyArtifact    *connect.Client[v1.CopyArtifactRequest, v1.CopyArtifactResponse]
+	repairArtifacts *connect.Client[v1.RepairArtifactsRequest, v1.RepairArtifactsResponse]
 }
 
 // GetLocalBlob calls cirrus.controller.v1.RepositoryService.GetLocalBlob.
@@ -225,12 +237,19 @@ func (c *repositoryServiceClient) CopyArtifact(ctx context.Context, req *connect
 	return c.copyArtifact.CallUnary(ctx, req)
 }
 
+// RepairArtifacts calls cirrus.controller.v1.RepositoryService.RepairArtifacts.
+func (c *repositoryServiceClient) RepairArtifacts(ctx context.Context, req *connect.Request[v1.RepairArtifactsRequest]) (*connect.Response[v1.RepairArtifactsResponse], error) {
+	return c.repairArtifacts.CallUnary(ctx, req)
+}
+
 // RepositoryServiceHandler is an implementation of the cirrus.controller.v1.RepositoryService
 // service.
 type RepositoryServiceHandler interface {
 	GetLocalBlob(context.Context, *connect.Request[v1.GetLocalBlobRequest]) (*connect.Response[v1.GetLocalBlobResponse], error)
 	// Returns once every blob of the artifact is durable on this controller's disk.
 	CopyArtifact(context.Context, *connect.Request[v1.CopyArtifactRequest]) (*connect.Response[v1.CopyArtifactResponse], error)
+	// Copies what this controller lacks of all artifacts, and names those for which that failed.
+	RepairArtifacts(context.Context, *connect.Request[v1.RepairArtifactsRequest]) (*connect.Response[v1.RepairArtifactsResponse], error)
 }
 
 // NewRepositoryServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -252,12 +271,20 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		connect.WithSchema(repositoryServiceMethods.ByName("CopyArtifact")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repositoryServiceRepairArtifactsHandler := connect.NewUnaryHandler(
+		RepositoryServiceRepairArtifactsProcedure,
+		svc.RepairArtifacts,
+		connect.WithSchema(repositoryServiceMethods.ByName("RepairArtifacts")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cirrus.controller.v1.RepositoryService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case RepositoryServiceGetLocalBlobProcedure:
 			repositoryServiceGetLocalBlobHandler.ServeHTTP(w, r)
 		case RepositoryServiceCopyArtifactProcedure:
 			repositoryServiceCopyArtifactHandler.ServeHTTP(w, r)
+		case RepositoryServiceRepairArtifactsProcedure:
+			repositoryServiceRepairArtifactsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -273,4 +300,8 @@ func (UnimplementedRepositoryServiceHandler) GetLocalBlob(context.Context, *conn
 
 func (UnimplementedRepositoryServiceHandler) CopyArtifact(context.Context, *connect.Request[v1.CopyArtifactRequest]) (*connect.Response[v1.CopyArtifactResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.RepositoryService.CopyArtifact is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) RepairArtifacts(context.Context, *connect.Request[v1.RepairArtifactsRequest]) (*connect.Response[v1.RepairArtifactsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.RepositoryService.RepairArtifacts is not implemented"))
 }
