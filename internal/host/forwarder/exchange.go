@@ -65,7 +65,8 @@ type earlyRequest struct {
 }
 
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
-	e.startTime, e.mayDeferLeased = e.router.loop.Now(), acquire.MayDeferLeased
+	// Loop.Now can precede the request by a whole iteration, which would shorten its deadline.
+	e.startTime, e.mayDeferLeased = reactor.ReadClock(), acquire.MayDeferLeased
 	e.service = acquire.Service
 	request := Request{Acquire: *acquire, Owner: &e.router.owner}
 	if e.router.backlog.canAdmitNow(e.service) {

@@ -20,7 +20,6 @@ import (
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
 	"cirrus.example/cirrus/internal/router/rewrite"
-	"cirrus.example/cirrus/internal/router/tlsrecord"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -141,11 +140,14 @@ func (i *Ingress) servePlain(fd int, peer rewrite.Peer) {
 	}
 }
 
-func (i *Ingress) serveTLS(handshake *tlsrecord.Handshake, peer rewrite.Peer) (isServed bool) {
-	if handshake.Protocol == "h2" {
-		return i.serveOnLoop(peer, handshake.Adopt, i.http2Server.Serve)
+func (i *Ingress) serveTLS(conn *tls.Conn, peer rewrite.Peer) (isServed bool) {
+	adopt := func(loop *reactor.Loop, handler reactor.Handler) (*reactor.Conn, error) {
+		return loop.AdoptTLS(conn, handler)
 	}
-	return i.serveOnLoop(peer, handshake.Adopt, i.http1Server.Serve)
+	if conn.ConnectionState().NegotiatedProtocol == "h2" {
+		return i.serveOnLoop(peer, adopt, i.http2Server.Serve)
+	}
+	return i.serveOnLoop(peer, adopt, i.http1Server.Serve)
 }
 
 // serveOnLoop calls adopt and then serve on the loop for peer. It returns false if the loop has stopped.

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/router/rewrite"
-	"cirrus.example/cirrus/internal/router/tlsrecord"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // negotiate performs the blocking steps that precede HTTP, and hands the connection over.
@@ -59,8 +59,8 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 	socket.Close() // a slow handshake must not hold two descriptors
 	conn := duplicate.(*net.TCPConn)
 	_ = conn.SetDeadline(deadline) // fails only after Close
-	handshake, err := tlsrecord.Accept(ctx, conn, i.config.TLS)
-	if err != nil {
+	tlsConn := reactor.NewTLSServer(conn, i.config.TLS)
+	if err := tlsConn.HandshakeContext(ctx); err != nil {
 		conn.Close()
 		return fmt.Errorf("TLS handshake: %w", err)
 	}
@@ -69,7 +69,7 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 	if rawConn, err := conn.SyscallConn(); err == nil {
 		_ = rawConn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) })
 	}
-	if !i.serveTLS(handshake, peer) {
+	if !i.serveTLS(tlsConn, peer) {
 		conn.Close()
 	}
 	return nil

@@ -49,7 +49,7 @@ const (
 type Conn struct {
 	loop    *Loop
 	handler Handler
-	tls     *tlsState
+	tls     *tlsTransport
 	input   Buffer // what OnData left
 	output  Buffer // bytes for the socket; ciphertext under TLS
 	errno   syscall.Errno

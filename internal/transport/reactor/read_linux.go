@@ -66,6 +66,10 @@ func (c *Conn) processInput() {
 	case isEnd && !c.has(flagEOFReported):
 		c.flags |= flagEOFReported | flagPeerClosed
 		c.handler.OnEOF()
+	case !isEnd && c.has(flagReadable):
+		// The read completed no TLS record with content. Events are edge-triggered,
+		// so none will report the input or the FIN that is still in the socket.
+		c.queueRead()
 	}
 }
 

@@ -16,31 +16,16 @@ const maxRecordSize = 16 << 10
 // errNoInput is a temporary net.Error, after which crypto/tls keeps a partial record and can read again.
 var errNoInput error = unix.EAGAIN
 
-// RecordLayer protects the records of a TLS connection after its handshake.
-type RecordLayer interface {
-	// Open appends the content of each complete record to plaintext, and keeps a partial
-	// record. It returns io.EOF from close_notify on. It may append replies to output.
-	Open(plaintext, ciphertext []byte, output *Buffer) ([]byte, error)
-	// Seal appends plaintext to output as records. It fails after SealCloseNotify.
-	Seal(output *Buffer, plaintext []byte) error
-	// SealCloseNotify appends close_notify to output, unless it has done so before.
-	SealCloseNotify(output *Buffer)
-}
-
-type tlsState struct {
-	records      RecordLayer
-	plaintext    Buffer // written and not yet encrypted
-	isPeerClosed bool   // close_notify has arrived
-}
-
 // tlsTransport is the net.Conn under a tls.Conn. It passes through to a blocking
 // connection for the handshake, which crypto/tls cannot suspend. After AdoptTLS
-// it is a RecordLayer that exchanges records with memory.
+// it exchanges records with memory.
 type tlsTransport struct {
 	net.Conn
-	records *tls.Conn // nil until adopted
-	input   []byte    // ciphertext, during Open
-	output  *Buffer   // ciphertext, during each method of RecordLayer
+	records      *tls.Conn // nil until adopted
+	input        []byte    // ciphertext, during decrypt
+	output       *Buffer   // ciphertext, during decrypt and encrypt
+	plaintext    Buffer    // written and not yet encrypted
+	isPeerClosed bool      // close_notify has arrived
 }
 
 // NewTLSServer is tls.Server for a connection that may be passed to AdoptTLS.
@@ -64,18 +49,12 @@ func (l *Loop) AdoptTLS(records *tls.Conn, handler Handler) (*Conn, error) {
 		return nil, errors.New("adopt TLS connection: it is not from NewTLSServer or NewTLSClient")
 	}
 	transport.records = records
-	return l.AdoptRecords(transport.Conn, transport, handler)
-}
-
-// AdoptRecords takes ownership, even on error, of a socket whose TLS handshake has
-// produced records. socket must implement syscall.Conn.
-func (l *Loop) AdoptRecords(socket net.Conn, records RecordLayer, handler Handler) (*Conn, error) {
-	defer socket.Close()
-	fd, err := duplicateSocket(socket)
+	defer transport.Close()
+	fd, err := duplicateSocket(transport.Conn)
 	if err != nil {
 		return nil, err
 	}
-	conn, err := l.attach(&Conn{handler: handler, fd: fd, tls: &tlsState{records: records}})
+	conn, err := l.attach(&Conn{handler: handler, fd: fd, tls: transport})
 	if err == nil {
 		conn.queueRead() // crypto/tls may have read past the handshake
 	}
@@ -102,7 +81,9 @@ func (t *tlsTransport) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (t *tlsTransport) Open(plaintext, ciphertext []byte, output *Buffer) ([]byte, error) {
+// readRecords appends the content of each complete record to plaintext. It returns
+// io.EOF from close_notify on, and may append replies to output.
+func (t *tlsTransport) readRecords(plaintext, ciphertext []byte, output *Buffer) ([]byte, error) {
 	t.input, t.output = ciphertext, output
 	for {
 		plaintext = slices.Grow(plaintext, maxRecordSize)
@@ -115,21 +96,10 @@ func (t *tlsTransport) Open(plaintext, ciphertext []byte, output *Buffer) ([]byt
 	}
 }
 
-func (t *tlsTransport) Seal(output *Buffer, plaintext []byte) error {
-	t.output = output
-	_, err := t.records.Write(plaintext)
-	return err
-}
-
-func (t *tlsTransport) SealCloseNotify(output *Buffer) {
-	t.output = output
-	_ = t.records.CloseWrite() // writes to memory
-}
-
 // decrypt returns the plaintext of every complete record, in the loop's buffer.
 func (c *Conn) decrypt(ciphertext []byte) ([]byte, error) {
 	outputLength := c.output.Len()
-	plaintext, err := c.tls.records.Open(c.loop.plainBuffer[:0], ciphertext, &c.output)
+	plaintext, err := c.tls.readRecords(c.loop.plainBuffer[:0], ciphertext, &c.output)
 	if c.tls.isPeerClosed = errors.Is(err, io.EOF); err != nil && !c.tls.isPeerClosed {
 		return nil, fmt.Errorf("read TLS record: %w", err)
 	}
@@ -145,14 +115,15 @@ func (c *Conn) encrypt(isFinal bool) {
 	if c.tls == nil {
 		return
 	}
+	c.tls.output = &c.output
 	if c.tls.plaintext.Len() > 0 {
-		if err := c.tls.records.Seal(&c.output, c.tls.plaintext.Bytes()); err != nil {
+		if _, err := c.tls.records.Write(c.tls.plaintext.Bytes()); err != nil {
 			c.recordError(unix.EPIPE) // a write after CloseWrite
 			c.queueRead()
 		}
 		c.tls.plaintext.Reset()
 	}
 	if isFinal {
-		c.tls.records.SealCloseNotify(&c.output)
+		_ = c.tls.records.CloseWrite() // writes to memory
 	}
 }
