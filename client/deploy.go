@@ -17,7 +17,10 @@ import (
 	"cirrus.example/cirrus/internal/model/artifact"
 )
 
-const maxUploadAttempts = 3
+const (
+	maxUploadAttempts     = 3
+	maxReportedExclusions = 10
+)
 
 // ProgressFunc receives a line of text for each step of a deploy. It may be nil.
 type ProgressFunc func(message string)
@@ -46,15 +49,22 @@ func (c *Client) DeployDirectory(ctx context.Context, directory string, request 
 }
 
 // UploadDirectory uploads the parts of directory that project does not have yet,
-// except what .cirrusignore excludes, and returns the digest of the artifact.
+// except credentials and what .cirrusignore excludes, and returns the digest of the artifact.
 func (c *Client) UploadDirectory(ctx context.Context, project, directory string, progress ProgressFunc) (string, error) {
-	exclude, err := appconfig.LoadIgnoreFile(directory)
+	filter, err := appconfig.LoadIgnoreFile(directory)
 	if err != nil {
 		return "", err
 	}
-	source, err := artifact.Scan(ctx, directory, exclude)
+	source, err := artifact.Scan(ctx, directory, filter.ShouldExclude)
 	if err != nil {
 		return "", err
+	}
+	for index, path := range filter.ExcludedCredentials {
+		if index == maxReportedExclusions {
+			progress.report("excluded %d more such paths", len(filter.ExcludedCredentials)-index)
+			break
+		}
+		progress.report("excluded %q, which usually holds credentials; use --secret, or add the line %q to %s", path, "!/"+path, appconfig.IgnoreFileName)
 	}
 	progress.report("scanned %d entries, %s", len(source.Manifest.Entries), humanize.IBytes(uint64(source.Manifest.ComputeSize())))
 	throttle := rate.Sometimes{Interval: time.Second}

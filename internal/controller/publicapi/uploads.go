@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/appconfig"
 	"cirrus.example/cirrus/internal/model/artifact"
 )
 
@@ -59,30 +61,39 @@ func (s *Server) putBlob(project, digest string, data []byte) error {
 	return s.Repository.PutBlob(project, digest, data)
 }
 
+type archiveResponse struct {
+	ArtifactDigest      string   `json:"artifactDigest"`
+	ExcludedCredentials []string `json:"excludedCredentials,omitempty"`
+}
+
 // uploadArchive converts a tar archive to an artifact, for clients such as curl that cannot build a manifest.
 func (s *Server) uploadArchive(w http.ResponseWriter, r *http.Request) {
-	digest, err := s.importArchive(r)
+	response, err := s.importArchive(r)
 	if err != nil {
 		r.Header.Set("Content-Type", "application/json") // The request's type selects the format of the error.
 		_ = connect.NewErrorWriter().Write(w, r, err)
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(map[string]string{"artifactDigest": digest})
+	_ = json.NewEncoder(w).Encode(response)
 }
 
-func (s *Server) importArchive(r *http.Request) (string, error) {
+func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
 	project, err := s.AuthorizeProject(r.Context(), r.URL.Query().Get("project"), access.ScopeDeploy)
 	if err != nil {
-		return "", err
+		return nil, err
+	}
+	filter, includedPaths := &appconfig.Filter{}, r.URL.Query()["include"]
+	shouldExclude := func(path string, isDirectory bool) bool {
+		return !slices.Contains(includedPaths, path) && filter.ShouldExclude(path, isDirectory)
 	}
 	var storeError error
-	digest, err := artifact.ImportTar(r.Body, func(digest string, data []byte) error {
+	digest, err := artifact.ImportTar(r.Body, shouldExclude, func(digest string, data []byte) error {
 		storeError = s.putBlob(project, digest, data)
 		return storeError
 	})
 	if storeError != nil {
-		return "", storeError
+		return nil, storeError
 	}
-	return digest, rpcerror.CheckArguments(err)
+	return &archiveResponse{digest, filter.ExcludedCredentials}, rpcerror.CheckArguments(err)
 }

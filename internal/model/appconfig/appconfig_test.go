@@ -77,15 +77,15 @@ func TestSecretErrorDoesNotRepeatTheArgument(t *testing.T) {
 }
 
 func TestIgnoreFile(t *testing.T) {
-	exclude, err := LoadIgnoreFile(writeFile(t, IgnoreFileName, saveAsWindows("*.log\n\n# comment\n!keep.log\ncache/\n/top\n")))
+	filter, err := LoadIgnoreFile(writeFile(t, IgnoreFileName, saveAsWindows("*.log\n\n# comment\n!keep.log\ncache/\n/top\n")))
 	require.NoError(t, err)
 	for path, expected := range map[string]bool{
 		"a.log": true, "sub/a.log": true, "keep.log": false, "top": true, "sub/top": false,
 		"cache": false, ".git": true, FileName: true, "sub/" + FileName: false, "server.js": false,
 	} {
-		require.Equal(t, expected, exclude(path, false), path)
+		require.Equal(t, expected, filter.ShouldExclude(path, false), path)
 	}
-	require.True(t, exclude("sub/cache", true))
+	require.True(t, filter.ShouldExclude("sub/cache", true))
 }
 
 func FuzzParse(f *testing.F) {

@@ -104,7 +104,7 @@ func TestDirectoryAndTarRoundTrip(t *testing.T) {
 
 	uploaded, imported := &memoryStore{}, &memoryStore{}
 	source, _ := uploadDirectory(t, directory, uploaded)
-	digest, err := ImportTar(&archive, imported.putBlob)
+	digest, err := ImportTar(&archive, nil, imported.putBlob)
 	require.NoError(t, err)
 	require.Equal(t, source.Digest, digest)
 	for _, store := range []*memoryStore{uploaded, imported} {
@@ -167,7 +167,7 @@ func FuzzImportTarStaysInsideDirectory(f *testing.F) {
 		_ = writer.WriteHeader(&tar.Header{Typeflag: tar.TypeReg, Name: filePath})
 		_ = writer.Close()
 		store := &memoryStore{}
-		digest, err := ImportTar(&archive, store.putBlob)
+		digest, err := ImportTar(&archive, nil, store.putBlob)
 		if err != nil {
 			return
 		}

@@ -15,6 +15,9 @@ const (
 	// Linux limits.
 	maxPathLength     = 4095
 	maxFileNameLength = 255
+	// maxNewPathLength leaves 1 KiB of maxPathLength for the directory into which a host
+	// extracts. It applies to uploads only, because stored manifests may have longer paths.
+	maxNewPathLength = 3071
 )
 
 // EntryType is the kind of a directory entry. Owners and other mode bits are not stored.
@@ -155,6 +158,13 @@ func (e Entry) validate() error {
 		return fmt.Errorf("%s %q has the invalid size %d", e.Type, e.Path, e.Size)
 	case (e.Type == TypeSymlink) != (e.Target != "") || len(e.Target) > maxPathLength || strings.ContainsRune(e.Target, 0):
 		return fmt.Errorf("%s %q has the invalid target %.80q", e.Type, e.Path, e.Target)
+	}
+	return nil
+}
+
+func checkNewPath(entryPath string) error {
+	if len(entryPath) > maxNewPathLength {
+		return fmt.Errorf("path %.80q... has %d bytes in %d levels, above the maximum of %d bytes", entryPath, len(entryPath), strings.Count(entryPath, "/")+1, maxNewPathLength)
 	}
 	return nil
 }

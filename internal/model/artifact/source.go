@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -25,6 +26,7 @@ const (
 )
 
 // ExcludeFunc reports whether to omit an entry, given its relative slash-separated path.
+// It is not called for the entries within an omitted directory.
 type ExcludeFunc func(path string, isDirectory bool) bool
 
 // Source is a scanned directory.
@@ -39,7 +41,7 @@ type Source struct {
 }
 
 // Scan reads and hashes directory. exclude may be nil. Symbolic links are stored
-// and not followed. Sockets, pipes and devices are omitted.
+// and not followed; see resolveLinkTarget. Sockets, pipes and devices are omitted.
 func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, error) {
 	entries, err := listEntries(ctx, directory, exclude)
 	if err != nil {
@@ -64,8 +66,15 @@ func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, 
 func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]Entry, error) {
 	var entries []Entry
 	var totalSize int64
+	directory, err := filepath.Abs(directory)
+	if err == nil {
+		directory, err = filepath.EvalSymlinks(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
 	fileSystem := os.DirFS(directory)
-	err := fs.WalkDir(fileSystem, ".", func(path string, item fs.DirEntry, err error) error {
+	err = fs.WalkDir(fileSystem, ".", func(path string, item fs.DirEntry, err error) error {
 		if err != nil || path == "." {
 			return err
 		}
@@ -79,12 +88,14 @@ func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]
 		if err != nil || entry.Type == "" {
 			return err
 		}
+		if entry.Type == TypeSymlink {
+			if entry.Target, err = resolveLinkTarget(directory, entry); err != nil {
+				return err
+			}
+		}
 		entries = append(entries, entry)
 		totalSize += entry.Size
-		if err := checkLimits(len(entries), totalSize); err != nil {
-			return err
-		}
-		return ctx.Err()
+		return errors.Join(checkNewPath(path), checkLimits(len(entries), totalSize), ctx.Err())
 	})
 	return entries, err
 }

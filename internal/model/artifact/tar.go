@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -17,15 +18,21 @@ const gzipMagic = "\x1f\x8b"
 type tarImporter struct {
 	manifest    Manifest
 	directories map[string]bool
-	totalSize   int64
-	pending     bytes.Buffer
-	putBlob     func(digest string, data []byte) error
+	exclude     ExcludeFunc
+	// excludedPaths has the results of exclude that were true.
+	excludedPaths map[string]bool
+	totalSize     int64
+	pending       bytes.Buffer
+	putBlob       func(digest string, data []byte) error
 }
 
 // ImportTar converts a tar archive, plain or gzipped, and returns the artifact's digest.
-// putBlob receives each encoded blob. Nothing is written to the file system.
-func ImportTar(input io.Reader, putBlob func(digest string, data []byte) error) (string, error) {
-	importer := &tarImporter{manifest: Manifest{Version: manifestVersion}, directories: map[string]bool{".": true}, putBlob: putBlob}
+// exclude may be nil. putBlob receives each encoded blob. Nothing is written to the file system.
+func ImportTar(input io.Reader, exclude ExcludeFunc, putBlob func(digest string, data []byte) error) (string, error) {
+	importer := &tarImporter{
+		manifest: Manifest{Version: manifestVersion}, directories: map[string]bool{".": true},
+		exclude: exclude, excludedPaths: map[string]bool{}, putBlob: putBlob,
+	}
 	if err := importer.readArchive(bufio.NewReader(input)); err != nil {
 		return "", fmt.Errorf("read the tar archive: %w", err)
 	}
@@ -80,29 +87,38 @@ func (t *tarImporter) addMember(header *tar.Header, content io.Reader) error {
 	default:
 		return nil
 	}
-	if err := t.addEntry(entry); err != nil {
+	if isIncluded, err := t.addEntry(entry); err != nil || !isIncluded {
 		return err
 	}
 	return t.addContent(entry, content)
 }
 
 // addEntry also adds the parent directories that the archive does not list.
-func (t *tarImporter) addEntry(entry Entry) error {
+func (t *tarImporter) addEntry(entry Entry) (isIncluded bool, err error) {
 	if entry.Type == TypeDirectory && t.directories[entry.Path] {
-		return nil
+		return true, nil
 	}
-	if err := entry.validate(); err != nil {
-		return err
+	if err := cmp.Or(entry.validate(), checkNewPath(entry.Path)); err != nil || t.excludedPaths[entry.Path] {
+		return false, err
 	}
-	if err := t.addEntry(Entry{Path: path.Dir(entry.Path), Type: TypeDirectory}); err != nil {
-		return err
+	if isIncluded, err := t.addEntry(Entry{Path: path.Dir(entry.Path), Type: TypeDirectory}); err != nil || !isIncluded {
+		return false, err
+	}
+	if t.exclude != nil && t.exclude(entry.Path, entry.Type == TypeDirectory) {
+		t.excludedPaths[entry.Path] = true
+		return false, checkLimits(len(t.excludedPaths), 0)
+	}
+	if entry.Type == TypeSymlink {
+		if err := checkArchivedLink(entry); err != nil {
+			return false, err
+		}
 	}
 	if entry.Type == TypeDirectory {
 		t.directories[entry.Path] = true
 	}
 	t.manifest.Entries = append(t.manifest.Entries, entry)
 	t.totalSize += entry.Size
-	return checkLimits(len(t.manifest.Entries), t.totalSize)
+	return true, checkLimits(len(t.manifest.Entries), t.totalSize)
 }
 
 func (t *tarImporter) addContent(entry Entry, content io.Reader) error {

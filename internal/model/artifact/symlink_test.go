@@ -1,0 +1,72 @@
+package artifact
+
+import (
+	"archive/tar"
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestScanKeepsRewritesOrRefusesLinks(t *testing.T) {
+	const refused = ""
+	for target, expected := range map[string]string{
+		"../main.js":               "../main.js",
+		"../shell":                 "../shell",
+		"/usr/bin/env":             "/usr/bin/env",
+		"/tmp":                     "/tmp",
+		"/tmp/created/at/run/time": "/tmp/created/at/run/time",
+		"WORKSPACE/app/main.js":    "../main.js",
+		"../../app/main.js":        "../main.js",
+		"../../packages/ui":        refused,
+		"WORKSPACE/packages/ui":    refused,
+		"../self/../packages":      refused,
+		"../..":                    refused,
+	} {
+		workspace := t.TempDir()
+		directory := filepath.Join(workspace, "app")
+		require.NoError(t, os.MkdirAll(filepath.Join(workspace, "packages/ui"), 0o700))
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, "node_modules"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "main.js"), nil, 0o600))
+		for path, target := range map[string]string{"self": ".", "shell": "/bin/sh", "node_modules/ui": strings.Replace(target, "WORKSPACE", workspace, 1)} {
+			require.NoError(t, os.Symlink(target, filepath.Join(directory, path)))
+		}
+		source, err := Scan(t.Context(), directory, nil)
+		if expected == refused {
+			require.ErrorContains(t, err, `symbolic link "node_modules/ui" points to`, target)
+			_, err = Scan(t.Context(), directory, func(path string, _ bool) bool { return path == "node_modules/ui" })
+			require.NoError(t, err, target)
+		} else {
+			require.NoError(t, err, target)
+			require.Contains(t, source.Manifest.Entries, Entry{Path: "node_modules/ui", Type: TypeSymlink, Target: expected}, target)
+		}
+	}
+}
+
+func importHeader(t *testing.T, header *tar.Header) error {
+	var archive bytes.Buffer
+	require.NoError(t, tar.NewWriter(&archive).WriteHeader(header))
+	_, err := ImportTar(&archive, nil, func(string, []byte) error { return nil })
+	return err
+}
+
+func TestImportTarRefusesExternalLinks(t *testing.T) {
+	for target, isAccepted := range map[string]bool{"../main.js": true, "/usr/bin/python3": true, "/tmp/cache": true, "../../packages/ui": false, "/home/user/ui": false} {
+		err := importHeader(t, &tar.Header{Name: "node_modules/ui", Typeflag: tar.TypeSymlink, Linkname: target})
+		require.Equal(t, isAccepted, err == nil, "target %s: %v", target, err)
+	}
+}
+
+func TestDeepDirectoryIsRefusedBeforeTheUpload(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	deepPath := strings.Repeat("a/", 2040)
+	require.NoError(t, root.MkdirAll(deepPath, 0o700))
+	_, err = Scan(t.Context(), root.Name(), nil)
+	require.ErrorContains(t, err, "above the maximum of 3071 bytes")
+	require.ErrorContains(t, importHeader(t, &tar.Header{Name: deepPath, Typeflag: tar.TypeDir}), "4079 bytes in 2040 levels")
+}
