@@ -16,9 +16,9 @@ type Driver interface {
 	// is a valid file name.
 	CompatibilityClass() string
 
-	// BuildSnapshot boots the app, waits for readiness, sends the warm-up
-	// requests, checkpoints it into spec.OutputPath and verifies one
-	// restore. A failure caused by the app is a *BuildError.
+	// BuildSnapshot boots the app, waits until it is ready and quiescent, sends
+	// the warm-up requests and chooses the start mode. It writes the snapshot to
+	// spec.OutputPath and tests one instance. A failure caused by the app is a *BuildError.
 	BuildSnapshot(ctx context.Context, spec BuildSpec) error
 
 	// OpenSnapshot reads the whole file at path and verifies its version, class
@@ -28,6 +28,7 @@ type Driver interface {
 
 	// Restore starts an instance. It returns as soon as the instance accepts
 	// connections, which can be before the app runs: see Instance.Restored.
+	// In the mode StartBoot, that is when the app is ready.
 	// ctx bounds only this call. It returns ErrCorruptSnapshot or ErrNoCapacity
 	// where those apply.
 	Restore(ctx context.Context, spec RestoreSpec) (Instance, error)
@@ -60,6 +61,9 @@ type Driver interface {
 // memory, so keep it open while its service is dormant: OpenSnapshot is too
 // slow for the wake path.
 type Snapshot interface {
+	// GetStartDecision returns how the snapshot's instances start.
+	GetStartDecision() StartDecision
+
 	// Close releases what the driver derived from the file, once the last
 	// instance of the snapshot has exited.
 	Close() error
@@ -150,8 +154,12 @@ type BuildSpec struct {
 	AfterRestorePath string
 	// UsesH2C sends those requests as HTTP/2 without TLS, and not as HTTP/1.1.
 	UsesH2C bool
-	// BootTimeout bounds readiness and warm-up. Zero selects the driver's default.
+	// BootTimeout bounds the boot, and separately the warm-up. Zero selects the driver's default.
 	BootTimeout time.Duration
+	// StartMode is StartAuto if empty. With StartClone, state that cannot be saved fails the build.
+	StartMode StartMode
+	// BootReason, if set, is the StartDecision.Reason for the mode StartBoot.
+	BootReason string
 
 	Log LogSink // optional
 }

@@ -13,9 +13,9 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
-	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/snapshots"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -28,8 +28,8 @@ type controlService struct {
 
 func (s *controlService) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (*connect.Response[hostv1.BuildSnapshotResponse], error) {
 	response, err := s.prepareSnapshot(ctx, request.Msg)
-	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
-		response, err = &hostv1.BuildSnapshotResponse{Failure: &hostv1.BuildFailure{Message: buildError.Cause.Error(), Output: buildError.Output}}, nil
+	if failure := provision.DescribeBuildFailure(err); failure != nil {
+		response, err = &hostv1.BuildSnapshotResponse{Failure: failure}, nil
 	}
 	return connect.NewResponse(response), err
 }
@@ -41,6 +41,18 @@ func (s *controlService) ReplicateSnapshot(ctx context.Context, request *connect
 
 func (s *controlService) PrefetchArtifact(ctx context.Context, request *connect.Request[hostv1.PrefetchArtifactRequest]) (*connect.Response[hostv1.PrefetchArtifactResponse], error) {
 	return connect.NewResponse(&hostv1.PrefetchArtifactResponse{}), s.provisioner.PrefetchArtifact(ctx, request.Msg.ServiceKey, request.Msg.ArtifactDigest)
+}
+
+func (s *controlService) DescribeSnapshot(ctx context.Context, request *connect.Request[hostv1.DescribeSnapshotRequest]) (*connect.Response[hostv1.StartDecision], error) {
+	handle, err := s.snapshots.Acquire(ctx, request.Msg.SnapshotKey)
+	if errors.Is(err, snapshots.ErrNotFound) {
+		err = connect.NewError(connect.CodeNotFound, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer handle.Release()
+	return connect.NewResponse(provision.DescribeStart(handle)), nil
 }
 
 type snapshotRequest interface {
@@ -75,6 +87,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	return &hostv1.BuildSnapshotResponse{
 		CompatibilityClass: s.driver.CompatibilityClass(),
 		SizeBytes:          uint64(files.Snapshot.Size()),
+		Start:              provision.DescribeStart(files.Snapshot),
 	}, files.Artifact.Touch()
 }
 

@@ -181,6 +181,7 @@ func (h *host) newRPCHandler() http.Handler {
 		Snapshots:          h.snapshots,
 		CompatibilityClass: h.driver.CompatibilityClass(),
 		Receive:            h.receiveMessages,
+		Rebuild:            h.provisioner.RebuildForPeer,
 	})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleHost))
 	return mux

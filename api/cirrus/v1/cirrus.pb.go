@@ -340,6 +340,12 @@ type Settings struct {
 	BootTimeout *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	// CPU limit per instance; 1000 is one core.
 	CpuMillicores *int32 `protobuf:"varint,12,opt,name=cpu_millicores,json=cpuMillicores,proto3,oneof" json:"cpu_millicores,omitempty"`
+	// "clone" restores every instance from one snapshot, and "boot" runs the command
+	// for each. "auto" clones only where the app behaves as it would after a boot.
+	StartMode *string `protobuf:"bytes,20,opt,name=start_mode,json=startMode,proto3,oneof" json:"start_mode,omitempty"`
+	// Lets the project's services with equal files and settings use one snapshot,
+	// and so the same values generated during boot.
+	ShareSnapshot *bool `protobuf:"varint,21,opt,name=share_snapshot,json=shareSnapshot,proto3,oneof" json:"share_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +462,20 @@ func (x *Settings) GetCpuMillicores() int32 {
 		return *x.CpuMillicores
 	}
 	return 0
+}
+
+func (x *Settings) GetStartMode() string {
+	if x != nil && x.StartMode != nil {
+		return *x.StartMode
+	}
+	return ""
+}
+
+func (x *Settings) GetShareSnapshot() bool {
+	if x != nil && x.ShareSnapshot != nil {
+		return *x.ShareSnapshot
+	}
+	return false
 }
 
 type Warmup struct {
@@ -577,8 +597,10 @@ type DeployRequest struct {
 	NoTraffic bool `protobuf:"varint,9,opt,name=no_traffic,json=noTraffic,proto3" json:"no_traffic,omitempty"`
 	// Optional. Requests with the same key take effect once.
 	IdempotencyKey string `protobuf:"bytes,10,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Boot the app again even if nothing has changed.
+	Restart       bool `protobuf:"varint,20,opt,name=restart,proto3" json:"restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
@@ -681,14 +703,24 @@ func (x *DeployRequest) GetIdempotencyKey() string {
 	return ""
 }
 
+func (x *DeployRequest) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
+}
+
 type DeployResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Revision      string                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
-	PreviewUrl    string                 `protobuf:"bytes,4,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Service    string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Revision   string                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Url        string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	PreviewUrl string                 `protobuf:"bytes,4,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
+	// As in Revision.
+	StartMode       string `protobuf:"bytes,5,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
+	StartModeReason string `protobuf:"bytes,6,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeployResponse) Reset() {
@@ -745,6 +777,20 @@ func (x *DeployResponse) GetUrl() string {
 func (x *DeployResponse) GetPreviewUrl() string {
 	if x != nil {
 		return x.PreviewUrl
+	}
+	return ""
+}
+
+func (x *DeployResponse) GetStartMode() string {
+	if x != nil {
+		return x.StartMode
+	}
+	return ""
+}
+
+func (x *DeployResponse) GetStartModeReason() string {
+	if x != nil {
+		return x.StartModeReason
 	}
 	return ""
 }
@@ -1634,8 +1680,11 @@ type Revision struct {
 	SecretNames    []string               `protobuf:"bytes,7,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	TrafficPercent int32                  `protobuf:"varint,8,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
 	PreviewUrl     string                 `protobuf:"bytes,9,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// How instances start: "clone" or "boot". Empty if it is not known yet.
+	StartMode       string `protobuf:"bytes,10,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
+	StartModeReason string `protobuf:"bytes,11,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Revision) Reset() {
@@ -1727,6 +1776,20 @@ func (x *Revision) GetTrafficPercent() int32 {
 func (x *Revision) GetPreviewUrl() string {
 	if x != nil {
 		return x.PreviewUrl
+	}
+	return ""
+}
+
+func (x *Revision) GetStartMode() string {
+	if x != nil {
+		return x.StartMode
+	}
+	return ""
+}
+
+func (x *Revision) GetStartModeReason() string {
+	if x != nil {
+		return x.StartModeReason
 	}
 	return ""
 }
@@ -2750,7 +2813,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\xea\x05\n" +
+	"\x12UploadBlobResponse\"\xdc\x06\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -2764,19 +2827,24 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\bprotocol\x18\n" +
 	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12<\n" +
 	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12*\n" +
-	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01B\x12\n" +
+	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"start_mode\x18\x14 \x01(\tH\aR\tstartMode\x88\x01\x01\x12*\n" +
+	"\x0eshare_snapshot\x18\x15 \x01(\bH\bR\rshareSnapshot\x88\x01\x01B\x12\n" +
 	"\x10_max_concurrencyB\x17\n" +
 	"\x15_instance_concurrencyB\x0f\n" +
 	"\r_memory_bytesB\x11\n" +
 	"\x0f_readiness_pathB\x15\n" +
 	"\x13_after_restore_pathB\v\n" +
 	"\t_protocolB\x11\n" +
-	"\x0f_cpu_millicores\">\n" +
+	"\x0f_cpu_millicoresB\r\n" +
+	"\v_start_modeB\x11\n" +
+	"\x0f_share_snapshot\">\n" +
 	"\x06Warmup\x124\n" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\x86\x04\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xa0\x04\n" +
 	"\rDeployRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +
@@ -2789,19 +2857,23 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\n" +
 	"no_traffic\x18\t \x01(\bR\tnoTraffic\x12'\n" +
 	"\x0fidempotency_key\x18\n" +
-	" \x01(\tR\x0eidempotencyKey\x1a6\n" +
+	" \x01(\tR\x0eidempotencyKey\x12\x18\n" +
+	"\arestart\x18\x14 \x01(\bR\arestart\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x01\n" +
 	"\x0eDeployResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1f\n" +
 	"\vpreview_url\x18\x04 \x01(\tR\n" +
-	"previewUrl\"n\n" +
+	"previewUrl\x12\x1d\n" +
+	"\n" +
+	"start_mode\x18\x05 \x01(\tR\tstartMode\x12*\n" +
+	"\x11start_mode_reason\x18\x06 \x01(\tR\x0fstartModeReason\"n\n" +
 	"\vDeployEvent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -2869,7 +2941,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\x05R\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xac\x03\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xf7\x03\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\tR\brevision\x12;\n" +
 	"\vcreate_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -2881,7 +2953,11 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\fsecret_names\x18\a \x03(\tR\vsecretNames\x12'\n" +
 	"\x0ftraffic_percent\x18\b \x01(\x05R\x0etrafficPercent\x12\x1f\n" +
 	"\vpreview_url\x18\t \x01(\tR\n" +
-	"previewUrl\x1a6\n" +
+	"previewUrl\x12\x1d\n" +
+	"\n" +
+	"start_mode\x18\n" +
+	" \x01(\tR\tstartMode\x12*\n" +
+	"\x11start_mode_reason\x18\v \x01(\tR\x0fstartModeReason\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +

@@ -34,8 +34,14 @@ type RevisionSpec struct {
 	Settings      *v1.Settings      `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Env           map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	SealedSecrets map[string][]byte `protobuf:"bytes,6,rep,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only revisions of one scope share a snapshot. It is the key of the spec that
+	// last required a new boot, or empty for the scope of the whole project.
+	SnapshotScope string `protobuf:"bytes,20,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
+	// What the deploy's build chose: "clone" or "boot". Empty in the first release.
+	StartMode       string `protobuf:"bytes,21,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
+	StartModeReason string `protobuf:"bytes,22,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RevisionSpec) Reset() {
@@ -108,6 +114,27 @@ func (x *RevisionSpec) GetSealedSecrets() map[string][]byte {
 		return x.SealedSecrets
 	}
 	return nil
+}
+
+func (x *RevisionSpec) GetSnapshotScope() string {
+	if x != nil {
+		return x.SnapshotScope
+	}
+	return ""
+}
+
+func (x *RevisionSpec) GetStartMode() string {
+	if x != nil {
+		return x.StartMode
+	}
+	return ""
+}
+
+func (x *RevisionSpec) GetStartModeReason() string {
+	if x != nil {
+		return x.StartModeReason
+	}
+	return ""
 }
 
 // OperationLog lists a service's latest changes that had an idempotency key,
@@ -780,14 +807,18 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xc0\x03\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xb2\x04\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12/\n" +
 	"\bsettings\x18\x04 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x12=\n" +
 	"\x03env\x18\x05 \x03(\v2+.cirrus.controller.v1.RevisionSpec.EnvEntryR\x03env\x12\\\n" +
-	"\x0esealed_secrets\x18\x06 \x03(\v25.cirrus.controller.v1.RevisionSpec.SealedSecretsEntryR\rsealedSecrets\x1a6\n" +
+	"\x0esealed_secrets\x18\x06 \x03(\v25.cirrus.controller.v1.RevisionSpec.SealedSecretsEntryR\rsealedSecrets\x12%\n" +
+	"\x0esnapshot_scope\x18\x14 \x01(\tR\rsnapshotScope\x12\x1d\n" +
+	"\n" +
+	"start_mode\x18\x15 \x01(\tR\tstartMode\x12*\n" +
+	"\x11start_mode_reason\x18\x16 \x01(\tR\x0fstartModeReason\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +

@@ -49,7 +49,14 @@ type BootSpec struct {
 	// Those requests use HTTP/2 without TLS.
 	UsesH2C bool `protobuf:"varint,14,opt,name=uses_h2c,json=usesH2c,proto3" json:"uses_h2c,omitempty"`
 	// Unset selects the host's default.
-	BootTimeout   *durationpb.Duration `protobuf:"bytes,12,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
+	BootTimeout *durationpb.Duration `protobuf:"bytes,12,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
+	// "auto", "clone" or "boot".
+	StartMode string `protobuf:"bytes,20,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
+	// With the start_mode "boot", the reason for which an earlier build chose that
+	// mode. It is not part of snapshot_key.
+	BootReason string `protobuf:"bytes,21,opt,name=boot_reason,json=bootReason,proto3" json:"boot_reason,omitempty"`
+	// See cirrus.controller.v1.RevisionSpec.
+	SnapshotScope string `protobuf:"bytes,22,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +182,81 @@ func (x *BootSpec) GetBootTimeout() *durationpb.Duration {
 	return nil
 }
 
+func (x *BootSpec) GetStartMode() string {
+	if x != nil {
+		return x.StartMode
+	}
+	return ""
+}
+
+func (x *BootSpec) GetBootReason() string {
+	if x != nil {
+		return x.BootReason
+	}
+	return ""
+}
+
+func (x *BootSpec) GetSnapshotScope() string {
+	if x != nil {
+		return x.SnapshotScope
+	}
+	return ""
+}
+
+// StartDecision is how the instances of a snapshot start.
+type StartDecision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "clone" or "boot".
+	Mode          string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StartDecision) Reset() {
+	*x = StartDecision{}
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StartDecision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StartDecision) ProtoMessage() {}
+
+func (x *StartDecision) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StartDecision.ProtoReflect.Descriptor instead.
+func (*StartDecision) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StartDecision) GetMode() string {
+	if x != nil {
+		return x.Mode
+	}
+	return ""
+}
+
+func (x *StartDecision) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Peer addresses another host's cluster listener.
 type Peer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -186,7 +268,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +280,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +293,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Peer) GetName() string {
@@ -242,7 +324,7 @@ type BuildSnapshotRequest struct {
 
 func (x *BuildSnapshotRequest) Reset() {
 	*x = BuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +336,7 @@ func (x *BuildSnapshotRequest) String() string {
 func (*BuildSnapshotRequest) ProtoMessage() {}
 
 func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +349,7 @@ func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildSnapshotRequest) GetServiceKey() string {
@@ -301,16 +383,17 @@ func (x *BuildSnapshotRequest) GetSources() []*Peer {
 type BuildSnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set when the app could not be booted, saved or restored.
-	Failure            *BuildFailure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
-	CompatibilityClass string        `protobuf:"bytes,2,opt,name=compatibility_class,json=compatibilityClass,proto3" json:"compatibility_class,omitempty"`
-	SizeBytes          uint64        `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Failure            *BuildFailure  `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	CompatibilityClass string         `protobuf:"bytes,2,opt,name=compatibility_class,json=compatibilityClass,proto3" json:"compatibility_class,omitempty"`
+	SizeBytes          uint64         `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Start              *StartDecision `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BuildSnapshotResponse) Reset() {
 	*x = BuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +405,7 @@ func (x *BuildSnapshotResponse) String() string {
 func (*BuildSnapshotResponse) ProtoMessage() {}
 
 func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +418,7 @@ func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -359,6 +442,57 @@ func (x *BuildSnapshotResponse) GetSizeBytes() uint64 {
 	return 0
 }
 
+func (x *BuildSnapshotResponse) GetStart() *StartDecision {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+type DescribeSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotKey   string                 `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescribeSnapshotRequest) Reset() {
+	*x = DescribeSnapshotRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescribeSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescribeSnapshotRequest) ProtoMessage() {}
+
+func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescribeSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DescribeSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DescribeSnapshotRequest) GetSnapshotKey() string {
+	if x != nil {
+		return x.SnapshotKey
+	}
+	return ""
+}
+
 type BuildFailure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Message string                 `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
@@ -370,7 +504,7 @@ type BuildFailure struct {
 
 func (x *BuildFailure) Reset() {
 	*x = BuildFailure{}
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +516,7 @@ func (x *BuildFailure) String() string {
 func (*BuildFailure) ProtoMessage() {}
 
 func (x *BuildFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -395,7 +529,7 @@ func (x *BuildFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
 func (*BuildFailure) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildFailure) GetMessage() string {
@@ -424,7 +558,7 @@ type ReplicateSnapshotRequest struct {
 
 func (x *ReplicateSnapshotRequest) Reset() {
 	*x = ReplicateSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +570,7 @@ func (x *ReplicateSnapshotRequest) String() string {
 func (*ReplicateSnapshotRequest) ProtoMessage() {}
 
 func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +583,7 @@ func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicateSnapshotRequest) GetServiceKey() string {
@@ -488,7 +622,7 @@ type ReplicateSnapshotResponse struct {
 
 func (x *ReplicateSnapshotResponse) Reset() {
 	*x = ReplicateSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +634,7 @@ func (x *ReplicateSnapshotResponse) String() string {
 func (*ReplicateSnapshotResponse) ProtoMessage() {}
 
 func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +647,7 @@ func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 type PrefetchArtifactRequest struct {
@@ -526,7 +660,7 @@ type PrefetchArtifactRequest struct {
 
 func (x *PrefetchArtifactRequest) Reset() {
 	*x = PrefetchArtifactRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +672,7 @@ func (x *PrefetchArtifactRequest) String() string {
 func (*PrefetchArtifactRequest) ProtoMessage() {}
 
 func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +685,7 @@ func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PrefetchArtifactRequest) GetServiceKey() string {
@@ -576,7 +710,7 @@ type PrefetchArtifactResponse struct {
 
 func (x *PrefetchArtifactResponse) Reset() {
 	*x = PrefetchArtifactResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +722,7 @@ func (x *PrefetchArtifactResponse) String() string {
 func (*PrefetchArtifactResponse) ProtoMessage() {}
 
 func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +735,7 @@ func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 type ApplyRecordRequest struct {
@@ -614,7 +748,7 @@ type ApplyRecordRequest struct {
 
 func (x *ApplyRecordRequest) Reset() {
 	*x = ApplyRecordRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +760,7 @@ func (x *ApplyRecordRequest) String() string {
 func (*ApplyRecordRequest) ProtoMessage() {}
 
 func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +773,7 @@ func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecordRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ApplyRecordRequest) GetRecord() []byte {
@@ -657,7 +791,7 @@ type ApplyRecordResponse struct {
 
 func (x *ApplyRecordResponse) Reset() {
 	*x = ApplyRecordResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +803,7 @@ func (x *ApplyRecordResponse) String() string {
 func (*ApplyRecordResponse) ProtoMessage() {}
 
 func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +816,7 @@ func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordResponse.ProtoReflect.Descriptor instead.
 func (*ApplyRecordResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 type ListLeasesRequest struct {
@@ -696,7 +830,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +842,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +855,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListLeasesRequest) GetServiceKey() string {
@@ -748,7 +882,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +894,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +907,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -806,7 +940,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +952,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +965,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -886,7 +1020,7 @@ type ListInstancesRequest struct {
 
 func (x *ListInstancesRequest) Reset() {
 	*x = ListInstancesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1032,7 @@ func (x *ListInstancesRequest) String() string {
 func (*ListInstancesRequest) ProtoMessage() {}
 
 func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1045,7 @@ func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesRequest.ProtoReflect.Descriptor instead.
 func (*ListInstancesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListInstancesRequest) GetServiceKeys() []string {
@@ -930,7 +1064,7 @@ type ListInstancesResponse struct {
 
 func (x *ListInstancesResponse) Reset() {
 	*x = ListInstancesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1076,7 @@ func (x *ListInstancesResponse) String() string {
 func (*ListInstancesResponse) ProtoMessage() {}
 
 func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1089,7 @@ func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesResponse.ProtoReflect.Descriptor instead.
 func (*ListInstancesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListInstancesResponse) GetInstances() []*Instance {
@@ -980,7 +1114,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1126,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1139,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Instance) GetId() string {
@@ -1065,7 +1199,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1211,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1224,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1130,7 +1264,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1276,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1289,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1179,7 +1313,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1325,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1338,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1245,7 +1379,7 @@ type DeliverRequest struct {
 
 func (x *DeliverRequest) Reset() {
 	*x = DeliverRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1391,7 @@ func (x *DeliverRequest) String() string {
 func (*DeliverRequest) ProtoMessage() {}
 
 func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1404,7 @@ func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
 func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeliverRequest) GetBatch() []byte {
@@ -1288,7 +1422,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1434,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1447,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 type FetchSnapshotRequest struct {
@@ -1326,7 +1460,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1472,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1485,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1377,7 +1511,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1523,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1536,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1412,11 +1546,132 @@ func (x *FetchSnapshotResponse) GetData() []byte {
 	return nil
 }
 
+type RebuildSnapshotRequest struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey         string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	Revision           uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	SnapshotKey        string                 `protobuf:"bytes,3,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
+	ArtifactDigest     string                 `protobuf:"bytes,4,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
+	CompatibilityClass string                 `protobuf:"bytes,5,opt,name=compatibility_class,json=compatibilityClass,proto3" json:"compatibility_class,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RebuildSnapshotRequest) Reset() {
+	*x = RebuildSnapshotRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildSnapshotRequest) ProtoMessage() {}
+
+func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *RebuildSnapshotRequest) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *RebuildSnapshotRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RebuildSnapshotRequest) GetSnapshotKey() string {
+	if x != nil {
+		return x.SnapshotKey
+	}
+	return ""
+}
+
+func (x *RebuildSnapshotRequest) GetArtifactDigest() string {
+	if x != nil {
+		return x.ArtifactDigest
+	}
+	return ""
+}
+
+func (x *RebuildSnapshotRequest) GetCompatibilityClass() string {
+	if x != nil {
+		return x.CompatibilityClass
+	}
+	return ""
+}
+
+type RebuildSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set when the app failed, in this build or in a recent one.
+	Failure       *BuildFailure `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuildSnapshotResponse) Reset() {
+	*x = RebuildSnapshotResponse{}
+	mi := &file_host_v1_host_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuildSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuildSnapshotResponse) ProtoMessage() {}
+
+func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc8\x05\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x06\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +
@@ -1431,13 +1686,21 @@ const file_host_v1_host_proto_rawDesc = "" +
 	" \x03(\tR\vwarmupPaths\x12,\n" +
 	"\x12after_restore_path\x18\v \x01(\tR\x10afterRestorePath\x12\x19\n" +
 	"\buses_h2c\x18\x0e \x01(\bR\ausesH2c\x12<\n" +
-	"\fboot_timeout\x18\f \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x1a>\n" +
+	"\fboot_timeout\x18\f \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12\x1d\n" +
+	"\n" +
+	"start_mode\x18\x14 \x01(\tR\tstartMode\x12\x1f\n" +
+	"\vboot_reason\x18\x15 \x01(\tR\n" +
+	"bootReason\x12%\n" +
+	"\x0esnapshot_scope\x18\x16 \x01(\tR\rsnapshotScope\x1a>\n" +
 	"\x10EnvironmentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12SealedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"C\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\";\n" +
+	"\rStartDecision\x12\x12\n" +
+	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"C\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcluster_address\x18\x02 \x01(\tR\x0eclusterAddress\"\xb1\x01\n" +
@@ -1446,12 +1709,15 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"serviceKey\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x04spec\x18\x03 \x01(\v2\x18.cirrus.host.v1.BootSpecR\x04spec\x12.\n" +
-	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\x9f\x01\n" +
+	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\xd4\x01\n" +
 	"\x15BuildSnapshotResponse\x126\n" +
 	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"@\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x123\n" +
+	"\x05start\x18\x04 \x01(\v2\x1d.cirrus.host.v1.StartDecisionR\x05start\"<\n" +
+	"\x17DescribeSnapshotRequest\x12!\n" +
+	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\"@\n" +
 	"\fBuildFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\tR\x06output\"\xb5\x01\n" +
@@ -1522,19 +1788,30 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\"+\n" +
 	"\x15FetchSnapshotResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\x98\x05\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\xd2\x01\n" +
+	"\x16RebuildSnapshotRequest\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\tR\n" +
+	"serviceKey\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
+	"\fsnapshot_key\x18\x03 \x01(\tR\vsnapshotKey\x12'\n" +
+	"\x0fartifact_digest\x18\x04 \x01(\tR\x0eartifactDigest\x12/\n" +
+	"\x13compatibility_class\x18\x05 \x01(\tR\x12compatibilityClass\"Q\n" +
+	"\x17RebuildSnapshotResponse\x126\n" +
+	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure2\xf4\x05\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
 	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12e\n" +
-	"\x10PrefetchArtifact\x12'.cirrus.host.v1.PrefetchArtifactRequest\x1a(.cirrus.host.v1.PrefetchArtifactResponse\x12V\n" +
+	"\x10PrefetchArtifact\x12'.cirrus.host.v1.PrefetchArtifactRequest\x1a(.cirrus.host.v1.PrefetchArtifactResponse\x12Z\n" +
+	"\x10DescribeSnapshot\x12'.cirrus.host.v1.DescribeSnapshotRequest\x1a\x1d.cirrus.host.v1.StartDecision\x12V\n" +
 	"\vApplyRecord\x12\".cirrus.host.v1.ApplyRecordRequest\x1a#.cirrus.host.v1.ApplyRecordResponse\x12S\n" +
 	"\n" +
 	"ListLeases\x12!.cirrus.host.v1.ListLeasesRequest\x1a\".cirrus.host.v1.ListLeasesResponse\x12\\\n" +
 	"\rListInstances\x12$.cirrus.host.v1.ListInstancesRequest\x1a%.cirrus.host.v1.ListInstancesResponse\x12O\n" +
-	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xb9\x01\n" +
+	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\x9d\x02\n" +
 	"\vPeerService\x12J\n" +
 	"\aDeliver\x12\x1e.cirrus.host.v1.DeliverRequest\x1a\x1f.cirrus.host.v1.DeliverResponse\x12^\n" +
-	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01B*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
+	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01\x12b\n" +
+	"\x0fRebuildSnapshot\x12&.cirrus.host.v1.RebuildSnapshotRequest\x1a'.cirrus.host.v1.RebuildSnapshotResponseB*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
 
 var (
 	file_host_v1_host_proto_rawDescOnce sync.Once
@@ -1548,77 +1825,87 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
-	(*Peer)(nil),                      // 1: cirrus.host.v1.Peer
-	(*BuildSnapshotRequest)(nil),      // 2: cirrus.host.v1.BuildSnapshotRequest
-	(*BuildSnapshotResponse)(nil),     // 3: cirrus.host.v1.BuildSnapshotResponse
-	(*BuildFailure)(nil),              // 4: cirrus.host.v1.BuildFailure
-	(*ReplicateSnapshotRequest)(nil),  // 5: cirrus.host.v1.ReplicateSnapshotRequest
-	(*ReplicateSnapshotResponse)(nil), // 6: cirrus.host.v1.ReplicateSnapshotResponse
-	(*PrefetchArtifactRequest)(nil),   // 7: cirrus.host.v1.PrefetchArtifactRequest
-	(*PrefetchArtifactResponse)(nil),  // 8: cirrus.host.v1.PrefetchArtifactResponse
-	(*ApplyRecordRequest)(nil),        // 9: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),       // 10: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),         // 11: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 12: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                     // 13: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),      // 14: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),     // 15: cirrus.host.v1.ListInstancesResponse
-	(*Instance)(nil),                  // 16: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 17: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 18: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 19: cirrus.host.v1.LogEntry
-	(*DeliverRequest)(nil),            // 20: cirrus.host.v1.DeliverRequest
-	(*DeliverResponse)(nil),           // 21: cirrus.host.v1.DeliverResponse
-	(*FetchSnapshotRequest)(nil),      // 22: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 23: cirrus.host.v1.FetchSnapshotResponse
-	nil,                               // 24: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 25: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 26: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 27: google.protobuf.Timestamp
+	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
+	(*Peer)(nil),                      // 2: cirrus.host.v1.Peer
+	(*BuildSnapshotRequest)(nil),      // 3: cirrus.host.v1.BuildSnapshotRequest
+	(*BuildSnapshotResponse)(nil),     // 4: cirrus.host.v1.BuildSnapshotResponse
+	(*DescribeSnapshotRequest)(nil),   // 5: cirrus.host.v1.DescribeSnapshotRequest
+	(*BuildFailure)(nil),              // 6: cirrus.host.v1.BuildFailure
+	(*ReplicateSnapshotRequest)(nil),  // 7: cirrus.host.v1.ReplicateSnapshotRequest
+	(*ReplicateSnapshotResponse)(nil), // 8: cirrus.host.v1.ReplicateSnapshotResponse
+	(*PrefetchArtifactRequest)(nil),   // 9: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),  // 10: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),        // 11: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),       // 12: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),         // 13: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 14: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                     // 15: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),      // 16: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),     // 17: cirrus.host.v1.ListInstancesResponse
+	(*Instance)(nil),                  // 18: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 19: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 20: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 21: cirrus.host.v1.LogEntry
+	(*DeliverRequest)(nil),            // 22: cirrus.host.v1.DeliverRequest
+	(*DeliverResponse)(nil),           // 23: cirrus.host.v1.DeliverResponse
+	(*FetchSnapshotRequest)(nil),      // 24: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 25: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 26: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 27: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 28: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 29: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	24, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	25, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	26, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	28, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	29, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	30, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
 	0,  // 3: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	1,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	4,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	0,  // 6: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	1,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	13, // 8: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	27, // 9: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	27, // 10: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	16, // 11: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	27, // 12: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	27, // 13: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	19, // 14: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	27, // 15: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	2,  // 16: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	5,  // 17: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	7,  // 18: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	9,  // 19: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	11, // 20: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	14, // 21: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	17, // 22: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	20, // 23: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
-	22, // 24: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	3,  // 25: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	6,  // 26: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	8,  // 27: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	10, // 28: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	12, // 29: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	15, // 30: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	18, // 31: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	21, // 32: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
-	23, // 33: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	6,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	1,  // 6: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	0,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	2,  // 8: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	15, // 9: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	31, // 10: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	31, // 11: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	18, // 12: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	31, // 13: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	31, // 14: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	21, // 15: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	31, // 16: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	6,  // 17: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	3,  // 18: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	7,  // 19: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	9,  // 20: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	5,  // 21: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	11, // 22: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	13, // 23: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	16, // 24: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	19, // 25: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	22, // 26: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
+	24, // 27: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	26, // 28: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	4,  // 29: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	8,  // 30: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	10, // 31: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	12, // 33: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	14, // 34: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	17, // 35: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	20, // 36: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	23, // 37: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
+	25, // 38: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	27, // 39: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	29, // [29:40] is the sub-list for method output_type
+	18, // [18:29] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }
@@ -1632,7 +1919,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

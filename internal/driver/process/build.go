@@ -3,6 +3,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,11 +23,18 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
-// build is one call of BuildSnapshot.
+// build is one boot of an app, and the snapshot that results from it.
 type build struct {
 	driver *Driver
+	pool   *sandbox.Pool
 	spec   driver.BuildSpec
-	output outputTail
+	// checkpointPath is a temporary file for the image without a working set.
+	checkpointPath string
+	output         outputTail
+	plan           bootPlan
+	hazard         error // see reportHazard
+	// isTrialUnavailable means that the tested instance answered defaultProbePath with status 503.
+	isTrialUnavailable bool
 }
 
 // BuildSnapshot implements driver.Driver.
@@ -34,7 +42,7 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 	if err := validateSpec(&spec); err != nil {
 		return &driver.BuildError{Cause: err}
 	}
-	pool, err := d.admitSandbox()
+	pool, err := d.getPool()
 	if err != nil {
 		return err
 	}
@@ -43,11 +51,20 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 		return classifyError(fmt.Errorf("create the checkpoint file: %w", err))
 	}
 	defer unix.Close(descriptor)
-	checkpointPath := fmt.Sprintf("/proc/self/fd/%d", descriptor)
+	newBuild := func(loadingPath string) *build {
+		return &build{driver: d, pool: pool, spec: spec, checkpointPath: fmt.Sprintf("/proc/self/fd/%d", descriptor), plan: bootPlan{
+			Command: spec.Command, Environment: spec.Environment, ReadinessPath: spec.ReadinessPath, AfterRestorePath: spec.AfterRestorePath,
+			UsesH2C: spec.UsesH2C, BootTimeout: cmp.Or(spec.BootTimeout, defaultBootTimeout), LoadingPath: loadingPath,
+		}}
+	}
 
-	b := &build{driver: d, spec: spec}
-	if err = b.createCheckpoint(ctx, pool, checkpointPath); err == nil {
-		err = b.writeOutput(ctx, checkpointPath)
+	b := newBuild("")
+	if err = b.createSnapshot(ctx); err == nil && b.isTrialUnavailable {
+		// The app was waiting for a timer, which looks like quiescence. Only its responses show the end of its boot.
+		b = newBuild(defaultProbePath)
+		if err = b.createSnapshot(ctx); errors.Is(err, errNotLoading) {
+			err = nil // the first snapshot is still in place
+		}
 	}
 	var appFailure *driver.BuildError
 	switch {
@@ -96,54 +113,43 @@ func (b *build) logChunk(chunk []byte) {
 	}
 }
 
-func (b *build) createCheckpoint(ctx context.Context, pool *sandbox.Pool, path string) error {
+// createSnapshot writes an image of the app if it can be cloned, and otherwise a boot plan.
+func (b *build) createSnapshot(ctx context.Context) error {
+	if b.spec.StartMode == driver.StartBoot {
+		b.hazard = errors.New(cmp.Or(b.spec.BootReason, "start_mode is boot"))
+	}
+	app, upper, err := b.bootApp(ctx)
+	if err != nil {
+		return err
+	}
+	defer upper.Close()
+	defer app.killAndWait()
+	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
+		return b.writeBootOutput(ctx, app, hazard)
+	}
+	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, upper, b.checkpointPath))
+	app.killAndWait()
+	if err == nil {
+		err = b.writeOutput(ctx, b.checkpointPath)
+	}
+	if err != nil && b.canFallBackToBoot(ctx, err) {
+		return b.writeBootOutput(ctx, nil, err)
+	}
+	return err
+}
+
+func (b *build) bootApp(ctx context.Context) (*instance, *os.Root, error) {
+	spec := driver.RestoreSpec{ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.logChunk}
 	if needsJavaAgent(&b.spec) {
-		err := b.bootAndCheckpoint(ctx, pool, addJavaAgent(b.spec.Command), path)
+		planWithAgent := b.plan
+		planWithAgent.Command = addJavaAgent(b.spec.Command)
+		app, upper, err := b.driver.bootInstance(ctx, &planWithAgent, spec, b.prepareApp)
 		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
-			return err
+			return app, upper, err
 		}
 		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
 	}
-	return b.bootAndCheckpoint(ctx, pool, b.spec.Command, path)
-}
-
-func (b *build) bootAndCheckpoint(ctx context.Context, pool *sandbox.Pool, command []string, path string) error {
-	limits := applyDefaultLimits(b.spec.Limits)
-	box, err := pool.CreateBootSandbox(limits)
-	if err != nil {
-		return classifyError(err)
-	}
-	waitForOutput := forwardOutput(box.Output(), b.logChunk)
-	running, reportExit := context.WithCancelCause(ctx)
-	exited := make(chan struct{})
-	go func() {
-		reportExit(box.Wait())
-		close(exited)
-	}()
-	defer func() {
-		box.SendSignal(unix.SIGKILL)
-		<-exited
-		waitForOutput()
-		box.Release()
-	}()
-
-	upper, err := box.MountApp(ctx, []string{b.spec.ArtifactDirectory})
-	if err != nil {
-		return classifyError(err)
-	}
-	defer upper.Close()
-	if err := box.Boot(ctx, command, buildEnvironment(b.spec.Environment, limits)); err != nil {
-		return attributeToApp(err)
-	}
-	if err = warmUpApp(running, box, &b.spec); err == nil {
-		waitUntilQuiescent(box)
-	}
-	if running.Err() != nil {
-		err = fmt.Errorf("%w before it was ready", context.Cause(running))
-	} else if err == nil {
-		err = b.saveCheckpoint(ctx, box, upper, path)
-	}
-	return attributeToApp(err)
+	return b.driver.bootInstance(ctx, &b.plan, spec, b.prepareApp)
 }
 
 func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper *os.Root, path string) error {
@@ -161,11 +167,18 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}
+			// A timer may have opened a connection since the app was quiescent.
+			if hazard := b.reportHazard(findOpenConnection(box)); hazard != nil {
+				return nil, hazard
+			}
 			if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 				return nil, nil
 			}
 			return reseed.FindPatches(ctx, processes)
 		},
-		WriteAttachment: func(output io.Writer) error { return writeAttachment(output, manifest, upper) },
+		WriteAttachment: func(output io.Writer) error {
+			manifest.Start = b.describeCloneDecision()
+			return writeAttachment(output, manifest, upper)
+		},
 	})
 }

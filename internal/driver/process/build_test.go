@@ -33,8 +33,8 @@ func TestBuildFailuresNameTheCause(t *testing.T) {
 		"never ready":     {driver.BuildSpec{ReadinessPath: "/missing", BootTimeout: 3 * time.Second}, "GET /missing: status 404", "booted"},
 		"failed warm-up":  {driver.BuildSpec{WarmupPaths: []string{"/missing"}}, "warm-up request: GET /missing", "booted"},
 		"failed hook":     {driver.BuildSpec{AfterRestorePath: "/missing"}, "after-restore hook: POST /missing", "booted"},
-		"FIFO":            {driver.BuildSpec{Command: runShell("mkfifo queue; exec ./probe")}, `"queue"`, ""},
-		"sparse file":     {driver.BuildSpec{Command: runShell("truncate -s 1T sparse; exec ./probe")}, "written during boot exceed", ""},
+		"FIFO":            {driver.BuildSpec{Command: runShell("mkfifo queue; exec ./probe"), StartMode: driver.StartClone}, `"queue"`, ""},
+		"sparse file":     {driver.BuildSpec{Command: runShell("truncate -s 1T sparse; exec ./probe"), StartMode: driver.StartClone}, "written during boot exceed", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -51,6 +51,8 @@ func (c appClient) useConnection(ctx context.Context, use func(connection *os.Fi
 // statusError is a complete response with a status of 400 or above.
 type statusError int
 
+const errUnavailable = statusError(http.StatusServiceUnavailable)
+
 func (e statusError) Error() string { return fmt.Sprintf("status %d", int(e)) }
 
 func (c appClient) sendRequest(ctx context.Context, method, path string) error {

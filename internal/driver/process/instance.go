@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -21,11 +22,14 @@ import (
 // worker has ended, so that it covers all of that worker's connections.
 const crashReportDuration = 250 * time.Millisecond
 
-// instance implements driver.Instance.
+// instance implements driver.Instance, for clones and for booted apps.
 type instance struct {
 	sandbox          *sandbox.Sandbox
 	snapshot         *snapshot
+	address          netip.AddrPort // of the app's listener; constant once restored is closed
 	restored, exited chan struct{}
+	// waitForSandbox is Sandbox.Wait for several callers.
+	waitForSandbox func() error
 
 	mutex         sync.Mutex
 	killTimer     *time.Timer // set by the first Stop with a grace period
@@ -34,16 +38,20 @@ type instance struct {
 	endObservedAt map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
 }
 
-// supervise owns the sandbox from the start of the restore until its release.
-func (i *instance) supervise(sink driver.LogSink) {
+func newInstance(box *sandbox.Sandbox, source *snapshot) *instance {
+	return &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait)}
+}
+
+// supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
+func (i *instance) supervise(sink driver.LogSink, completeStart func() error) {
 	waitForOutput := forwardOutput(i.sandbox.Output(), sink)
-	restoreError := i.sandbox.WaitRestored(restoreTimeout)
+	restoreError := completeStart()
 	if restoreError == nil {
 		close(i.restored)
 	} else {
 		i.sandbox.SendSignal(unix.SIGKILL)
 	}
-	exitError := i.sandbox.Wait()
+	exitError := i.waitForSandbox()
 	waitForOutput()
 	i.sandbox.Release()
 
@@ -76,12 +84,12 @@ func (i *instance) waitRestored(ctx context.Context) error {
 }
 
 func (i *instance) newClient() appClient {
-	return appClient{i.sandbox, i.snapshot.metadata.ListenAddress(), i.snapshot.manifest.UsesH2C}
+	return appClient{i.sandbox, i.address, i.snapshot.manifest.UsesH2C}
 }
 
 // Connect implements driver.Instance.
 func (i *instance) Connect() (int, error) {
-	socket, err := i.sandbox.Connect(i.snapshot.metadata.ListenAddress())
+	socket, err := i.sandbox.Connect(i.address)
 	if errors.Is(err, sandbox.ErrExited) {
 		return -1, driver.ErrInstanceExited
 	} else if err != nil {
@@ -123,6 +131,11 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 		i.killTimer = time.AfterFunc(gracePeriod, func() { i.sandbox.SendSignal(unix.SIGKILL) })
 	}
 	i.isStopping = true
+}
+
+func (i *instance) killAndWait() {
+	i.Stop(0)
+	<-i.exited
 }
 
 func (i *instance) hasRootEnded(processes map[int]sandbox.TaskStatus) bool {

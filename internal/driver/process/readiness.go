@@ -3,7 +3,6 @@
 package process
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 const (
@@ -20,11 +18,8 @@ const (
 	defaultBootTimeout = time.Minute
 	acceptTimeout      = 10 * time.Second
 	maxPollInterval    = 50 * time.Millisecond
-
-	// An app is quiescent after idleSampleCount consecutive samples without a runnable thread.
-	idleSampleCount    = 3
-	idleSampleInterval = 2 * time.Millisecond
-	quiescenceTimeout  = 3 * time.Second
+	// defaultProbePath is requested in trials if the user has configured no request.
+	defaultProbePath = "/"
 )
 
 var loopbackAddresses = []netip.AddrPort{
@@ -32,51 +27,58 @@ var loopbackAddresses = []netip.AddrPort{
 	netip.AddrPortFrom(netip.IPv6Loopback(), appPort),
 }
 
-// warmUpApp waits for a booting app to be ready, and sends the warm-up requests.
-func warmUpApp(ctx context.Context, box *sandbox.Sandbox, spec *driver.BuildSpec) error {
-	timeout := cmp.Or(spec.BootTimeout, defaultBootTimeout)
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, errors.New("no response within the boot timeout"))
-	defer cancel()
+var errBootTimeout = errors.New("no response within the boot timeout")
 
-	var client appClient
+func (p *bootPlan) applyBootTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, p.BootTimeout, errBootTimeout)
+}
+
+// waitUntilReady waits until a booting app listens and its readiness path succeeds. It sets app.address.
+func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 	isListening := pollUntil(ctx, func() bool {
-		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, timeout/2))
+		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, p.BootTimeout/2))
 		defer cancel()
-		for _, address := range loopbackAddresses {
-			if client = (appClient{box, address, spec.UsesH2C}); client.probeListener(ctx) {
+		for _, app.address = range loopbackAddresses {
+			if app.newClient().probeListener(ctx) {
 				return true
 			}
 		}
 		return false
 	})
 	if !isListening {
-		return fmt.Errorf("the app did not listen on $PORT (%d) within %s", appPort, timeout)
+		return fmt.Errorf("the app did not listen on $PORT (%d) within %s", appPort, p.BootTimeout)
 	}
-	if spec.ReadinessPath != "" {
-		var lastError error
-		if !pollUntil(ctx, func() bool {
-			err := client.sendRequest(ctx, http.MethodGet, spec.ReadinessPath)
-			if lastError == nil || ctx.Err() == nil {
-				lastError = err
-			}
-			return err == nil || errors.Is(err, errOnlyGRPC)
-		}) {
-			return fmt.Errorf("the app was not ready within %s: %w", timeout, lastError)
+	if p.ReadinessPath == "" {
+		return nil
+	}
+	err := app.newClient().repeatRequest(ctx, p.ReadinessPath, func(err error) bool { return err != nil && !errors.Is(err, errOnlyGRPC) })
+	if err != nil && !errors.Is(err, errOnlyGRPC) {
+		return fmt.Errorf("the app was not ready within %s: %w", p.BootTimeout, err)
+	}
+	return err
+}
+
+// repeatRequest sends GET path while shouldRepeat is true of its result, until ctx ends.
+// It returns the last result that the end of ctx did not cause, if there is one.
+func (c appClient) repeatRequest(ctx context.Context, path string, shouldRepeat func(error) bool) (lastError error) {
+	pollUntil(ctx, func() bool {
+		err := c.sendRequest(ctx, http.MethodGet, path)
+		if err == nil || lastError == nil || ctx.Err() == nil {
+			lastError = err
 		}
-		if errors.Is(lastError, errOnlyGRPC) {
-			return lastError
-		}
-	}
-	if !hasConfiguredRequest(spec) {
-		client.warmUpNodeServer(ctx)
-		runJavaAgent(ctx, box)
-	}
-	for _, path := range spec.WarmupPaths {
-		if err := client.sendRequest(ctx, http.MethodGet, path); err != nil {
-			return fmt.Errorf("warm-up request: %w", err)
-		}
-	}
-	return nil
+		return !shouldRepeat(err)
+	})
+	return lastError
+}
+
+// requestUntilAvailable sends GET path until its status is not 503, or ctx ends.
+func (c appClient) requestUntilAvailable(ctx context.Context, path string) (wasUnavailable bool, err error) {
+	err = c.repeatRequest(ctx, path, func(err error) bool {
+		isUnavailable := errors.Is(err, errUnavailable)
+		wasUnavailable = wasUnavailable || isUnavailable
+		return isUnavailable
+	})
+	return wasUnavailable, err
 }
 
 func hasConfiguredRequest(spec *driver.BuildSpec) bool {
@@ -85,27 +87,17 @@ func hasConfiguredRequest(spec *driver.BuildSpec) bool {
 
 // pollUntil reports whether condition became true before ctx ended.
 func pollUntil(ctx context.Context, condition func() bool) bool {
-	for interval := time.Millisecond; !condition(); interval = min(interval*5/4, maxPollInterval) {
+	for startTime := time.Now(); !condition(); {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-time.After(interval):
+		case <-time.After(computePollInterval(startTime)):
 		}
 	}
 	return true
 }
 
-// waitUntilQuiescent lets the app finish starting workers, compiling and closing
-// connections. Work that is in progress at the checkpoint is repeated at every wake.
-func waitUntilQuiescent(box *sandbox.Sandbox) {
-	deadline := time.Now().Add(quiescenceTimeout)
-	for idleCount := 0; idleCount < idleSampleCount && time.Now().Before(deadline); {
-		time.Sleep(idleSampleInterval)
-		idleCount++
-		for _, thread := range box.ListThreads() {
-			if thread.IsRunnable {
-				idleCount = 0
-			}
-		}
-	}
+// computePollInterval grows with the wait, so that polling adds at most 1/32 to its duration.
+func computePollInterval(startTime time.Time) time.Duration {
+	return min(max(time.Since(startTime)/32, time.Millisecond), maxPollInterval)
 }

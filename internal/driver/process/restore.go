@@ -31,16 +31,16 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 	if !isOwn {
 		return nil, fmt.Errorf("snapshot of type %T was not opened by this driver", spec.Snapshot)
 	}
-	if err := source.layer.addInstance(); err != nil {
+	var restored *instance
+	var err error
+	if source.manifest.Start.Mode == driver.StartBoot {
+		restored, err = d.startFromBootPlan(ctx, spec)
+	} else {
+		restored, err = d.startFromImage(ctx, source, spec, mode)
+	}
+	if err != nil {
 		return nil, err
 	}
-	box, err := d.startSandbox(ctx, source, spec, mode)
-	if err != nil {
-		source.layer.removeInstance()
-		return nil, classifyError(err)
-	}
-	restored := &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{})}
-	go restored.supervise(spec.Log)
 	if err := restored.runAfterRestoreHook(ctx); err != nil {
 		restored.Stop(0)
 		if !errors.Is(err, driver.ErrRestoreFailed) {
@@ -49,6 +49,22 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 		return nil, err
 	}
 	return restored, nil
+}
+
+// startFromImage returns a clone whose restore is in progress.
+func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driver.RestoreSpec, mode plan.Mode) (*instance, error) {
+	if err := source.layer.addInstance(); err != nil {
+		return nil, err
+	}
+	box, err := d.startSandbox(ctx, source, spec, mode)
+	if err != nil {
+		source.layer.removeInstance()
+		return nil, classifyError(err)
+	}
+	clone := newInstance(box, source)
+	clone.address = source.metadata.ListenAddress()
+	go clone.supervise(spec.Log, func() error { return box.WaitRestored(restoreTimeout) })
+	return clone, nil
 }
 
 // admitSandbox returns the pool if the machine has room for one more app.

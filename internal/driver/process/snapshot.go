@@ -24,7 +24,8 @@ type manifest struct {
 	AfterRestorePath string `json:"after_restore_path,omitempty"`
 	UsesH2C          bool   `json:"uses_h2c,omitempty"`
 	// PIDs are the app's processes, as numbered inside the sandbox.
-	PIDs []int `json:"pids"`
+	PIDs  []int                `json:"pids"`
+	Start driver.StartDecision `json:"start"`
 }
 
 func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error {
@@ -36,7 +37,7 @@ func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error
 
 // snapshot implements driver.Snapshot.
 type snapshot struct {
-	metadata *image.Metadata
+	metadata *image.Metadata // nil in the mode driver.StartBoot
 	manifest *manifest       // shared between snapshots
 	layer    *extractedLayer // nil if the boot layer is empty
 }
@@ -51,6 +52,11 @@ func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
 }
 
 func (d *Driver) openSnapshot(path string) (*snapshot, error) {
+	if plan, err := readBootPlan(path); err == nil {
+		return &snapshot{manifest: intern.ShareValue(manifest{Start: driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason}})}, nil
+	} else if !errors.Is(err, errNotBootPlan) {
+		return nil, err
+	}
 	verified, err := image.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
@@ -99,6 +105,9 @@ func (s *snapshot) listLayers(artifactDirectory string) []string {
 	}
 	return []string{s.layer.formatPath(), artifactDirectory}
 }
+
+// GetStartDecision implements driver.Snapshot.
+func (s *snapshot) GetStartDecision() driver.StartDecision { return s.manifest.Start }
 
 // Close implements driver.Snapshot.
 func (s *snapshot) Close() error { return s.layer.close() }

@@ -20,7 +20,8 @@ const (
 	// recordingTimeout bounds the requests whose page accesses are recorded.
 	recordingTimeout = 2 * time.Second
 	// recordedRequestCount is above one because the pages differ from one request to the next (journal 151).
-	recordedRequestCount = 3
+	recordedRequestCount   = 3
+	trialQuiescenceTimeout = 3 * time.Second
 )
 
 var errTrialExited = errors.New("the app exited right after a restore")
@@ -30,7 +31,7 @@ var errTrialExited = errors.New("the app exited right after a restore")
 func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	paths := b.spec.WarmupPaths
 	if len(paths) == 0 {
-		paths = slices.Repeat([]string{cmp.Or(b.spec.ReadinessPath, "/")}, recordedRequestCount)
+		paths = slices.Repeat([]string{cmp.Or(b.spec.ReadinessPath, defaultProbePath)}, recordedRequestCount)
 	}
 	err := b.recordWorkingSet(ctx, checkpointPath, paths)
 	if errors.Is(err, errTrialExited) {
@@ -41,7 +42,9 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 		return err
 	}
 	return b.runTrial(ctx, b.spec.OutputPath, plan.Mapped, func(trial *instance) error {
-		waitUntilQuiescent(trial.sandbox)
+		ctx, cancel := context.WithTimeout(ctx, trialQuiescenceTimeout)
+		defer cancel()
+		_ = waitUntilQuiescent(ctx, trial.sandbox, shortIdleSampleCount) // only an exit fails the trial
 		if trial.hasRootEnded(trial.sandbox.ListProcesses()) {
 			return describeTrialExit(trial)
 		}
@@ -58,7 +61,10 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, pat
 			trial.sandbox.DisableEgress()
 		}
 		for _, path := range paths {
-			_ = trial.newClient().sendRequest(ctx, http.MethodGet, path) // a failed request touches pages too
+			err := trial.newClient().sendRequest(ctx, http.MethodGet, path) // a failed request touches pages too
+			if errors.Is(err, errUnavailable) && !hasConfiguredRequest(&b.spec) {
+				b.isTrialUnavailable = true
+			}
 		}
 		initPID, err := trial.sandbox.ReadInitPID()
 		if err == nil {
@@ -80,6 +86,10 @@ func describeTrialExit(trial *instance) error {
 	}
 }
 
+func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
+	return driver.RestoreSpec{SnapshotPath: snapshotPath, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+}
+
 // runTrial restores the snapshot at path, calls inspect and kills the instance.
 func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspect func(*instance) error) error {
 	source, err := b.driver.openSnapshot(path)
@@ -87,15 +97,13 @@ func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspe
 		return err
 	}
 	defer source.Close()
-	spec := driver.RestoreSpec{Snapshot: source, SnapshotPath: path, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+	spec := b.newTrialSpec(path)
+	spec.Snapshot = source
 	trial, err := b.driver.restoreInstance(ctx, spec, mode)
 	if err != nil {
 		return attributeToApp(err)
 	}
-	defer func() {
-		trial.Stop(0)
-		<-trial.exited
-	}()
+	defer trial.killAndWait()
 	if err := trial.waitRestored(ctx); err != nil {
 		return attributeToApp(err)
 	}

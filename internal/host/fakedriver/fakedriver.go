@@ -19,6 +19,8 @@ import (
 type Driver struct {
 	driver.Driver
 	Class string
+	// Start is the decision of every snapshot.
+	Start driver.StartDecision
 	// BeforeBuild and BeforeRestore, if set, can block or fail the operation.
 	BeforeBuild   func(driver.BuildSpec) error
 	BeforeRestore func(context.Context, *Instance) error
@@ -61,6 +63,8 @@ func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
 }
 
 type snapshot struct{ driver *Driver }
+
+func (s snapshot) GetStartDecision() driver.StartDecision { return s.driver.Start }
 
 func (s snapshot) Close() error {
 	s.driver.OpenCount.Add(-1)

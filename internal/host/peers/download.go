@@ -37,6 +37,15 @@ func (n *Network) DownloadSnapshot(ctx context.Context, peer *hostv1.Peer, reque
 	return err
 }
 
+// RebuildSnapshot returns once peer has the snapshot, or with the failure of the app.
+func (n *Network) RebuildSnapshot(ctx context.Context, peer *hostv1.Peer, request *hostv1.RebuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+	response, err := n.newClient(peer).RebuildSnapshot(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg.Failure, nil
+}
+
 type streamReader struct {
 	stream     *connect.ServerStreamForClient[hostv1.FetchSnapshotResponse]
 	stallTimer *time.Timer

@@ -19,6 +19,8 @@ type Service struct {
 	CompatibilityClass string
 	// Receive gets the messages of the authenticated host sender.
 	Receive func(sender string, messages []escrow.Message)
+	// Rebuild builds a lost snapshot. Its first result is set if the app fails.
+	Rebuild func(request *hostv1.RebuildSnapshotRequest) (*hostv1.BuildFailure, error)
 }
 
 // Deliver passes the escrow messages of a host of an earlier version to Receive.
@@ -33,14 +35,30 @@ func (s *Service) Deliver(ctx context.Context, request *connect.Request[hostv1.D
 
 // FetchSnapshot sends the export of a stored snapshot.
 func (s *Service) FetchSnapshot(_ context.Context, request *connect.Request[hostv1.FetchSnapshotRequest], stream *connect.ServerStream[hostv1.FetchSnapshotResponse]) error {
-	if class := request.Msg.CompatibilityClass; class != s.CompatibilityClass {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("compatibility_class %q differs from this host's %q", class, s.CompatibilityClass))
+	if err := s.checkClass(request.Msg.CompatibilityClass); err != nil {
+		return err
 	}
 	err := s.Snapshots.Export(request.Msg.SnapshotKey, streamWriter{stream})
 	if errors.Is(err, snapshots.ErrNotFound) {
 		return connect.NewError(connect.CodeNotFound, err)
 	}
 	return err
+}
+
+// RebuildSnapshot passes the request of a host of the same class to Rebuild.
+func (s *Service) RebuildSnapshot(_ context.Context, request *connect.Request[hostv1.RebuildSnapshotRequest]) (*connect.Response[hostv1.RebuildSnapshotResponse], error) {
+	if err := s.checkClass(request.Msg.CompatibilityClass); err != nil {
+		return nil, err
+	}
+	failure, err := s.Rebuild(request.Msg)
+	return connect.NewResponse(&hostv1.RebuildSnapshotResponse{Failure: failure}), err
+}
+
+func (s *Service) checkClass(class string) error {
+	if class != s.CompatibilityClass {
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("compatibility_class %q differs from this host's %q", class, s.CompatibilityClass))
+	}
+	return nil
 }
 
 type streamWriter struct {

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/host/snapshots"
 )
 
 func (p *Provisioner) buildSnapshot(request Request) (err error) {
@@ -50,6 +51,8 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			AfterRestorePath:  spec.AfterRestorePath,
 			UsesH2C:           spec.UsesH2C,
 			BootTimeout:       spec.BootTimeout.AsDuration(),
+			StartMode:         driver.StartMode(spec.StartMode),
+			BootReason:        spec.BootReason,
 			Log:               output.WriteChunk,
 		})
 	})
@@ -57,13 +60,32 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		if IsDiskFull(err) {
 			return buildError.Cause // Another host can succeed.
 		}
-		sanitizeText := func(text string) string { return strings.ToValidUTF8(redactor.Redact(text), "\uFFFD") }
-		return &driver.BuildError{Cause: errors.New(sanitizeText(buildError.Cause.Error())), Output: sanitizeText(buildError.Output)}
+		return &driver.BuildError{Cause: errors.New(sanitizeText(redactor, buildError.Cause.Error())), Output: sanitizeText(redactor, buildError.Output)}
 	}
 	if err == nil {
 		p.buildCounter.Inc()
 	}
 	return err
+}
+
+func sanitizeText(redactor logs.Redactor, text string) string {
+	return strings.ToValidUTF8(redactor.Redact(text), "\uFFFD")
+}
+
+// DescribeStart returns the start decision of a snapshot, without secrets.
+func DescribeStart(handle *snapshots.Handle) *hostv1.StartDecision {
+	const maxReasonLength = 500 // in characters; controllers store the reason with each revision
+	decision := handle.Snapshot.GetStartDecision()
+	reason := sanitizeText(logs.NewRedactor(handle.Secrets), decision.Reason)
+	return &hostv1.StartDecision{Mode: string(decision.Mode), Reason: fmt.Sprintf("%.*s", maxReasonLength, reason)}
+}
+
+// DescribeBuildFailure returns nil unless err is a failure of the app.
+func DescribeBuildFailure(err error) *hostv1.BuildFailure {
+	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {
+		return &hostv1.BuildFailure{Message: buildError.Cause.Error(), Output: buildError.Output}
+	}
+	return nil
 }
 
 // decryptEnvironment returns all KEY=VALUE entries in sorted order, and the secrets' values.

@@ -38,6 +38,7 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		snapshotKeys[settings.SnapshotKey] = true
 		artifactKeys[formatArtifactKey(serviceKey, settings.ArtifactDigest)] = true
 	})
+	p.rebuildFailures.retainKeys(snapshotKeys)
 	isGarbage := func(isReferenced bool, lastUse time.Time) bool {
 		if isReferenced {
 			return false

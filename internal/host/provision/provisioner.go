@@ -45,6 +45,7 @@ type Controllers interface {
 // Peers is the part of peers.Network that provisioning uses.
 type Peers interface {
 	DownloadSnapshot(ctx context.Context, peer *hostv1.Peer, request *hostv1.FetchSnapshotRequest, consume func(io.Reader) error) error
+	RebuildSnapshot(ctx context.Context, peer *hostv1.Peer, request *hostv1.RebuildSnapshotRequest) (*hostv1.BuildFailure, error)
 }
 
 // Config holds the dependencies of a Provisioner.
@@ -72,6 +73,8 @@ type Provisioner struct {
 	// ctx bounds downloads and builds, which outlive the callers that wait for them.
 	ctx             context.Context
 	snapshotFlights singleflight.Group
+	rebuildFlights  singleflight.Group
+	rebuildFailures rebuildFailures
 	rejectedKeys    sync.Map
 	buildSlots      *fairqueue.Queue
 	prefetchQueue   prefetchQueue
@@ -169,20 +172,27 @@ func (p *Provisioner) obtainSnapshot(request Request) (hasBooted bool, err error
 	if p.verifySnapshot(request.SnapshotKey) == nil {
 		return false, nil // Another flight ended between the caller's check and this one's start.
 	}
-	if _, isRejected := p.rejectedKeys.LoadAndDelete(request.SnapshotKey); !isRejected {
-		if isStored, err := p.downloadSnapshot(request); isStored || err != nil {
+	_, isRejected := p.rejectedKeys.LoadAndDelete(request.SnapshotKey)
+	if !isRejected {
+		if isStored, err := p.downloadSnapshot(request.SnapshotKey, p.listSources(request)); isStored || err != nil {
 			return false, err
 		}
 	}
-	return true, p.buildSnapshot(request)
+	switch {
+	case request.Spec != nil:
+		return true, p.buildSnapshot(request)
+	case isRejected:
+		return true, p.rebuildLocally(request)
+	default:
+		return true, p.rebuildOnOneReplica(request)
+	}
 }
 
 // downloadSnapshot tries each source until one supplies a file that verifies.
 // It returns an error only if a build could not succeed either.
-func (p *Provisioner) downloadSnapshot(request Request) (isStored bool, err error) {
-	key := request.SnapshotKey
+func (p *Provisioner) downloadSnapshot(key string, sources []*hostv1.Peer) (isStored bool, err error) {
 	fetchRequest := &hostv1.FetchSnapshotRequest{SnapshotKey: key, CompatibilityClass: p.config.Driver.CompatibilityClass()}
-	for _, source := range p.listSources(request) {
+	for _, source := range sources {
 		if source.Name == p.config.HostName {
 			continue
 		}
@@ -216,19 +226,20 @@ func (p *Provisioner) listSources(request Request) []*hostv1.Peer {
 	if request.Spec != nil {
 		return request.Sources
 	}
-	var sources []*hostv1.Peer
 	_, shard := p.config.Catalog.FindService(request.ServiceKey)
 	// The hosts of a new spread download together, while its home is overloaded.
 	replicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), func(name string) bool { return name == shard.GetHome() })
 	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	for _, names := range [][]string{replicas, {shard.GetHome()}, shard.GetHolders()} {
-		for _, name := range names {
-			if record := p.config.FindNode(name); record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE {
-				sources = append(sources, &hostv1.Peer{Name: name, ClusterAddress: record.ClusterAddress})
-			}
+	return p.selectActivePeers(slices.Concat(replicas, []string{shard.GetHome()}, shard.GetHolders()))
+}
+
+func (p *Provisioner) selectActivePeers(names []string) (peers []*hostv1.Peer) {
+	for _, name := range names {
+		if record := p.config.FindNode(name); record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE {
+			peers = append(peers, &hostv1.Peer{Name: name, ClusterAddress: record.ClusterAddress})
 		}
 	}
-	return sources
+	return peers
 }
 
 func (p *Provisioner) explainDiskFull(err error) error {

@@ -76,8 +76,6 @@ func (c *testCluster) addHost(name string, fake *fakedriver.Driver) *Provisioner
 	listener, listenError := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError, listenError))
 	t.Cleanup(logStore.Flush)
-	_, handler := hostv1connect.NewPeerServiceHandler(&peers.Service{Snapshots: store, CompatibilityClass: fake.CompatibilityClass()})
-	go func() { _ = node.ServeRPC(t.Context(), listener, identity, handler) }()
 	c.nodes[name] = &clusterv1.NodeRecord{State: clusterv1.NodeState_NODE_STATE_ACTIVE, ClusterAddress: listener.Addr().String()}
 
 	records := catalog.New(name)
@@ -90,11 +88,14 @@ func (c *testCluster) addHost(name string, fake *fakedriver.Driver) *Provisioner
 			Traffic:   []*clusterv1.TrafficTarget{{Revision: 1, Percent: 100}},
 		}},
 	})
-	return New(t.Context(), Config{
+	provisioner := New(t.Context(), Config{
 		HostName: name, Driver: fake, DataKey: c.dataKey, Snapshots: store, Artifacts: artifacts, Logs: logStore, Catalog: records,
 		Controllers: c, Peers: peers.NewNetwork(t.Context(), peers.Config{Identity: identity}), GarbageDelay: time.Hour,
 		FindNode: func(name string) *clusterv1.NodeRecord { return c.nodes[name] },
 	})
+	_, handler := hostv1connect.NewPeerServiceHandler(&peers.Service{Snapshots: store, CompatibilityClass: fake.CompatibilityClass(), Rebuild: provisioner.RebuildForPeer})
+	go func() { _ = node.ServeRPC(t.Context(), listener, identity, handler) }()
+	return provisioner
 }
 
 func acquireAndRelease(t *testing.T, p *Provisioner) Files {

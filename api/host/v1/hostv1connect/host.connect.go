@@ -45,6 +45,9 @@ const (
 	// HostServicePrefetchArtifactProcedure is the fully-qualified name of the HostService's
 	// PrefetchArtifact RPC.
 	HostServicePrefetchArtifactProcedure = "/cirrus.host.v1.HostService/PrefetchArtifact"
+	// HostServiceDescribeSnapshotProcedure is the fully-qualified name of the HostService's
+	// DescribeSnapshot RPC.
+	HostServiceDescribeSnapshotProcedure = "/cirrus.host.v1.HostService/DescribeSnapshot"
 	// HostServiceApplyRecordProcedure is the fully-qualified name of the HostService's ApplyRecord RPC.
 	HostServiceApplyRecordProcedure = "/cirrus.host.v1.HostService/ApplyRecord"
 	// HostServiceListLeasesProcedure is the fully-qualified name of the HostService's ListLeases RPC.
@@ -59,6 +62,9 @@ const (
 	// PeerServiceFetchSnapshotProcedure is the fully-qualified name of the PeerService's FetchSnapshot
 	// RPC.
 	PeerServiceFetchSnapshotProcedure = "/cirrus.host.v1.PeerService/FetchSnapshot"
+	// PeerServiceRebuildSnapshotProcedure is the fully-qualified name of the PeerService's
+	// RebuildSnapshot RPC.
+	PeerServiceRebuildSnapshotProcedure = "/cirrus.host.v1.PeerService/RebuildSnapshot"
 )
 
 // HostServiceClient is a client for the cirrus.host.v1.HostService service.
@@ -73,6 +79,8 @@ type HostServiceClient interface {
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
+	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
+	DescribeSnapshot(context.Context, *connect.Request[v1.DescribeSnapshotRequest]) (*connect.Response[v1.StartDecision], error)
 	// ApplyRecord returns once this host admits no request under a generation of
 	// the service that is older than the given record's.
 	ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error)
@@ -112,6 +120,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(hostServiceMethods.ByName("PrefetchArtifact")),
 			connect.WithClientOptions(opts...),
 		),
+		describeSnapshot: connect.NewClient[v1.DescribeSnapshotRequest, v1.StartDecision](
+			httpClient,
+			baseURL+HostServiceDescribeSnapshotProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("DescribeSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		applyRecord: connect.NewClient[v1.ApplyRecordRequest, v1.ApplyRecordResponse](
 			httpClient,
 			baseURL+HostServiceApplyRecordProcedure,
@@ -144,6 +158,7 @@ type hostServiceClient struct {
 	buildSnapshot     *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
 	replicateSnapshot *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
 	prefetchArtifact  *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
+	describeSnapshot  *connect.Client[v1.DescribeSnapshotRequest, v1.StartDecision]
 	applyRecord       *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
 	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
 	listInstances     *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
@@ -163,6 +178,11 @@ func (c *hostServiceClient) ReplicateSnapshot(ctx context.Context, req *connect.
 // PrefetchArtifact calls cirrus.host.v1.HostService.PrefetchArtifact.
 func (c *hostServiceClient) PrefetchArtifact(ctx context.Context, req *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error) {
 	return c.prefetchArtifact.CallUnary(ctx, req)
+}
+
+// DescribeSnapshot calls cirrus.host.v1.HostService.DescribeSnapshot.
+func (c *hostServiceClient) DescribeSnapshot(ctx context.Context, req *connect.Request[v1.DescribeSnapshotRequest]) (*connect.Response[v1.StartDecision], error) {
+	return c.describeSnapshot.CallUnary(ctx, req)
 }
 
 // ApplyRecord calls cirrus.host.v1.HostService.ApplyRecord.
@@ -197,6 +217,8 @@ type HostServiceHandler interface {
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
+	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
+	DescribeSnapshot(context.Context, *connect.Request[v1.DescribeSnapshotRequest]) (*connect.Response[v1.StartDecision], error)
 	// ApplyRecord returns once this host admits no request under a generation of
 	// the service that is older than the given record's.
 	ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error)
@@ -232,6 +254,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(hostServiceMethods.ByName("PrefetchArtifact")),
 		connect.WithHandlerOptions(opts...),
 	)
+	hostServiceDescribeSnapshotHandler := connect.NewUnaryHandler(
+		HostServiceDescribeSnapshotProcedure,
+		svc.DescribeSnapshot,
+		connect.WithSchema(hostServiceMethods.ByName("DescribeSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	hostServiceApplyRecordHandler := connect.NewUnaryHandler(
 		HostServiceApplyRecordProcedure,
 		svc.ApplyRecord,
@@ -264,6 +292,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceReplicateSnapshotHandler.ServeHTTP(w, r)
 		case HostServicePrefetchArtifactProcedure:
 			hostServicePrefetchArtifactHandler.ServeHTTP(w, r)
+		case HostServiceDescribeSnapshotProcedure:
+			hostServiceDescribeSnapshotHandler.ServeHTTP(w, r)
 		case HostServiceApplyRecordProcedure:
 			hostServiceApplyRecordHandler.ServeHTTP(w, r)
 		case HostServiceListLeasesProcedure:
@@ -293,6 +323,10 @@ func (UnimplementedHostServiceHandler) PrefetchArtifact(context.Context, *connec
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.PrefetchArtifact is not implemented"))
 }
 
+func (UnimplementedHostServiceHandler) DescribeSnapshot(context.Context, *connect.Request[v1.DescribeSnapshotRequest]) (*connect.Response[v1.StartDecision], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.DescribeSnapshot is not implemented"))
+}
+
 func (UnimplementedHostServiceHandler) ApplyRecord(context.Context, *connect.Request[v1.ApplyRecordRequest]) (*connect.Response[v1.ApplyRecordResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ApplyRecord is not implemented"))
 }
@@ -315,6 +349,9 @@ type PeerServiceClient interface {
 	Deliver(context.Context, *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error)
 	// FetchSnapshot sends a snapshot file as it is stored, or fails with NOT_FOUND.
 	FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest]) (*connect.ServerStreamForClient[v1.FetchSnapshotResponse], error)
+	// RebuildSnapshot builds the lost snapshot of a committed revision, once for all
+	// callers. It fails with NOT_FOUND if the host is of another compatibility class.
+	RebuildSnapshot(context.Context, *connect.Request[v1.RebuildSnapshotRequest]) (*connect.Response[v1.RebuildSnapshotResponse], error)
 }
 
 // NewPeerServiceClient constructs a client for the cirrus.host.v1.PeerService service. By default,
@@ -340,13 +377,20 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("FetchSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		rebuildSnapshot: connect.NewClient[v1.RebuildSnapshotRequest, v1.RebuildSnapshotResponse](
+			httpClient,
+			baseURL+PeerServiceRebuildSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("RebuildSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	deliver       *connect.Client[v1.DeliverRequest, v1.DeliverResponse]
-	fetchSnapshot *connect.Client[v1.FetchSnapshotRequest, v1.FetchSnapshotResponse]
+	deliver         *connect.Client[v1.DeliverRequest, v1.DeliverResponse]
+	fetchSnapshot   *connect.Client[v1.FetchSnapshotRequest, v1.FetchSnapshotResponse]
+	rebuildSnapshot *connect.Client[v1.RebuildSnapshotRequest, v1.RebuildSnapshotResponse]
 }
 
 // Deliver calls cirrus.host.v1.PeerService.Deliver.
@@ -359,12 +403,20 @@ func (c *peerServiceClient) FetchSnapshot(ctx context.Context, req *connect.Requ
 	return c.fetchSnapshot.CallServerStream(ctx, req)
 }
 
+// RebuildSnapshot calls cirrus.host.v1.PeerService.RebuildSnapshot.
+func (c *peerServiceClient) RebuildSnapshot(ctx context.Context, req *connect.Request[v1.RebuildSnapshotRequest]) (*connect.Response[v1.RebuildSnapshotResponse], error) {
+	return c.rebuildSnapshot.CallUnary(ctx, req)
+}
+
 // PeerServiceHandler is an implementation of the cirrus.host.v1.PeerService service.
 type PeerServiceHandler interface {
 	// Deliver hands protocol messages to the receiver's gate and homes, in order.
 	Deliver(context.Context, *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error)
 	// FetchSnapshot sends a snapshot file as it is stored, or fails with NOT_FOUND.
 	FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest], *connect.ServerStream[v1.FetchSnapshotResponse]) error
+	// RebuildSnapshot builds the lost snapshot of a committed revision, once for all
+	// callers. It fails with NOT_FOUND if the host is of another compatibility class.
+	RebuildSnapshot(context.Context, *connect.Request[v1.RebuildSnapshotRequest]) (*connect.Response[v1.RebuildSnapshotResponse], error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -386,12 +438,20 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("FetchSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceRebuildSnapshotHandler := connect.NewUnaryHandler(
+		PeerServiceRebuildSnapshotProcedure,
+		svc.RebuildSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("RebuildSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cirrus.host.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceDeliverProcedure:
 			peerServiceDeliverHandler.ServeHTTP(w, r)
 		case PeerServiceFetchSnapshotProcedure:
 			peerServiceFetchSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceRebuildSnapshotProcedure:
+			peerServiceRebuildSnapshotHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -407,4 +467,8 @@ func (UnimplementedPeerServiceHandler) Deliver(context.Context, *connect.Request
 
 func (UnimplementedPeerServiceHandler) FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest], *connect.ServerStream[v1.FetchSnapshotResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.PeerService.FetchSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) RebuildSnapshot(context.Context, *connect.Request[v1.RebuildSnapshotRequest]) (*connect.Response[v1.RebuildSnapshotResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.PeerService.RebuildSnapshot is not implemented"))
 }

@@ -93,6 +93,7 @@ func (e *Endpoint) receiveQueries() {
 		}
 		// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
 		e.startTransfer(func(ctx context.Context) {
+			defer e.activity.addTransfer(proxyAddress).recordEnd()
 			for _, server := range e.proxy.resolver.servers {
 				if response, err := exchangeQuery(ctx, server, query); err == nil {
 					_, _ = e.nameServer.WriteTo(response, client)

@@ -73,6 +73,7 @@ type Endpoint struct {
 	listener    net.Listener
 	nameServer  net.PacketConn
 	connections *semaphore.Weighted
+	activity    activityTracker
 	goroutines  sync.WaitGroup
 	context     context.Context // cancelled by Close
 	cancel      context.CancelFunc

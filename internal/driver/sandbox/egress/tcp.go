@@ -34,7 +34,7 @@ func (e *Endpoint) acceptConnections() {
 			continue
 		}
 		app := connection.(*net.TCPConn)
-		if !e.startTransfer(func(ctx context.Context) { e.proxy.relayConnection(ctx, app) }) {
+		if !e.startTransfer(func(ctx context.Context) { e.relayConnection(ctx, app) }) {
 			resetConnection(app)
 		}
 		time.Sleep(limiter.Reserve().Delay())
@@ -63,12 +63,15 @@ func (p *Proxy) dialDestination(ctx context.Context, destination netip.AddrPort)
 // relayConnection connects app to its original destination, which tproxy keeps
 // as the local address. A half-close is passed on as one, and an error as a
 // reset, so that a truncated stream never looks complete.
-func (p *Proxy) relayConnection(ctx context.Context, app *net.TCPConn) {
-	remote, err := p.dialDestination(ctx, app.LocalAddr().(*net.TCPAddr).AddrPort())
+func (e *Endpoint) relayConnection(ctx context.Context, app *net.TCPConn) {
+	transfer := e.activity.addTransfer(app.LocalAddr().(*net.TCPAddr).AddrPort())
+	defer transfer.recordEnd()
+	remote, err := e.proxy.dialDestination(ctx, transfer.destination)
 	if err != nil {
 		resetConnection(app)
 		return
 	}
+	transfer.recordConnected()
 	defer app.Close()
 	defer remote.Close()
 	resetBoth := func() {
@@ -78,7 +81,7 @@ func (p *Proxy) relayConnection(ctx context.Context, app *net.TCPConn) {
 	defer context.AfterFunc(ctx, resetBoth)()
 	copyStream := func(destination, source *net.TCPConn) {
 		// The wrappers disable splice, which holds two descriptors per direction.
-		_, err := io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, make([]byte, relayBufferBytes))
+		_, err := io.CopyBuffer(transfer.trackWrites(ctx, destination, source == app), struct{ io.Reader }{source}, make([]byte, relayBufferBytes))
 		if err != nil || destination.CloseWrite() != nil {
 			resetBoth()
 		}

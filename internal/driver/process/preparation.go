@@ -1,0 +1,89 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+// A booted instance waits for quiescence up to quiescenceTimeoutFactor times as
+// long as the build did, plus quiescenceTimeoutMargin: its host can be busier.
+const (
+	quiescenceTimeoutFactor = 4
+	quiescenceTimeoutMargin = time.Second
+)
+
+// errNotLoading means that a trial got the status 503 only because it had no outbound traffic.
+var errNotLoading = errors.New("the app is available as soon as it listens")
+
+// prepareApp takes a booting app to the state in which it is saved: ready,
+// warmed up and quiescent. It records in b.plan what booted instances must wait for.
+func (b *build) prepareApp(ctx context.Context, app *instance) error {
+	if err := b.waitUntilLoaded(ctx, app); err != nil {
+		return err
+	}
+	ctx, cancel := b.plan.applyBootTimeout(ctx)
+	defer cancel()
+	if err := b.warmUpApp(ctx, app); err != nil {
+		return err
+	}
+	if b.hazard == nil {
+		b.recordUnfinishedWork(waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount))
+	}
+	return nil
+}
+
+func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
+	ctx, cancel := b.plan.applyBootTimeout(ctx)
+	defer cancel()
+	if err := b.plan.waitUntilReady(ctx, app); err != nil {
+		return err
+	}
+	readyTime := time.Now()
+	if path := b.plan.LoadingPath; path != "" {
+		if wasUnavailable, _ := app.newClient().requestUntilAvailable(ctx, path); !wasUnavailable {
+			return errNotLoading
+		}
+		if ctx.Err() != nil {
+			b.plan.LoadingPath = ""
+			b.recordUnfinishedWork(fmt.Errorf("answering GET %s with status 503", path))
+			return nil
+		}
+	}
+	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
+	if work == nil {
+		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*time.Since(readyTime) + quiescenceTimeoutMargin
+	}
+	b.recordUnfinishedWork(work)
+	return nil
+}
+
+// recordUnfinishedWork takes a result of waitUntilQuiescent.
+func (b *build) recordUnfinishedWork(work error) {
+	if work != nil {
+		_ = b.reportHazard(fmt.Errorf("the app was still %w at the boot timeout of %s", work, b.plan.BootTimeout))
+	}
+}
+
+func (b *build) warmUpApp(ctx context.Context, app *instance) error {
+	client := app.newClient()
+	if !hasConfiguredRequest(&b.spec) && b.spec.StartMode != driver.StartBoot {
+		client.warmUpNodeServer(ctx)
+		runJavaAgent(ctx, app.sandbox)
+	}
+	for _, path := range b.spec.WarmupPaths {
+		wasUnavailable, err := client.requestUntilAvailable(ctx, path)
+		if err != nil {
+			return fmt.Errorf("warm-up request: %w", err)
+		}
+		if wasUnavailable {
+			b.plan.LoadingPath = path
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+//go:build linux
+
+package egress
+
+import (
+	"context"
+	"io"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+)
+
+// greetingTimeout is how long a new connection without data counts as waiting
+// for the server, which sends first in protocols such as MySQL and SMTP.
+const greetingTimeout = 250 * time.Millisecond
+
+// Activity describes the outbound traffic of a sandbox at one instant.
+type Activity struct {
+	// Destinations has the remote address of each open connection and DNS query, sorted.
+	Destinations []netip.AddrPort
+	// AwaitedDestinations has those from which a reply is outstanding: the
+	// connection is being established, or the app sent its latest data.
+	AwaitedDestinations []netip.AddrPort
+	// EventCount increases whenever a transfer starts, carries data or ends.
+	EventCount uint64
+}
+
+// activityTracker records the transfers of one Endpoint. The zero value is ready for use.
+type activityTracker struct {
+	mutex           sync.Mutex
+	transfers       map[*trackedTransfer]struct{}
+	eventCount      uint64
+	isUploadBlocked bool
+}
+
+// trackedTransfer is one connection or DNS query.
+type trackedTransfer struct {
+	tracker     *activityTracker
+	destination netip.AddrPort
+
+	// Guarded by tracker.mutex.
+	isAwaitingReply  bool
+	greetingDeadline time.Time // zero once data has been transferred
+}
+
+// ReadActivity returns the endpoint's current traffic.
+func (e *Endpoint) ReadActivity() Activity {
+	tracker := &e.activity
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	activity, now := Activity{EventCount: tracker.eventCount}, time.Now()
+	for transfer := range tracker.transfers {
+		activity.Destinations = append(activity.Destinations, transfer.destination)
+		if transfer.isAwaitingReply || now.Before(transfer.greetingDeadline) {
+			activity.AwaitedDestinations = append(activity.AwaitedDestinations, transfer.destination)
+		}
+	}
+	slices.SortFunc(activity.Destinations, netip.AddrPort.Compare)
+	slices.SortFunc(activity.AwaitedDestinations, netip.AddrPort.Compare)
+	return activity
+}
+
+// BlockUploads stops relaying what the app sends, until Close. The app's connections stay open.
+func (e *Endpoint) BlockUploads() {
+	e.activity.recordEvent(func() { e.activity.isUploadBlocked = true })
+}
+
+// recordEvent calls update under the mutex.
+func (t *activityTracker) recordEvent(update func()) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.eventCount++
+	update()
+}
+
+func (t *activityTracker) addTransfer(destination netip.AddrPort) *trackedTransfer {
+	transfer := &trackedTransfer{tracker: t, destination: destination, isAwaitingReply: true}
+	t.recordEvent(func() {
+		if t.transfers == nil {
+			t.transfers = map[*trackedTransfer]struct{}{}
+		}
+		t.transfers[transfer] = struct{}{}
+	})
+	return transfer
+}
+
+func (t *trackedTransfer) recordEnd() {
+	t.tracker.recordEvent(func() { delete(t.tracker.transfers, t) })
+}
+
+func (t *trackedTransfer) recordConnected() {
+	t.tracker.recordEvent(func() { t.isAwaitingReply, t.greetingDeadline = false, time.Now().Add(greetingTimeout) })
+}
+
+// recordData must precede the write of the data, because the receiver's reply
+// could otherwise be recorded first. After BlockUploads, an upload fails when ctx ends.
+func (t *trackedTransfer) recordData(ctx context.Context, isUpload bool) error {
+	var isBlocked bool
+	t.tracker.recordEvent(func() {
+		t.isAwaitingReply, t.greetingDeadline = isUpload, time.Time{}
+		isBlocked = isUpload && t.tracker.isUploadBlocked
+	})
+	if isBlocked {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return nil
+}
+
+// trackWrites returns a writer that calls recordData before each write to destination.
+func (t *trackedTransfer) trackWrites(ctx context.Context, destination io.Writer, isUpload bool) io.Writer {
+	return writerFunc(func(data []byte) (int, error) {
+		if err := t.recordData(ctx, isUpload); err != nil {
+			return 0, err
+		}
+		return destination.Write(data)
+	})
+}
+
+type writerFunc func(data []byte) (int, error)
+
+func (f writerFunc) Write(data []byte) (int, error) { return f(data) }

@@ -1,0 +1,132 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+const (
+	// After a rebuild in which the app failed, the next one waits for a delay that doubles between these bounds.
+	minRebuildBackoff = 2 * time.Second
+	maxRebuildBackoff = 30 * time.Second
+	// peerRebuildTimeout applies to a replica that answers pings, but does not finish.
+	peerRebuildTimeout = 5 * time.Minute
+)
+
+// rebuildOnOneReplica obtains a snapshot that no host has. A build runs the app's
+// boot code, such as its migrations, so all hosts ask the replicas in the same
+// order, and only the first that is able to build does so.
+func (p *Provisioner) rebuildOnOneReplica(request Request) error {
+	_, shard := p.config.Catalog.FindService(request.ServiceKey)
+	others := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), func(name string) bool { return name == shard.GetHome() })
+	builders := append([]string{shard.GetHome()}, others...)
+	if ownIndex := slices.Index(builders, p.config.HostName); ownIndex >= 0 {
+		builders = builders[:ownIndex]
+	}
+	for _, builder := range p.selectActivePeers(builders) {
+		failure, err := p.requestRebuild(builder, request)
+		if err != nil {
+			slog.Debug("a replica cannot rebuild a snapshot", "snapshot", request.SnapshotKey, "replica", builder.Name, "error", err)
+			continue
+		}
+		if failure != nil {
+			return &driver.BuildError{Cause: errors.New(failure.Message), Output: failure.Output}
+		}
+		if isStored, err := p.downloadSnapshot(request.SnapshotKey, []*hostv1.Peer{builder}); isStored || err != nil {
+			return err
+		}
+	}
+	return p.rebuildLocally(request)
+}
+
+func (p *Provisioner) requestRebuild(builder *hostv1.Peer, request Request) (*hostv1.BuildFailure, error) {
+	ctx, cancel := context.WithTimeout(p.ctx, peerRebuildTimeout)
+	defer cancel()
+	return p.config.Peers.RebuildSnapshot(ctx, builder, &hostv1.RebuildSnapshotRequest{
+		ServiceKey: request.ServiceKey, Revision: uint64(request.Revision), SnapshotKey: request.SnapshotKey,
+		ArtifactDigest: request.ArtifactDigest, CompatibilityClass: p.config.Driver.CompatibilityClass(),
+	})
+}
+
+// RebuildForPeer serves another host's requestRebuild. It waits for no third
+// host, so hosts whose shard records differ cannot deadlock.
+func (p *Provisioner) RebuildForPeer(request *hostv1.RebuildSnapshotRequest) (*hostv1.BuildFailure, error) {
+	err := p.rebuildLocally(Request{
+		ServiceKey: request.ServiceKey, Revision: naming.Revision(request.Revision), SnapshotKey: request.SnapshotKey, ArtifactDigest: request.ArtifactDigest,
+	})
+	if failure := DescribeBuildFailure(err); failure != nil {
+		return failure, nil
+	}
+	return nil, err
+}
+
+// rebuildLocally builds the snapshot once for concurrent callers. During a back-off it returns the last failure.
+func (p *Provisioner) rebuildLocally(request Request) error {
+	key := request.SnapshotKey
+	_, err, _ := p.rebuildFlights.Do(key, func() (any, error) {
+		if p.verifySnapshot(key) == nil {
+			return nil, nil
+		}
+		if err := p.rebuildFailures.checkBackoff(key); err != nil {
+			return nil, err
+		}
+		defer p.mayHaveGarbage.Store(true)
+		err := p.buildSnapshot(request)
+		p.rebuildFailures.recordResult(key, err)
+		return nil, err
+	})
+	return err
+}
+
+// rebuildFailures holds, by snapshot key, the apps whose last rebuild failed.
+type rebuildFailures struct {
+	mutex sync.Mutex
+	byKey map[string]rebuildFailure
+}
+
+type rebuildFailure struct {
+	err       error
+	backoff   time.Duration
+	retryTime time.Time
+}
+
+func (f *rebuildFailures) checkBackoff(key string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if failure := f.byKey[key]; time.Now().Before(failure.retryTime) {
+		return failure.err
+	}
+	return nil
+}
+
+// recordResult ignores an error of the platform, after which the app has not run or has not failed.
+func (f *rebuildFailures) recordResult(key string, err error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err == nil {
+		delete(f.byKey, key)
+	}
+	if DescribeBuildFailure(err) == nil {
+		return
+	}
+	if f.byKey == nil {
+		f.byKey = map[string]rebuildFailure{}
+	}
+	backoff := min(max(2*f.byKey[key].backoff, minRebuildBackoff), maxRebuildBackoff)
+	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff)}
+}
+
+func (f *rebuildFailures) retainKeys(isReferenced map[string]bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	maps.DeleteFunc(f.byKey, func(key string, _ rebuildFailure) bool { return !isReferenced[key] })
+}

@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/fakedriver"
+)
+
+var errDatabaseDown = &driver.BuildError{Cause: errors.New("the database is down")}
+
+// addHosts returns the three replicas and a host that is none.
+func (c *testCluster) addHosts(fake *fakedriver.Driver) []*Provisioner {
+	return []*Provisioner{c.addHost("a", fake), c.addHost("b", fake), c.addHost("c", fake), c.addHost("holder", fake)}
+}
+
+func TestLostSnapshotIsRebuiltByOneReplica(t *testing.T) {
+	fake := &fakedriver.Driver{BeforeBuild: func(driver.BuildSpec) error {
+		time.Sleep(200 * time.Millisecond) // lets the other hosts find no copy
+		return nil
+	}}
+	var wakes sync.WaitGroup
+	for _, host := range newTestCluster(t).addHosts(fake) {
+		wakes.Go(func() { acquireAndRelease(t, host) })
+	}
+	wakes.Wait()
+	require.EqualValues(t, 1, fake.BuildCount.Load())
+}
+
+func TestNextReplicaRebuildsIfTheFirstCannot(t *testing.T) {
+	cluster, second, third := newTestCluster(t), &fakedriver.Driver{}, &fakedriver.Driver{}
+	cluster.addHost("a", &fakedriver.Driver{BeforeBuild: func(driver.BuildSpec) error { return syscall.ENOSPC }})
+	cluster.addHost("b", second)
+	acquireAndRelease(t, cluster.addHost("c", third))
+	require.EqualValues(t, 1, second.BuildCount.Load())
+	require.Zero(t, third.BuildCount.Load())
+}
+
+func TestFailedRebuildIsNotRepeatedForEachWake(t *testing.T) {
+	t.Parallel()
+	var isDatabaseUp atomic.Bool
+	fake := &fakedriver.Driver{BeforeBuild: func(driver.BuildSpec) error {
+		if isDatabaseUp.Load() {
+			return nil
+		}
+		return errDatabaseDown
+	}}
+	hosts, startTime := newTestCluster(t).addHosts(fake), time.Now()
+	for index := range 40 {
+		_, err := hosts[index%len(hosts)].Acquire(t.Context(), testRequest)
+		require.ErrorContains(t, err, "the database is down")
+	}
+	require.LessOrEqual(t, int(fake.BuildCount.Load()), 1+int(time.Since(startTime)/minRebuildBackoff))
+
+	isDatabaseUp.Store(true)
+	require.Eventually(t, func() bool { return hosts[2].prefetchService(testRequest.ServiceKey) == nil }, time.Minute, 50*time.Millisecond)
+}
+
+func TestRebuildBackoffDoublesUpToItsMaximum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failures rebuildFailures
+		for _, expectedSeconds := range []time.Duration{2, 4, 8, 16, 30, 30} {
+			failures.recordResult("key", errDatabaseDown)
+			time.Sleep(expectedSeconds*time.Second - time.Millisecond)
+			require.ErrorIs(t, failures.checkBackoff("key"), errDatabaseDown)
+			time.Sleep(time.Millisecond)
+			require.NoError(t, failures.checkBackoff("key"))
+		}
+	})
+}
