@@ -18,6 +18,9 @@ const (
 	quiescenceTimeoutMargin = time.Second
 )
 
+// forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
+const forcedCloneQuiescenceTimeout = 3 * time.Second
+
 // errNotLoading means that a trial got the status 503 only because it had no outbound traffic.
 var errNotLoading = errors.New("the app is available as soon as it listens")
 
@@ -55,6 +58,10 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 			return nil
 		}
 	}
+	if b.spec.StartMode == driver.StartClone {
+		ctx, cancel = context.WithTimeout(ctx, forcedCloneQuiescenceTimeout)
+		defer cancel()
+	}
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
 	if work == nil {
 		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*time.Since(readyTime) + quiescenceTimeoutMargin
@@ -65,7 +72,11 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 
 // recordUnfinishedWork takes a result of waitUntilQuiescent.
 func (b *build) recordUnfinishedWork(work error) {
-	if work != nil {
+	switch {
+	case work == nil:
+	case b.spec.StartMode == driver.StartClone:
+		_ = b.reportHazard(fmt.Errorf("the app was still %w", work))
+	default:
 		_ = b.reportHazard(fmt.Errorf("the app was still %w at the boot timeout of %s", work, b.plan.BootTimeout))
 	}
 }

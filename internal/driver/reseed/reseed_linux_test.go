@@ -104,7 +104,7 @@ func prepareApp(t testing.TB, app app) driver.BuildSpec {
 		runCommand("cp", "-a", runtime, filepath.Join(directory, "runtime"))
 	}
 	environment := []string{"PATH=/app/runtime/bin:/usr/bin", "JAVA_TOOL_OPTIONS=--add-opens=java.base/sun.security.provider=ALL-UNNAMED"}
-	return driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(app.command), Environment: environment}
+	return driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(app.command), Environment: environment, StartMode: driver.StartClone}
 }
 
 func buildSnapshot(t testing.TB, d *process.Driver, spec driver.BuildSpec) driver.RestoreSpec {
