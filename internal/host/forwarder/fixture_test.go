@@ -209,15 +209,17 @@ func respondWith(text string, keepsOpen bool) func(net.Conn, int) bool {
 
 // result is what the router has received on a stream.
 type result struct {
-	leases     []session.Leased
-	heads      []string
-	bodyLength int64
-	body       []byte
-	trailers   string
-	rejection  session.Rejection
-	resetCode  failure.Code
-	hasEnded   bool
-	isBlocked  bool
+	leases        []session.Leased
+	heads         []string
+	bodyLength    int64
+	body          []byte
+	trailers      string
+	rejection     session.Rejection
+	resetCode     failure.Code
+	cause         string
+	hasEndedEarly bool
+	hasEnded      bool
+	isBlocked     bool
 }
 
 // call is the router's end of one stream.
@@ -251,9 +253,13 @@ func (c *call) OnReset(code failure.Code) {
 	c.update(func(r *result) { r.resetCode, r.hasEnded = code, true })
 }
 func (c *call) OnEnd(text []byte) {
-	c.update(func(r *result) { r.trailers, r.hasEnded = string(text), true })
+	c.update(func(r *result) { r.trailers, r.hasEnded = r.trailers+string(text), true })
 }
-func (c *call) OnWritable() { c.update(func(r *result) { r.isBlocked = false }) }
+func (c *call) OnEarlyEnd(text []byte) {
+	c.update(func(r *result) { r.trailers, r.hasEndedEarly = string(text), true })
+}
+func (c *call) OnCause(cause string) { c.update(func(r *result) { r.cause = cause }) }
+func (c *call) OnWritable()          { c.update(func(r *result) { r.isBlocked = false }) }
 
 func (c *call) OnHead(head *session.ResponseHead) {
 	c.update(func(r *result) { r.heads, r.bodyLength = append(r.heads, string(head.Text)), head.BodyLength })

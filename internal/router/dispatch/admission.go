@@ -70,6 +70,8 @@ type admission struct {
 	// refusalCode and retryDelay are the answer if no other host takes the request.
 	refusalCode failure.Code
 	retryDelay  time.Duration
+	// failureCause is the host's explanation of the stream's reset.
+	failureCause string
 
 	// queue and queueElement are set while a throttle holds the request, and
 	// window while a request that a throttle has sent is unanswered.

@@ -27,6 +27,9 @@ type Client interface {
 	OnResponseHead(head *session.ResponseHead)
 	// OnResponseData must take all of data, and call Consume once it is sent.
 	OnResponseData(data []byte)
+	// OnEarlyResponseEnd reports a complete response while the exchange still takes
+	// the request body. The OnResponseEnd that follows has no trailers.
+	OnEarlyResponseEnd(trailers []byte)
 	OnResponseEnd(trailers []byte)
 	// OnRefused reports a failure before the final head.
 	OnRefused(refusal *rewrite.Refusal)
@@ -181,6 +184,9 @@ func (e *Exchange) refuse(code failure.Code, retryDelay time.Duration) {
 	}
 	refusal := rewrite.NewRefusal(code)
 	refusal.RetryDelay = retryDelay
+	if e.admission != nil && e.admission.failureCause != "" {
+		refusal.Message += ": " + e.admission.failureCause
+	}
 	e.recordStatus(refusal.Status)
 	e.dispatcher.counters.recordFailure(code)
 	e.finish(refusal.Name).OnRefused(&refusal)

@@ -42,6 +42,14 @@ func (h *streamHandler) OnData(data []byte) {
 	h.client.OnResponseData(data)
 }
 
+func (h *streamHandler) OnEarlyEnd(trailers []byte) { h.client.OnEarlyResponseEnd(trailers) }
+
+func (h *streamHandler) OnCause(cause string) {
+	if h.admission != nil {
+		h.admission.failureCause = cause
+	}
+}
+
 func (h *streamHandler) OnEnd(trailers []byte) {
 	(*Exchange)(h).finish("complete").OnResponseEnd(trailers)
 }

@@ -32,6 +32,7 @@ const (
 	statePartialHead                   // part of a request head received
 	stateAwaitingResponse              // no final response head written
 	stateResponding                    // relaying the response body
+	stateUploading                     // the response is complete, and the app may still read the request body
 	stateTunnel                        // relaying raw bytes after a 101 response
 	stateDiscardingBody                // the response ended before the request body did
 	stateDetached                      // closed, handed over, or moving to another loop

@@ -93,6 +93,16 @@ func (c *connection) OnResponseData(data []byte) {
 	}
 }
 
+func (c *connection) OnEarlyResponseEnd(trailers []byte) {
+	if c.framing == framingChunked {
+		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))
+		c.framing = framingIdentity
+	}
+	// A client may close as soon as it has the response, with its body still unread in the socket.
+	c.state = stateUploading
+	c.worker.loop.StopTimer(&c.timer)
+}
+
 func (c *connection) OnResponseEnd(trailers []byte) {
 	if c.framing == framingChunked {
 		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))

@@ -153,6 +153,14 @@ func (r *relay) OnResponseData(data []byte) {
 	r.postToStream(func() { r.stream.sendData(copied) })
 }
 
+func (r *relay) OnEarlyResponseEnd(trailers []byte) {
+	if copied := bytes.Clone(trailers); r.isRemote {
+		r.postToStream(func() { r.stream.endResponseEarly(copied) })
+	} else {
+		r.stream.endResponseEarly(copied)
+	}
+}
+
 func (r *relay) OnResponseEnd(trailers []byte) { r.endResponse(responseEnded, bytes.Clone(trailers)) }
 
 func (r *relay) OnAborted() { r.endResponse(responseAborted, nil) }

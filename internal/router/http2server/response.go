@@ -41,14 +41,22 @@ func (s *stream) sendHead(head *session.ResponseHead, shouldClose bool) {
 }
 
 func (s *stream) endResponse(state responseState, trailers []byte) {
-	s.response, s.responseTrailers = state, trailers
+	s.response = state
+	if !s.isEndEarly {
+		s.responseTrailers = trailers
+	}
 	s.forwardBody()
+	s.finishResponse()
+}
+
+func (s *stream) endResponseEarly(trailers []byte) {
+	s.isEndEarly, s.responseTrailers = true, trailers
 	s.finishResponse()
 }
 
 // finishResponse sends the last frame if the response has ended and no data precedes it.
 func (s *stream) finishResponse() {
-	if s.response == responseOpen || s.responseData.Len() > 0 {
+	if s.response == responseOpen && !s.isEndEarly || s.responseData.Len() > 0 {
 		s.startTimer()
 		return
 	}
@@ -56,6 +64,21 @@ func (s *stream) finishResponse() {
 		s.reset(http2.ErrCodeInternal)
 		return
 	}
+	if !s.isEndWritten {
+		s.writeEnd()
+	}
+	if s.response == responseOpen {
+		return
+	}
+	if s.response = responseSent; s.isRequestEnded {
+		s.close()
+	} else {
+		s.startTimer()
+	}
+}
+
+func (s *stream) writeEnd() {
+	s.isEndWritten = true
 	hasTrailers := len(s.responseTrailers) > 0
 	if s.bodilessHead != nil {
 		s.writeHead(s.bodilessHead, !hasTrailers)
@@ -64,11 +87,6 @@ func (s *stream) finishResponse() {
 	}
 	if hasTrailers {
 		s.writeFields(s.responseTrailers, true)
-	}
-	if s.response = responseSent; s.isRequestEnded {
-		s.close()
-	} else {
-		s.startTimer()
 	}
 }
 

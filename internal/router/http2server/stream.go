@@ -48,6 +48,8 @@ type stream struct {
 	unreportedBytes  int // sent, and not yet reported to an exchange on another loop
 
 	response         responseState
+	isEndEarly       bool // the response is complete, and the exchange still takes the request body
+	isEndWritten     bool // END_STREAM has been sent
 	isRequestEnded   bool // END_STREAM has arrived
 	acceptsBody      bool // the exchange awaits more of the request body
 	isFirst          bool // its lease will pin its service

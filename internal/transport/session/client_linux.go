@@ -136,6 +136,10 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 	switch {
 	case received.kind == frameEnd && target.acceptsData:
 		target.finish().OnEnd(received.payload)
+	case received.kind == frameEarlyEnd && target.acceptsData:
+		handler.OnEarlyEnd(received.payload)
+	case received.kind == frameCause:
+		handler.OnCause(string(received.payload))
 	case target.acceptsData:
 		return false
 	case received.kind == frameLeased && c.leased.decode(received.payload):

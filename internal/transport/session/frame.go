@@ -33,6 +33,8 @@ const (
 	frameReset
 	frameWindow
 	frameLoad
+	frameEarlyEnd
+	frameCause
 )
 
 // ErrProtocol is wrapped by the error of a session whose peer sent an invalid frame.

@@ -12,7 +12,8 @@
 // Either side may send RESET at any time. DATA holds body bytes without chunk
 // framing, and after a 101 response the raw bytes of the upgraded connection.
 // The client's END is a half-close. The server's END, REJECTED and RESET end
-// the stream in both directions, and follow the release of its lease.
+// the stream in both directions, and follow the release of its lease. If the
+// response is complete before the request, EARLY_END precedes the server's END.
 package session
 
 import (
@@ -151,6 +152,11 @@ type ClientStreamHandler interface {
 	OnLeased(leased *Leased)
 	OnRejected(rejection *Rejection)
 	OnHead(head *ResponseHead)
+	// OnEarlyEnd reports a complete response while the app may still read the
+	// request body. OnEnd follows, without trailers, when it no longer can.
+	OnEarlyEnd(trailers []byte)
+	// OnCause explains the OnReset that follows, in one line for the client.
+	OnCause(cause string)
 	BodyHandler
 }
 

@@ -121,6 +121,17 @@ func (s *ServerStream) End(trailers []byte) {
 	(*stream)(s).finish()
 }
 
+// EndEarly completes the response and keeps the stream open for the request body. End must follow.
+func (s *ServerStream) EndEarly(trailers []byte) {
+	(*stream)(s).writeFrame(frameEarlyEnd, nil, trailers)
+}
+
+// WriteCause explains the Reset that follows.
+func (s *ServerStream) WriteCause(cause string) {
+	const maxCauseSize = 256
+	(*stream)(s).writeFrame(frameCause, nil, []byte(cause[:min(len(cause), maxCauseSize)]))
+}
+
 // Reject ends a stream of which no byte has reached an instance.
 func (s *ServerStream) Reject(rejection *Rejection) {
 	(*stream)(s).writeFrame(frameRejected, rejection.encode(s.link.scratch), nil)
