@@ -56,6 +56,7 @@ func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *sy
 		// Not setsid, which allocates a scheduler autogroup on every CPU (journal 023).
 		program.Call("create a process group", unix.SYS_SETPGID, 0, 0)
 		addMountProc(program, "/proc")
+		addReplaceProcFiles(program)
 		addMountScratch(program)
 		if addSlotSteps != nil {
 			addSlotSteps(program)
@@ -65,16 +66,14 @@ func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *sy
 			restore.AddPreparation(program)
 		}
 		program.Reply() // to forkSandbox
-		addTransfer(program, process, output)
+		addTransfer(program, process, output, program.CallResult("open the scratch filesystem", unix.SYS_OPEN, ".", unix.O_PATH))
 		program.Reply() // to Sandbox.receiveHandles
 	})
 }
 
 // addWaitForSandbox adds the reply that Sandbox.Wait receives.
 func addWaitForSandbox(keeper *syscallvm.Program) {
-	status := keeper.Buffer(4)
-	keeper.Call("wait for the sandbox", unix.SYS_WAIT4, -1, status, 0, 0)
-	keeper.ReturnBytes(status, 4)
+	keeper.WaitForReaper()
 	keeper.Reply()
 }
 

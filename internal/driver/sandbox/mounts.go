@@ -50,6 +50,7 @@ func addMountScratch(program *syscallvm.Program) {
 // directory and enters it. The caller sends the returned descriptors with
 // program, and then closes them.
 func (s *Sandbox) addMountApp(program *syscallvm.Program, layers []string) (descriptors []int, err error) {
+	s.addMountView(program)
 	names := make([]string, len(layers))
 	for index, directory := range layers {
 		tree, err := s.pool.access.openLayer(s.slot, directory)

@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -45,6 +46,7 @@ type Config struct {
 // Pool keeps sandboxes that are ready for a restore. While idle it runs no timer.
 type Pool struct {
 	config         Config
+	host           resourceview.Host
 	supervisor     *supervisor
 	access         namespaceAccess
 	firstPrograms  [useCount]*syscallvm.Program // create a slot's first sandbox
@@ -82,11 +84,18 @@ type acquisition struct {
 // NewPool starts the supervisor and tests one sandbox. If the machine lacks a
 // feature, the error names it and the remedy.
 func NewPool(config Config) (*Pool, error) {
+	host, err := resourceview.ReadHost()
+	if err != nil {
+		return nil, fmt.Errorf("read the machine's CPU description: %w", err)
+	}
+	if err := writeDefaultView(&config, host); err != nil {
+		return nil, err
+	}
 	supervisor, err := startSupervisor(context.Background(), config.IsPrivileged, config.RootDirectory, config.BindPaths)
 	if err != nil {
 		return nil, addRemedy(err)
 	}
-	p := &Pool{config: config, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
+	p := &Pool{config: config, host: host, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
 	p.buildForkPrograms()
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())

@@ -3,8 +3,8 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
@@ -36,6 +37,8 @@ type Sandbox struct {
 	channel *syscallvm.Channel // to the sandbox's init
 	target  *restore.Target
 	output  *os.File
+	scratch int // descriptor of the root of the scratch filesystem
+	view    resourceview.View
 
 	// A restore holds its permit until the app both runs and has a connection.
 	// So a burst of restores cannot outrun the event loop that serves them,
@@ -59,6 +62,7 @@ func (s *Sandbox) receiveHandles() error {
 		return err
 	}
 	s.process, s.output = pidfd(descriptors[0]), os.NewFile(uintptr(descriptors[1]), "app output")
+	s.scratch = descriptors[2]
 	if s.process.waitForExit(0) {
 		return ErrExited // it was killed while idle
 	}
@@ -67,6 +71,8 @@ func (s *Sandbox) receiveHandles() error {
 
 // activate makes an idle sandbox usable.
 func (s *Sandbox) activate(limits cgroup.Limits) error {
+	s.view = resourceview.NewView(limits)
+	s.slot.guard.SetMachine(s.view)
 	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
 		return err
 	}
@@ -204,18 +210,16 @@ func (s *Sandbox) Wait() error {
 		return errors.New("the app was killed with its sandbox")
 	}
 
-	status := unix.WaitStatus(binary.NativeEndian.Uint32(s.slot.keeper.Output()))
-	signal := status.Signal()
-	if status.Exited() {
-		// Init exits with 128 plus the number of the signal that killed the app.
-		if signal = unix.Signal(status.ExitStatus() - 128); unix.SignalName(signal) == "" {
-			return fmt.Errorf("the app exited with status %d", status.ExitStatus())
-		}
-	}
-	if signal == unix.SIGKILL && s.slot.countOOMKills() > s.slot.oomKillCount {
+	status := syscallvm.DecodeReaperStatus(s.slot.keeper.Output())
+	// A shell exits with 128 plus the number of the signal that killed its command.
+	isKilled := status.Signal() == unix.SIGKILL || status.ExitStatus() == 128+int(unix.SIGKILL)
+	switch {
+	case isKilled && s.slot.countOOMKills() > s.slot.oomKillCount:
 		return ErrMemoryLimit
+	case status.Exited():
+		return fmt.Errorf("the app exited with status %d", status.ExitStatus())
 	}
-	return fmt.Errorf("the app was killed by %s", unix.SignalName(signal))
+	return fmt.Errorf("the app was killed by %s", cmp.Or(unix.SignalName(status.Signal()), status.Signal().String()))
 }
 
 // Release returns the sandbox's slot to the pool, after Wait. It does not block.
@@ -238,6 +242,7 @@ func (s *Sandbox) close() {
 	s.channel.Close()
 	if s.process != noProcess {
 		s.output.Close()
+		unix.Close(s.scratch)
 		unix.Close(int(s.process))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strconv"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/seccomp"
+	"cirrus.example/cirrus/internal/driver/snapshot/guard"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -37,7 +37,7 @@ type slot struct {
 	group        *cgroup.Group    // nil if the host cannot use cgroups
 	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
 	isUsed       bool             // a sandbox has been created in it; only the first may boot an app
-	guard        io.Closer
+	guard        *guard.Guard
 	oomKillCount int64 // before the current sandbox
 
 	isEgressDisabled bool
@@ -129,10 +129,8 @@ func (s *slot) restrictKeeper(ctx context.Context, _ *Config) error {
 	if _, err := s.keeper.Run(ctx, program); err != nil {
 		return err
 	}
-	guard, err := restore.Initialize(ctx, s.keeper, s.keeperPID)
-	if err == nil {
-		s.guard = guard
-	}
+	var err error
+	s.guard, err = restore.Initialize(ctx, s.keeper, s.keeperPID)
 	return err
 }
 

@@ -101,6 +101,7 @@ func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
 // Field numbers of proc_pid_stat(5).
 const (
 	stateField      = 3
+	parentPIDField  = 4
 	flagsField      = 9
 	userTimeField   = 14
 	systemTimeField = 15

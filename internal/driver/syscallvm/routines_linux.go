@@ -1,6 +1,10 @@
 package syscallvm
 
-import "golang.org/x/sys/unix"
+import (
+	"encoding/binary"
+
+	"golang.org/x/sys/unix"
+)
 
 // Return sends descriptors to the host, where Channel.Run returns them. They
 // stay open in the stub.
@@ -70,10 +74,18 @@ func NewForkProgram(cloneFlags uint64, addParentSteps, addChildSteps func(*Progr
 	return p
 }
 
+// ReapAllSignal makes a process in ReapUntil outlive pid, until it has no child.
+const ReapAllSignal = unix.SIGPWR
+
+// exitSignalResource is a resource limit that the kernel does not use. It carries
+// the signal that killed pid, for which an exit status has no spare bit, and the
+// init of a pid namespace cannot kill itself with that signal.
+const exitSignalResource = unix.RLIMIT_LOCKS
+
 // ReapUntil makes the process behave as the init of a pid namespace, and never
 // continues. It reaps every child and forwards SIGHUP, SIGINT, SIGTERM, SIGUSR1
 // and SIGUSR2 to pid. When pid ends, it exits with pid's exit status, or with
-// 128 plus the number of the signal that killed pid.
+// 128 plus the number of the signal that killed pid. WaitForReaper tells the two apart.
 func (p *Program) ReapUntil(pid any) {
 	const childExited = 1 // CLD_EXITED
 	var signalSet uint64
@@ -82,14 +94,24 @@ func (p *Program) ReapUntil(pid any) {
 	}
 	info := p.Buffer(128)
 	code, child, status := info.Add(8), info.Add(16), info.Add(24)
-	reap, sleep, exit := p.NewLabel(), p.NewLabel(), p.NewLabel()
+	reap, sleep, ended, reapAll, exit := p.NewLabel(), p.NewLabel(), p.NewLabel(), p.NewLabel(), p.NewLabel()
 
 	p.Bind(reap)
 	p.Call("reap a child", unix.SYS_WAITID, unix.P_ALL, 0, info, unix.WEXITED|unix.WNOHANG|unix.WALL, 0)
 	p.JumpIfEqual(child.Load(), 0, sleep)
 	p.JumpIfNotEqual(child.Load(), pid, reap)
-	p.JumpIfEqual(code.Load(), childExited, exit)
+	p.JumpIfEqual(code.Load(), childExited, ended)
+	limit := p.Buffer(16) // struct rlimit
+	p.Store(limit, status.Load())
+	p.Store(limit.Add(8), status.Load())
+	p.CallOptional("record the exit signal", unix.SYS_SETRLIMIT, exitSignalResource, limit)
 	p.StoreSum(status, status.Load(), 128)
+	p.Bind(ended)
+	// ReapAllSignal is blocked, so it is still pending if it was ever sent.
+	pending := p.Try("test for a pending signal", unix.SYS_RT_SIGTIMEDWAIT, p.Words(1<<(ReapAllSignal-1)), 0, p.Words(0, 0), 8)
+	p.JumpIfNotEqual(pending, ReapAllSignal, exit)
+	p.Bind(reapAll)
+	p.JumpIfNotEqual(p.Try("reap a remaining child", unix.SYS_WAIT4, -1, 0, unix.WALL, 0), -int(unix.ECHILD), reapAll)
 	p.Bind(exit)
 	p.Call("exit", unix.SYS_EXIT_GROUP, status.Load())
 
@@ -98,4 +120,25 @@ func (p *Program) ReapUntil(pid any) {
 	p.JumpIfEqual(signal, unix.SIGCHLD, reap)
 	p.Try("forward a signal", unix.SYS_KILL, pid, signal)
 	p.Jump(sleep)
+}
+
+// WaitForReaper waits for the only child, which may be in ReapUntil, and returns
+// the bytes that DecodeReaperStatus takes.
+func (p *Program) WaitForReaper() {
+	info, status, limit := p.Buffer(128), p.Buffer(4), p.Buffer(16)
+	p.Call("wait for the child", unix.SYS_WAITID, unix.P_ALL, 0, info, unix.WEXITED|unix.WNOWAIT, 0)
+	p.CallOptional("read the exit signal", unix.SYS_PRLIMIT64, info.Add(16).Load(), exitSignalResource, 0, limit)
+	p.Call("reap the child", unix.SYS_WAIT4, -1, status, 0, 0)
+	p.ReturnBytes(status, 4)
+	p.ReturnBytes(limit, 8)
+}
+
+// DecodeReaperStatus returns the wait status of ReapUntil's pid, or that of the
+// reaper if the reaper itself was killed.
+func DecodeReaperStatus(output []byte) unix.WaitStatus {
+	status, signal := unix.WaitStatus(binary.NativeEndian.Uint32(output)), binary.NativeEndian.Uint64(output[4:])
+	if status.ExitStatus() > 128 && signal == uint64(status.ExitStatus()-128) {
+		return unix.WaitStatus(signal)
+	}
+	return status
 }

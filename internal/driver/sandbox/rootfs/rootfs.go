@@ -70,9 +70,9 @@ var symlinks = map[string]string{
 	"/etc/localtime": "/usr/share/zoneinfo/Etc/UTC",
 }
 
-// generatedTime is the modification time of generated files. It is the same on
+// GeneratedTime is the modification time of generated files. It is the same on
 // every host, because a snapshot identifies an open file by its time and size.
-var generatedTime = time.Unix(1, 0)
+var GeneratedTime = time.Unix(1, 0)
 
 // Build replaces directory with a new root that also holds extraFiles, by
 // absolute path. It returns the host paths to bind at the same paths in it.
@@ -94,7 +94,7 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	}
 	for _, path := range devices {
 		if !root.copyDevice(path) {
-			root.addFile(path, nil, generatedTime)
+			root.addFile(path, nil, GeneratedTime)
 			bindPaths = append(bindPaths, path)
 		}
 	}
@@ -107,7 +107,7 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	files := maps.Clone(generatedFiles)
 	maps.Copy(files, extraFiles)
 	for path, contents := range files {
-		root.addFile(path, contents, generatedTime)
+		root.addFile(path, contents, GeneratedTime)
 	}
 	for path, target := range symlinks {
 		root.addSymlink(path, target)
@@ -116,6 +116,18 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
 	}
 	return bindPaths, nil
+}
+
+// AddFiles writes files, by absolute path, to a root that Build created. It skips
+// those that exist, so a second call succeeds on a full disk.
+func AddFiles(directory string, files map[string][]byte) error {
+	root := &builder{directory: directory, directories: map[string]bool{}}
+	for path, contents := range files {
+		if _, err := os.Stat(filepath.Join(directory, path)); err != nil {
+			root.addFile(path, contents, GeneratedTime)
+		}
+	}
+	return root.err
 }
 
 // builder creates world-readable entries whatever the umask, and keeps the first error.
@@ -143,7 +155,7 @@ func (b *builder) addDirectory(path string) {
 	if !b.directories[path] {
 		b.directories[path] = true
 		location := b.prepareEntry(path)
-		b.recordError(os.Mkdir(location, 0o755))
+		b.recordError(os.MkdirAll(location, 0o755))
 		b.recordError(os.Chmod(location, 0o755))
 	}
 }

@@ -82,10 +82,17 @@ func buildSocketRules() block {
 	allowProtocols := func(protocols ...uint32) block {
 		return slices.Concat(block{loadArgument(2)}, matchAny(protocols, allow), returnErrno(unix.EPROTONOSUPPORT))
 	}
+	// With another type, protocol 0 selects SCTP or DCCP.
+	const socketTypeMask = 0xf
+	internetRules := slices.Concat(
+		block{loadArgument(1), bpf.ALUOpConstant{Op: bpf.ALUOpAnd, Val: socketTypeMask}},
+		matchAny([]uint32{unix.SOCK_STREAM, unix.SOCK_DGRAM}, allowProtocols(0, unix.IPPROTO_TCP, unix.IPPROTO_UDP)),
+		returnErrno(unix.EPROTONOSUPPORT),
+	)
 	return slices.Concat(
 		block{loadArgument(0)},
 		matchAny([]uint32{unix.AF_UNIX}, allow),
-		matchAny([]uint32{unix.AF_INET, unix.AF_INET6}, allowProtocols(0, unix.IPPROTO_TCP, unix.IPPROTO_UDP)),
+		matchAny([]uint32{unix.AF_INET, unix.AF_INET6}, internetRules),
 		matchAny([]uint32{unix.AF_NETLINK}, allowProtocols(unix.NETLINK_ROUTE)),
 		returnErrno(unix.EAFNOSUPPORT),
 	)
@@ -100,6 +107,8 @@ func buildFilter() block {
 		matchAny([]uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR}, buildSocketRules()),
 		matchAny(forbiddenCalls, returnErrno(unix.EPERM)),
 		matchAny(unavailableCalls, returnErrno(unix.ENOSYS)),
+		// The CPU numbers that an app sees are not the host's, so pinning succeeds without effect.
+		matchAny([]uint32{unix.SYS_SCHED_SETAFFINITY}, returnErrno(0)),
 		allow,
 	)
 }

@@ -15,13 +15,15 @@ import (
 // memory is anonymous. All but MADV_WIPEONFORK discard the content.
 var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall, unix.MADV_WIPEONFORK}
 
-// assembleFilter returns a filter that reports mremap and guardedAdvice, except
-// when the stub's code makes the call.
+// assembleFilter returns a filter that reports mremap, guardedAdvice and the calls
+// of Machine, except when the stub's code makes the call.
 func assembleFilter() ([]byte, error) {
 	const numberOffset, addressHighOffset, adviceOffset = 0, 12, 32 // in struct seccomp_data
 	count := uint8(len(guardedAdvice))
 	instructions := []bpf.Instruction{
 		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
+		bpf.JumpIf{Val: unix.SYS_SCHED_GETAFFINITY, SkipTrue: count + 5},
+		bpf.JumpIf{Val: unix.SYS_SYSINFO, SkipTrue: count + 4},
 		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipTrue: count + 3},
 		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: count + 1},
 		bpf.LoadAbsolute{Off: adviceOffset, Size: 4},

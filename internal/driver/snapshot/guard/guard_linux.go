@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -27,6 +28,7 @@ import (
 type Guard struct {
 	listener *os.File
 	done     chan struct{}
+	machine  atomic.Pointer[Machine]
 }
 
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
@@ -83,6 +85,10 @@ func (g *Guard) serveNotifications(poller syscall.RawConn) {
 			if issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
 				continue // a signal interrupted the app's call
 			}
+			if call.isMachineQuery() {
+				g.answerMachineQuery(call)
+				continue
+			}
 			call.mayReserve = call.threadID != lastReservingThread
 			if err := call.handle(); err != nil {
 				slog.Warn("memory guard killed a process", "thread_id", call.threadID, "syscall", call.number, "error", err)
@@ -105,9 +111,9 @@ type notification struct {
 
 // response is the kernel's struct seccomp_notif_resp.
 type response struct {
-	id, _ uint64
-	errno int32
-	flags uint32
+	id, value uint64
+	errno     int32
+	flags     uint32
 }
 
 func issueRequest(listener, request uintptr, argument unsafe.Pointer) error {

@@ -1,0 +1,205 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+const (
+	shutdownPollInterval = 10 * time.Millisecond
+	// forwardingTimeout bounds how long servers stay stopped while their wrappers handle SIGTERM.
+	forwardingTimeout = 500 * time.Millisecond
+	// idleWrapperSampleCount consecutive samples without a runnable thread end that wait.
+	idleWrapperSampleCount = 3
+)
+
+// appProcess is one process of an app. Pids of a sandbox are allocated cyclically
+// from their own namespace, so directory does not name another process for a long time.
+type appProcess struct {
+	directory string // in the sandbox's procfs
+	parentPID int
+}
+
+// processTree holds the processes of an app by their pids inside the sandbox.
+type processTree map[int]appProcess
+
+// Terminate asks the app to exit, and returns when it has sent its last signal or
+// exited is closed. From now on the sandbox ends with its last process, and not
+// with the main process.
+//
+// The servers are the topmost processes that listen on port, and their ancestors
+// are wrappers such as npm or a shell. Both get SIGTERM first. The other processes,
+// such as workers and sidecars, get it once no server needs them.
+func (s *Sandbox) Terminate(port int, exited <-chan struct{}) {
+	s.SendSignal(syscallvm.ReapAllSignal)
+	tree, closeTree, err := s.openProcessTree()
+	if err != nil {
+		s.SendSignal(unix.SIGTERM) // needs no descriptor, which the host may lack
+		return
+	}
+	defer closeTree()
+	servers, wrappers := processTree{}, processTree{}
+	for _, pid := range findServers(tree, port) {
+		servers[pid] = tree[pid]
+		for _, ancestor := range tree.listAncestors(pid) {
+			wrappers[ancestor] = tree[ancestor]
+		}
+	}
+	if _, isServer := servers[image.RootPID]; !isServer {
+		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
+	}
+	terminateServers(servers, wrappers)
+
+	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
+	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {
+		select {
+		case <-exited:
+			return
+		case <-time.After(5 * shutdownPollInterval):
+		}
+	}
+	tree.sendSignal(unix.SIGTERM)
+}
+
+// terminateServers delivers SIGTERM once, whether or not a wrapper forwards it:
+// many servers exit at once on a second one. The servers are stopped until the
+// wrappers have reacted, and the kernel merges equal signals that are pending.
+func terminateServers(servers, wrappers processTree) {
+	if len(wrappers) > 0 {
+		deadline := time.Now().Add(forwardingTimeout)
+		servers.sendSignal(unix.SIGSTOP)
+		defer servers.sendSignal(unix.SIGCONT)
+		for servers.hasThreadOutside("T", "Z", "X") && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+		wrappers.sendSignal(unix.SIGTERM)
+		for idleCount := 0; idleCount < idleWrapperSampleCount && time.Now().Before(deadline); {
+			time.Sleep(shutdownPollInterval)
+			idleCount++
+			if wrappers.hasThreadOutside("S", "T", "Z", "X") {
+				idleCount = 0
+			}
+		}
+	}
+	servers.sendSignal(unix.SIGTERM)
+}
+
+// openProcessTree lists the app's processes through a descriptor of the sandbox's
+// procfs, so that no directory can name a process of another sandbox.
+func (s *Sandbox) openProcessTree() (tree processTree, closeTree func(), err error) {
+	initPID, err := s.ReadInitPID()
+	if err != nil {
+		return nil, nil, err
+	}
+	root, err := unix.Open(fmt.Sprintf("/proc/%d/root/proc", initPID), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	if _, err := s.ReadInitPID(); err != nil { // initPID may have been reused before the open
+		unix.Close(root)
+		return nil, nil, err
+	}
+	directories, _ := filepath.Glob(fmt.Sprintf("/proc/self/fd/%d/[0-9]*", root)) // the pattern is well formed
+	tree = processTree{}
+	for _, directory := range directories {
+		pid, _ := strconv.Atoi(filepath.Base(directory))
+		if stat, err := readTaskStat(directory); err == nil && pid != image.InitPID {
+			tree[pid] = appProcess{directory: directory, parentPID: stat.getInteger(parentPIDField)}
+		}
+	}
+	return tree, func() { unix.Close(root) }, nil
+}
+
+// findServers returns the processes that have a listening socket on port and no
+// ancestor with one. If there is none, it returns the main process.
+func findServers(tree processTree, port int) (servers []int) {
+	if len(tree) > 1 {
+		sockets, isListening := listListeners(tree[image.RootPID].directory, port), map[int]bool{}
+		for pid, process := range tree {
+			isListening[pid] = process.hasAnyDescriptor(sockets)
+		}
+		for pid := range tree {
+			if isListening[pid] && !slices.ContainsFunc(tree.listAncestors(pid), func(ancestor int) bool { return isListening[ancestor] }) {
+				servers = append(servers, pid)
+			}
+		}
+	}
+	if len(servers) == 0 {
+		return []int{image.RootPID}
+	}
+	return servers
+}
+
+// listListeners returns the link targets, as in /proc/PID/fd, of the sockets that listen on port.
+func listListeners(processDirectory string, port int) (targets []string) {
+	filesystem, err := procfs.NewFS(processDirectory)
+	if err != nil {
+		return nil
+	}
+	ipv4Sockets, _ := filesystem.NetTCP()  // fails after the process has exited
+	ipv6Sockets, _ := filesystem.NetTCP6() // also fails without IPv6
+	for _, socket := range append(ipv4Sockets, ipv6Sockets...) {
+		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(port) {
+			targets = append(targets, fmt.Sprintf("socket:[%d]", socket.Inode))
+		}
+	}
+	return targets
+}
+
+func (p appProcess) listEntries(pattern string) []string {
+	if p.directory == "" {
+		return nil // the main process had exited
+	}
+	paths, _ := filepath.Glob(p.directory + pattern) // the patterns are well formed
+	return paths
+}
+
+func (p appProcess) hasAnyDescriptor(targets []string) bool {
+	return slices.ContainsFunc(p.listEntries("/fd/*"), func(link string) bool {
+		target, _ := os.Readlink(link)
+		return slices.Contains(targets, target)
+	})
+}
+
+func (t processTree) listAncestors(pid int) (ancestors []int) {
+	// The length check ends a cycle, which is possible because the tree was not read atomically.
+	for pid = t[pid].parentPID; pid > image.InitPID && len(ancestors) < len(t); pid = t[pid].parentPID {
+		ancestors = append(ancestors, pid)
+	}
+	return ancestors
+}
+
+// hasThreadOutside reports whether a thread is in none of states, which are those of proc_pid_stat(5).
+func (t processTree) hasThreadOutside(states ...string) bool {
+	for _, process := range t {
+		for _, directory := range process.listEntries("/task/*") {
+			if stat, err := readTaskStat(directory); err == nil && !slices.Contains(states, stat[0]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (t processTree) sendSignal(signal unix.Signal) {
+	for _, pid := range slices.Sorted(maps.Keys(t)) {
+		// A descriptor of a process's directory is accepted as a pidfd.
+		if process, err := unix.Open(t[pid].directory, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
+			pidfd(process).sendSignal(signal)
+			unix.Close(process)
+		}
+	}
+}
