@@ -86,7 +86,7 @@ func (c *comparison) measureTarget(ctx context.Context, result *runResult, round
 	default:
 		system, err = target.Peer{
 			Name: result.targetName, WorkerCount: c.peerWorkerCount, UsesClientTLS: c.usesClientTLS,
-			Directory: filepath.Join(c.directory, "peer"), TestApp: c.getTestApp(), Workload: c.workload,
+			Directory: filepath.Join(c.directory, "peer"), TestApp: c.testApp, Workload: c.workload,
 		}.Start(ctx)
 	}
 	if err != nil {
@@ -113,7 +113,7 @@ func (c *comparison) startDeployedCirrus(ctx context.Context, deployer *load.Dep
 		return nil, err
 	}
 	deployer.API = system.API
-	if err := deployWorkload(ctx, deployer, c.workload, filepath.Dir(c.getTestApp())); err != nil {
+	if err := deployWorkload(ctx, deployer, c.workload, filepath.Dir(c.testApp)); err != nil {
 		system.Stop()
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (c *comparison) measureColdExec(ctx context.Context, result *runResult) err
 	const sampleCount = 100
 	var allSeries []*report.Series
 	for _, group := range c.workload.Groups {
-		app := wakeApp{name: group.Name, directory: filepath.Dir(c.getTestApp()), command: []string{"./testapp"}, heapMegabytes: group.HeapMegabytes}
+		app := wakeApp{name: group.Name, directory: filepath.Dir(c.testApp), command: []string{"./testapp"}, heapMegabytes: group.HeapMegabytes}
 		series, err := app.measureColdExec(ctx, sampleCount)
 		if err != nil {
 			return err

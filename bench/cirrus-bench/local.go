@@ -15,6 +15,7 @@ import (
 // localRun holds the programs and scratch space of a benchmark on this machine.
 type localRun struct {
 	cirrusExecutable string
+	testApp          string
 	devArguments     []string
 	directory        string
 }
@@ -22,6 +23,7 @@ type localRun struct {
 // wrap defines the flags of a local benchmark, and makes command call run between set-up and clean-up.
 func (l *localRun) wrap(command *cobra.Command, run func(ctx context.Context, arguments []string) error) *cobra.Command {
 	command.Flags().StringVar(&l.cirrusExecutable, "cirrus", "", "cirrus executable to measure (default: build the checkout)")
+	command.Flags().StringVar(&l.testApp, "testapp", "", "bench/testapp executable, alone in its directory (default: build the checkout)")
 	command.Flags().StringArrayVar(&l.devArguments, "dev-arg", nil, "extra argument for cirrus dev, such as --hosts=3; repeatable")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if l.directory, err = os.MkdirTemp("", "cirrus-bench-"); err != nil {
@@ -34,15 +36,16 @@ func (l *localRun) wrap(command *cobra.Command, run func(ctx context.Context, ar
 				return err
 			}
 		}
-		if err := buildProgram("bench/testapp", l.getTestApp()); err != nil {
-			return err
+		if l.testApp == "" {
+			l.testApp = filepath.Join(l.directory, "app", "testapp")
+			if err := buildProgram("bench/testapp", l.testApp); err != nil {
+				return err
+			}
 		}
 		return run(command.Context(), arguments)
 	}
 	return command
 }
-
-func (l *localRun) getTestApp() string { return filepath.Join(l.directory, "app", "testapp") }
 
 func (l *localRun) getClusterDirectory() string { return filepath.Join(l.directory, "cluster") }
 

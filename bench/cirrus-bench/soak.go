@@ -55,7 +55,7 @@ func newSoakCommand() *cobra.Command {
 
 func (s *soak) run(ctx context.Context) error {
 	deployer := &load.Deployer{API: s.cluster.API}
-	err := deployWorkload(ctx, deployer, s.workload, filepath.Dir(s.getTestApp()))
+	err := deployWorkload(ctx, deployer, s.workload, filepath.Dir(s.testApp))
 	if err != nil {
 		return err
 	}

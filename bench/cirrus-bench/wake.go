@@ -86,7 +86,7 @@ func (l *localRun) prepareApp(runtime string) (wakeApp, error) {
 	source := filepath.Join("bench", "runtimes", runtime)
 	switch runtime {
 	case "go":
-		return wakeApp{directory: filepath.Dir(l.getTestApp()), command: []string{"./testapp"}}, nil
+		return wakeApp{directory: filepath.Dir(l.testApp), command: []string{"./testapp"}}, nil
 	case "node":
 		return wakeApp{directory: source, command: []string{"/usr/bin/node", "server.js"}}, nil
 	case "python":

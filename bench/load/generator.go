@@ -27,6 +27,9 @@ const (
 	heapHeadroomPerCPU = 64 << 20
 )
 
+// Handler runs an operation and keeps its result itself.
+type Handler func(operation workload.Operation, scheduledTime time.Time)
+
 // Generator sends one part of a workload.
 type Generator struct {
 	Workload *workload.Workload
@@ -37,6 +40,8 @@ type Generator struct {
 	Domain string
 	// Deployer runs the deploy operations. If it is nil, they are skipped.
 	Deployer *Deployer
+	// GroupHandlers run the operations of the groups whose services do not run the test app.
+	GroupHandlers map[string]Handler
 	// The generator runs the operations whose index modulo PartCount is PartIndex. Zero means one part.
 	PartIndex, PartCount int
 	// Timeout bounds an operation beyond its scheduled duration. Zero means one minute.
@@ -85,6 +90,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 		}
 		if !sleepUntil(ctx, start.Add(operation.Offset)) {
 			break
+		}
+		if handler := g.GroupHandlers[operation.Group.Name]; handler != nil {
+			operations.Go(func() { handler(operation, start.Add(operation.Offset)) })
+			continue
 		}
 		records = append(records, record)
 		limit := limits[operation.Traffic.Name]

@@ -35,9 +35,12 @@ type Target struct {
 	Routers, TLSRouters []string
 	// API is nil for a peer.
 	API *client.Client
+	// HostDirectories are the data directories of Cirrus's hosts.
+	HostDirectories []string
 
 	// proxyPIDs are the processes that carry request bytes, without the apps.
-	proxyPIDs []int
+	proxyPIDs   []int
+	nonHostPIDs []int
 
 	mutex    sync.Mutex // lets children start concurrently
 	children []*exec.Cmd
@@ -63,6 +66,11 @@ func StartCirrus(ctx context.Context, executable, directory string, arguments []
 		if node.Role == pki.RoleRouter {
 			target.Routers = append(target.Routers, node.Address)
 			target.TLSRouters = append(target.TLSRouters, node.TLSAddress)
+		}
+		if node.Role == pki.RoleHost {
+			target.HostDirectories = append(target.HostDirectories, node.DataDir)
+		} else {
+			target.nonHostPIDs = append(target.nonHostPIDs, node.PID)
 		}
 		if node.Role != pki.RoleController {
 			target.proxyPIDs = append(target.proxyPIDs, node.PID)

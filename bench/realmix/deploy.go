@@ -1,0 +1,106 @@
+// Package realmix measures wakes of real apps, each with its own project, snapshot, files and secret.
+package realmix
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/bench/realapps"
+	"cirrus.example/cirrus/client"
+)
+
+const (
+	deployConcurrency  = 8
+	warmupRequestCount = 50
+)
+
+// Service is a deployed service of the mix.
+type Service struct {
+	realapps.Service
+	HostName, ArtifactDigest string
+	// Class names the app, its start mode and whether it uses the database.
+	Class string
+}
+
+// BuildApps builds each app that has no subdirectory in AppsDirectory yet.
+func (m *Mix) BuildApps(ctx context.Context) error {
+	var builds errgroup.Group
+	for _, app := range m.Apps {
+		directory := filepath.Join(m.AppsDirectory, app.Name)
+		if _, err := os.Stat(directory); err == nil {
+			continue
+		}
+		builds.Go(func() error {
+			if err := app.Build(ctx, ".", directory+".partial"); err != nil {
+				return err
+			}
+			return os.Rename(directory+".partial", directory)
+		})
+	}
+	return builds.Wait()
+}
+
+// Deploy deploys serviceCount services, which use the apps in turn. Every second service of an app uses the database.
+func (m *Mix) Deploy(ctx context.Context, api *client.Client, serviceCount int) error {
+	m.Services = make([]*Service, serviceCount)
+	deploys, ctx := errgroup.WithContext(ctx)
+	deploys.SetLimit(deployConcurrency)
+	for index := range serviceCount {
+		app := m.Apps[index%len(m.Apps)]
+		service := &Service{Service: realapps.Service{Name: fmt.Sprintf("%s%s-%d", m.NamePrefix, app.Name, index), App: app}}
+		m.Services[index] = service
+		deploys.Go(func() error {
+			if err := m.deployService(ctx, api, service, m.DatabaseURL != "" && index/len(m.Apps)%2 == 1); err != nil {
+				return fmt.Errorf("deploy %s: %w", service.Name, err)
+			}
+			return nil
+		})
+	}
+	return deploys.Wait()
+}
+
+func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Service, usesDatabase bool) (err error) {
+	directory := filepath.Join(m.AppsDirectory, fmt.Sprintf("%s.%d", service.Name, os.Getpid()))
+	defer os.RemoveAll(directory)
+	if err := service.CreateDirectory(ctx, filepath.Join(m.AppsDirectory, service.App.Name), directory); err != nil {
+		return err
+	}
+	if _, err := api.SetProject(ctx, &cirrusv1.SetProjectRequest{Name: service.Name}); err != nil {
+		return err
+	}
+	if service.ArtifactDigest, err = api.UploadDirectory(ctx, service.Name, directory, nil); err != nil {
+		return err
+	}
+	request := &cirrusv1.DeployRequest{
+		Project: service.Name, Service: "app", ArtifactDigest: service.ArtifactDigest, Command: service.App.Command,
+		Secrets:  map[string]string{"SECRET": service.GetSecret()},
+		Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(m.IdleTimeout), Warmup: &cirrusv1.Warmup{}},
+	}
+	service.Class = service.App.Name
+	if usesDatabase {
+		request.Secrets["DATABASE_URL"] = m.DatabaseURL
+		service.Class += " with database"
+	}
+	if m.UsesWarmup {
+		for _, route := range service.App.Routes {
+			request.Settings.Warmup.Requests = append(request.Settings.Warmup.Requests, &cirrusv1.WarmupRequest{Path: route + "?seed=0", Count: warmupRequestCount})
+		}
+	}
+	result, err := api.DeployRevision(ctx, request, nil)
+	if err != nil {
+		return err
+	}
+	address, err := url.Parse(result.GetUrl())
+	if err != nil {
+		return err
+	}
+	service.HostName = address.Hostname()
+	return nil
+}

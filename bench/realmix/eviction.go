@@ -1,0 +1,49 @@
+package realmix
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// evictFiles removes the service's deployed files from the page cache, and all snapshots,
+// because the API does not say which one is the service's. The kernel keeps mapped pages.
+func (m *Mix) evictFiles(service *Service) (err error) {
+	artifactCount := 0
+	for _, hostDirectory := range m.HostDirectories {
+		artifacts, _ := filepath.Glob(filepath.Join(hostDirectory, "artifacts", "*"+service.ArtifactDigest+"*")) // fails only for a malformed pattern
+		artifactCount += len(artifacts)
+		for _, directory := range artifacts {
+			err = errors.Join(err, evictTree(directory))
+		}
+		for m.openWakeCount.Load() > 0 { // An eviction would discard the readahead of those wakes.
+			time.Sleep(time.Millisecond)
+		}
+		err = errors.Join(err, evictTree(filepath.Join(hostDirectory, "snapshots")))
+	}
+	if artifactCount == 0 && len(m.HostDirectories) > 0 {
+		return fmt.Errorf("no host has the files of %s", service.Name)
+	}
+	return err
+}
+
+func evictTree(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var file *os.File
+			if file, err = os.Open(path); err == nil {
+				defer file.Close()
+				err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) { // The host has replaced or deleted it.
+			return nil
+		}
+		return err
+	})
+}
