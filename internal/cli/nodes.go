@@ -22,6 +22,9 @@ func newNodesCommand() *cobra.Command {
 		}
 		rows := []row{{"NAME", "ROLE", "STATE", "ZONE", "MACHINE", "ADDRESS", "HOMES", "REPLICAS", "VERSION"}}
 		for _, node := range result.GetNodes() {
+			if node.GetProblem() != "" {
+				call.printWarning(node.GetName() + ": " + node.GetProblem())
+			}
 			state := node.GetState()
 			if node.GetDraining() {
 				state += ",draining"
@@ -36,7 +39,7 @@ func newNodesCommand() *cobra.Command {
 }
 
 func newNodeCommand() *cobra.Command {
-	var cancel bool
+	var cancel, force bool
 	drain := newAPICommand("drain NODE", "Stop new work on a node and move its shards; open streams continue", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
 		result, err := call.DrainNode(ctx, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
 		if err != nil {
@@ -50,13 +53,14 @@ func newNodeCommand() *cobra.Command {
 	})
 	drain.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")
 	remove := newAPICommand("remove NODE", "Remove a node for good; a running host or router drains and exits first", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
-		result, err := call.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0]})
+		result, err := call.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0], Force: force})
 		if err != nil {
 			return err
 		}
 		call.printWarning(result.GetWarning())
 		return call.printLine(result, "removed %s", call.arguments[0])
 	})
+	remove.Flags().BoolVar(&force, "force", false, "remove a controller although that leaves too few copies of an artifact")
 	drain.ValidArgsFunction, remove.ValidArgsFunction = completeArguments(listNodeNames), completeArguments(listNodeNames)
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)
 }

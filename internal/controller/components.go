@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/cluster/health"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/access"
@@ -31,7 +32,7 @@ import (
 )
 
 // newComponents returns the API server, whose fields are the components. None of them runs yet.
-func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err error) {
+func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publicapi.Server, err error) {
 	services, hosts := catalog.New(s), hostpool.New(s, c.config.Identity)
 	storage := artifacts.Config{Identity: c.config.Identity, Store: s, Catalog: services, ListMembers: c.member.ListMembers, GarbageRetention: c.config.GarbageRetention}
 	if storage.Disk, err = blobdisk.Open(c.config.DataDir, c.config.ReservedDiskBytes); err != nil {
@@ -41,8 +42,10 @@ func (c *controller) newComponents(s *store.Store) (_ *publicapi.Server, err err
 		if storage.Bucket, err = bucket.Open(c.config.BucketURL, c.credentials.Fingerprint); err != nil {
 			return nil, fmt.Errorf("--artifact-bucket: %w", err)
 		}
+		c.health.addCheck(health.StartMonitor(ctx, storage.Bucket.NewProbe(c.config.Name)).GetError)
 	}
 	artifacts := artifacts.New(storage)
+	c.health.addCheck(artifacts.CheckCopies)
 	deployer := deploy.New(deploy.Config{
 		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,

@@ -19,6 +19,7 @@ import (
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
+	"cirrus.example/cirrus/internal/cluster/health"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/renewal"
@@ -28,7 +29,6 @@ import (
 )
 
 const (
-	readinessTimeout      = 2 * time.Second
 	creationInterval      = 10 * time.Millisecond
 	publicationRetryDelay = 250 * time.Millisecond
 )
@@ -43,6 +43,7 @@ type controller struct {
 	metrics     *prometheus.Registry
 	clusterRPCs deferredHandler
 	api         deferredHandler
+	health      healthChecks
 	// apiURL is empty unless the cluster's authority signs the API's certificate, which then names its host.
 	apiURL string
 	// readyStore is nil until the API is served.
@@ -102,7 +103,7 @@ func (c *controller) listenForAPI() (net.Listener, error) {
 
 func (c *controller) serve(ctx context.Context, clusterListener, apiListener net.Listener) error {
 	mux := http.NewServeMux()
-	path, handler := controllerv1connect.NewQuorumServiceHandler(c.member)
+	path, handler := controllerv1connect.NewQuorumServiceHandler(quorumService{c.member, c.checkHealth})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
 	mux.Handle("/", &c.clusterRPCs)
 	signOwnKey := func(_ context.Context, publicKey []byte) ([]byte, error) {
@@ -117,19 +118,9 @@ func (c *controller) serve(ctx context.Context, clusterListener, apiListener net
 	return group.Wait()
 }
 
-func (c *controller) checkReady() error {
-	s := c.readyStore.Load()
-	if s == nil {
-		return errStarting
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), readinessTimeout)
-	defer cancel()
-	_, err := s.Sync(ctx)
-	return err
-}
-
 // runStore starts the store, and runs everything that depends on it.
 func (c *controller) runStore(ctx context.Context) error {
+	c.health.addCheck(health.StartMonitor(ctx, health.NewDiskProbe(c.config.DataDir)).GetError)
 	server, err := c.member.Start(ctx)
 	if err != nil {
 		return err
@@ -154,14 +145,14 @@ func useStore(ctx context.Context, server *quorum.Server, use func(*store.Store)
 }
 
 func (c *controller) startComponents(ctx context.Context, group *errgroup.Group, server *quorum.Server, s *store.Store) error {
-	parts, err := c.newComponents(s)
+	parts, err := c.newComponents(ctx, s)
 	if err != nil {
 		return err
 	}
 	// A voter counts as a copy of every artifact, so a learner fetches them first.
 	if server.IsLearner() {
-		if err := parts.Repository.Maintain(ctx, false); err != nil {
-			slog.Warn("cannot copy the artifacts before becoming a voter", "error", err)
+		if err := parts.Repository.WaitForCopies(ctx); err != nil {
+			return err
 		}
 	}
 	if err := c.member.Promote(ctx); err != nil {

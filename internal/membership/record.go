@@ -88,6 +88,9 @@ type Record struct {
 	// PredecessorMayRun marks a router that took Name from a process with another
 	// disk and address. Nobody can report the requests of that process.
 	PredecessorMayRun bool
+	// Problem is the failed health check that the process last reported, or empty. Such a host
+	// hands over its shards, but keeps admitting requests, since no other host may be healthy.
+	Problem string
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool

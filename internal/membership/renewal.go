@@ -6,6 +6,8 @@ type RenewRequest struct {
 	// Incarnation is the last one granted to this process, or zero.
 	Incarnation int64
 	Phase       Phase
+	// Problem is the value for Record.Problem.
+	Problem string
 	// WitnessVersion confirms that the host will never again use an older witness set.
 	WitnessVersion int64
 	// ConflictingIncarnation repeats the Incarnation of the newest NameInUse
@@ -60,8 +62,8 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 		return reply, new(record.withState(Dead))
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
-	case record.State == Suspect || request.Phase > record.Phase:
-		record.Phase = max(record.Phase, request.Phase)
+	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem:
+		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
 		return reply, new(record.withState(Active))
 	}
 	reply = RenewReply{
@@ -79,7 +81,7 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 
 // buildRegistration returns the record of a new incarnation.
 func buildRegistration(request RenewRequest, previous Record) *Record {
-	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase}
+	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase, Problem: request.Problem}
 	if previous.State == Unregistered || previous.State == Removed {
 		record.Restarted = previous.Role == RoleRouter && !previous.OpenRequestsKnown
 		return record

@@ -129,10 +129,13 @@ func (r *Repository) RepairArtifacts(ctx context.Context, _ *connect.Request[con
 	return connect.NewResponse(&controllerv1.RepairArtifactsResponse{IncompleteKeys: slices.Collect(maps.Keys(r.repairErrors))}), nil
 }
 
-// CheckRemoval makes the voters other than the named one repair their copies, and returns
+// CheckRemoval makes the voters other than member repair their copies, and returns
 // an error unless a majority of them then has each artifact in use.
-func (r *Repository) CheckRemoval(ctx context.Context, name string) error {
-	voters := slices.DeleteFunc(r.listVoters(), func(voter *controllerv1.Member) bool { return voter.Name == name })
+func (r *Repository) CheckRemoval(ctx context.Context, member *controllerv1.Member) error {
+	if member.IsLearner {
+		return nil // Its copies are not counted.
+	}
+	voters := slices.DeleteFunc(r.listVoters(), func(voter *controllerv1.Member) bool { return voter.Id == member.Id })
 	keys := r.config.Store.Artifacts.ListKeys()
 	answerCount, incompleteCounts := r.requestRepairs(ctx, voters)
 	keys = slices.DeleteFunc(keys, func(key string) bool {
@@ -143,7 +146,7 @@ func (r *Repository) CheckRemoval(ctx context.Context, name string) error {
 	}
 	example := slices.Min(keys)
 	return rpcerror.NewFailedPrecondition("removing controller %q leaves too few copies of %d of the artifacts: %s is on %d of the %d other controllers; "+
-		"restart %[1]q or add a controller with enough disk space, or use --force", name, len(keys), example, answerCount-incompleteCounts[example], len(voters))
+		"restart %[1]q or add a controller with enough disk space, or use --force", member.Name, len(keys), example, answerCount-incompleteCounts[example], len(voters))
 }
 
 // requestRepairs returns how many voters answered and, by key, how many of those lack an artifact.

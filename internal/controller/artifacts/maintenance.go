@@ -36,6 +36,8 @@ func (r *Repository) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-r.passSignal:
+			lastPassTime = time.Now().Add(-r.config.GarbageRetention)
 		case key := <-r.repairQueue:
 			_, err := r.repairArtifact(ctx, key, false)
 			r.recordRepair(key, err)

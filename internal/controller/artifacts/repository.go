@@ -57,6 +57,8 @@ type Repository struct {
 	preferredPeer atomic.Int64
 	// repairQueue has the keys of artifacts that have just become durable.
 	repairQueue chan string
+	// passSignal makes the next pass of Run due.
+	passSignal chan struct{}
 	// bucketSizes, by project, is accessed only by an observer and inside store.View.
 	bucketSizes map[string]int64
 
@@ -74,6 +76,7 @@ func New(config Config) *Repository {
 		httpClient:   node.NewRPCClient(config.Identity, pki.RoleController, ""),
 		repairQueue:  make(chan string, repairQueueLength),
 		bucketSizes:  map[string]int64{},
+		passSignal:   make(chan struct{}, 1),
 		repairErrors: map[string]error{},
 	}
 	startRevision := config.Store.GetRevision()
@@ -153,7 +156,7 @@ func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data,
 	if err := validateBlobName(project, digest); err != nil {
 		return nil, nil, err
 	}
-	if data, content, err = r.config.Disk.Get(project, digest); err == nil {
+	if data, content, err = r.readLocalBlob(project, digest); err == nil {
 		return data, content, nil
 	}
 	var failures []error
@@ -188,6 +191,18 @@ func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data,
 	return nil, nil, rpcerror.NewNotFound("%w %s", errBlobMissing, digest)
 }
 
+// readLocalBlob starts a pass of repair if it finds the file corrupt.
+func (r *Repository) readLocalBlob(project, digest string) (data, content []byte, err error) {
+	data, content, err = r.config.Disk.Get(project, digest)
+	if errors.Is(err, blobdisk.ErrCorrupt) {
+		select {
+		case r.passSignal <- struct{}{}:
+		default:
+		}
+	}
+	return data, content, err
+}
+
 var errBlobMissing = errors.New("no reachable controller has blob")
 
 func (r *Repository) fetchFromPeer(ctx context.Context, peer *controllerv1.Member, project, digest string, verify func([]byte) error) ([]byte, error) {
@@ -212,7 +227,7 @@ func (r *Repository) GetLocalBlob(_ context.Context, request *connect.Request[co
 	if err := validateBlobName(request.Msg.Project, request.Msg.Digest); err != nil {
 		return nil, err
 	}
-	data, _, err := r.config.Disk.Get(request.Msg.Project, request.Msg.Digest)
+	data, _, err := r.readLocalBlob(request.Msg.Project, request.Msg.Digest)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}

@@ -22,6 +22,9 @@ import (
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
+// ErrCorrupt means that Get has deleted the file. It wraps fs.ErrNotExist.
+var ErrCorrupt = fmt.Errorf("%w, because it was corrupt", fs.ErrNotExist)
+
 // Disk is safe for concurrent use. Callers validate project names and digests.
 type Disk struct {
 	root          string
@@ -84,7 +87,7 @@ func (d *Disk) Get(project, digest string) (data, content []byte, err error) {
 	}
 	if content, err = artifact.DecodeBlob(digest, data); err != nil {
 		slog.Error("deleting a corrupt blob", "path", path, "error", errors.Join(err, os.Remove(path)))
-		return nil, nil, fmt.Errorf("%w: %w", fs.ErrNotExist, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return data, content, nil
 }

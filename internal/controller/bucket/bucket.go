@@ -89,6 +89,11 @@ func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, error) {
 	return io.ReadAll(object)
 }
 
+func (b *Bucket) writeObject(ctx context.Context, key string, data []byte) error {
+	_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
+	return err
+}
+
 // Put gives storageID a copy of the blob. It calls readData only if the server cannot copy an existing object.
 func (b *Bucket) Put(ctx context.Context, project, digest, storageID string, readData func() ([]byte, error)) error {
 	key := path.Join(b.prefix, project, digest, storageID)
@@ -109,7 +114,7 @@ func (b *Bucket) Put(ctx context.Context, project, digest, storageID string, rea
 	if err != nil {
 		return err
 	}
-	if _, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}); err != nil {
+	if err := b.writeObject(ctx, key, data); err != nil {
 		return fmt.Errorf("write %s in bucket %s: %w", key, b.name, err)
 	}
 	return nil

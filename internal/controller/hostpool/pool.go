@@ -1,4 +1,4 @@
-// Package hostpool calls hosts by name, and ends a call when its host is fenced or restarts.
+// Package hostpool calls hosts by name, and ends a call when its host is fenced, restarts or becomes unhealthy.
 package hostpool
 
 import (
@@ -56,7 +56,8 @@ func (p *Pool) observeNode(name string, _, record *clusterv1.NodeRecord) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if host := p.hosts[name]; host != nil {
-		if mayAdmit && host.record.Incarnation == record.Incarnation && host.record.ClusterAddress == record.ClusterAddress {
+		hasBecomeUnhealthy := host.record.Problem == "" && record.GetProblem() != ""
+		if mayAdmit && !hasBecomeUnhealthy && host.record.Incarnation == record.Incarnation && host.record.ClusterAddress == record.ClusterAddress {
 			host.record = record
 			return
 		}
@@ -92,13 +93,13 @@ func (p *Pool) Call(ctx context.Context, name string, call func(context.Context,
 	return fmt.Errorf("host %s: %w", name, err)
 }
 
-// SelectActive returns those of names that are neither suspect nor fenced, in the same order.
+// SelectActive returns those of names that are active and healthy, in the same order.
 func (p *Pool) SelectActive(names []string) []*hostv1.Peer {
 	p.mutex.RLock()
 	defer p.mutex.RUnlock()
 	var peers []*hostv1.Peer
 	for _, name := range names {
-		if host := p.hosts[name]; host != nil && host.record.State == clusterv1.NodeState_NODE_STATE_ACTIVE {
+		if host := p.hosts[name]; host != nil && host.record.State == clusterv1.NodeState_NODE_STATE_ACTIVE && host.record.Problem == "" {
 			peers = append(peers, &hostv1.Peer{Name: name, ClusterAddress: host.record.ClusterAddress})
 		}
 	}

@@ -40,7 +40,7 @@ func (h *hostHistory) describeHost(record membership.Record, now time.Time) plac
 		host.Condition = placement.Dead
 	case record.State == membership.Fenced:
 		host.Condition = placement.Fenced
-	case record.IsDraining():
+	case record.IsDraining() || record.Problem != "":
 		host.Condition = placement.Draining
 	case record.State == membership.Suspect:
 		host.Condition = placement.Suspect

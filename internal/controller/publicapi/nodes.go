@@ -18,7 +18,11 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
-const stateActive = "active"
+// States of a node in the API.
+const (
+	stateActive    = "active"
+	stateUnhealthy = "unhealthy"
+)
 
 // ListNodes returns the nodes that have not been removed.
 func (s *Server) ListNodes(ctx context.Context, _ *cirrusv1.ListNodesRequest) (*cirrusv1.ListNodesResponse, error) {
@@ -47,6 +51,7 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 		node := &cirrusv1.Node{Name: member.Name, Role: string(pki.RoleController), State: "unreachable", Address: member.ClusterAddress}
 		if status := statuses[member.Name]; status != nil {
 			node.State, node.Machine, node.Zone, node.Version, node.Leader = stateActive, status.Machine, status.Zone, status.Version, status.IsLeader
+			node.Problem = status.Problem
 			if member.IsLearner {
 				node.State = "learner"
 			}
@@ -57,7 +62,7 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 		if record.State == clusterv1.NodeState_NODE_STATE_REMOVED {
 			continue
 		}
-		nodes = append(nodes, &cirrusv1.Node{
+		node := &cirrusv1.Node{
 			Name:     record.Name,
 			Role:     formatRole(record.Role),
 			State:    strings.ToLower(strings.TrimPrefix(record.State.String(), "NODE_STATE_")),
@@ -66,7 +71,16 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 			Zone:     record.Zone,
 			Address:  record.ClusterAddress,
 			Version:  record.Version,
-		})
+		}
+		if node.State == stateActive {
+			node.Problem = record.Problem
+		}
+		nodes = append(nodes, node)
+	}
+	for _, node := range nodes {
+		if node.State == stateActive && node.Problem != "" {
+			node.State = stateUnhealthy
+		}
 	}
 	slices.SortFunc(nodes, func(a, b *cirrusv1.Node) int {
 		return cmp.Or(strings.Compare(a.Role, b.Role), strings.Compare(a.Name, b.Name))
@@ -98,6 +112,11 @@ func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeReque
 // RemoveNode removes a node of any role.
 func (s *Server) RemoveNode(ctx context.Context, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
 	if member := s.findController(request.Name); member != nil {
+		if !request.Force && s.Quorum.PollPeers(ctx, false)[member.Name] == nil { // RemoveController refuses a running one.
+			if err := s.Repository.CheckRemoval(ctx, member); err != nil {
+				return nil, err
+			}
+		}
 		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
 	}
 	warning := s.describeOutageWithout(request.Name)
@@ -130,7 +149,7 @@ func (s *Server) Join(ctx context.Context, request *cirrusv1.JoinRequest) (*cirr
 	}
 	response := &cirrusv1.JoinResponse{AuthorityCertificatePem: s.Credentials.AuthorityCertificatePEM, Controllers: s.Quorum.ListAddresses()}
 	for _, node := range s.describeNodes(ctx) {
-		if node.Name == request.Name && (node.Role != request.Role || node.State == stateActive) {
+		if node.Name == request.Name && (node.Role != request.Role || node.State == stateActive || node.State == stateUnhealthy) {
 			return nil, rpcerror.New(connect.CodeAlreadyExists, "name %q belongs to a %s that is %s; choose another name", node.Name, node.Role, node.State)
 		}
 	}

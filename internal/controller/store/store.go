@@ -184,7 +184,7 @@ func ListShardHosts(shard *clusterv1.ShardRecord) []string {
 
 // IsInService reports whether the node of record, which may be nil, takes new work.
 func IsInService(record *clusterv1.NodeRecord) bool {
-	return record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE && !record.Draining
+	return record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE && !record.Draining && record.Problem == ""
 }
 
 // FindShard returns the shard of a service, or nil if the shard is not placed.

@@ -23,6 +23,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
@@ -102,6 +103,9 @@ func (d *Driver) initialize(config Config) error {
 		return err
 	}
 	d.pool.Store(pool)
+	if err := checkpoint.CheckSupport(); err != nil {
+		return err
+	}
 	if len(d.gaps) == 0 || config.AllowPartialIsolation {
 		return nil
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	// OnStatus, if set, receives the newest Status about once a second. Calls do not
 	// overlap, and the changes during a call are coalesced. It must not call the Agent.
 	OnStatus func(Status)
+	// GetProblem, if set, returns the value for membership.Record.Problem. It must not block.
+	GetProblem func() string
 	// Timing defaults to membership.DefaultTiming.
 	Timing membership.Timing
 }

@@ -59,6 +59,9 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 	a.mutex.Lock()
 	request := a.lease.BuildRenewRequest()
 	a.mutex.Unlock()
+	if a.config.GetProblem != nil {
+		request.Problem = a.config.GetProblem()
+	}
 	sentAt := a.readClock()
 	var reply membership.RenewReply
 	err := a.callController(ctx, timeout, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {

@@ -30,6 +30,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		Version:        request.Version,
 		Incarnation:    request.Incarnation,
 		Phase:          clusterv1.NodePhase(request.Phase),
+		Problem:        request.Problem,
 		WitnessVersion: request.WitnessVersion,
 
 		ConflictingIncarnation: request.ConflictingIncarnation,
@@ -53,6 +54,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer) mem
 		},
 		Incarnation:            message.GetIncarnation(),
 		Phase:                  membership.Phase(message.GetPhase()),
+		Problem:                message.GetProblem(),
 		WitnessVersion:         message.GetWitnessVersion(),
 		ConflictingIncarnation: message.GetConflictingIncarnation(),
 	}
