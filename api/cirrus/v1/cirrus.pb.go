@@ -577,7 +577,7 @@ func (x *WarmupRequest) GetCount() int32 {
 }
 
 // DeployRequest describes a revision by its differences from the revision that
-// has the most traffic.
+// has the most traffic. Each secret keeps the newest value that has had traffic.
 type DeployRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
@@ -598,7 +598,11 @@ type DeployRequest struct {
 	// Optional. Requests with the same key take effect once.
 	IdempotencyKey string `protobuf:"bytes,10,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Boot the app again even if nothing has changed.
-	Restart       bool `protobuf:"varint,20,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart bool `protobuf:"varint,20,opt,name=restart,proto3" json:"restart,omitempty"`
+	// What a configuration file contributes to this request. If set, a variable or secret that
+	// the earlier revision had from the file, and that this request does not set, is removed.
+	// Such a setting returns to its default.
+	ConfigFile    *ConfigFileKeys `protobuf:"bytes,11,opt,name=config_file,json=configFile,proto3" json:"config_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,12 +714,76 @@ func (x *DeployRequest) GetRestart() bool {
 	return false
 }
 
+func (x *DeployRequest) GetConfigFile() *ConfigFileKeys {
+	if x != nil {
+		return x.ConfigFile
+	}
+	return nil
+}
+
+type ConfigFileKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names of environment variables and secrets.
+	Variables []string `protobuf:"bytes,1,rep,name=variables,proto3" json:"variables,omitempty"`
+	// Names of fields of Settings, such as "idle_timeout".
+	Settings      []string `protobuf:"bytes,2,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfigFileKeys) Reset() {
+	*x = ConfigFileKeys{}
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfigFileKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfigFileKeys) ProtoMessage() {}
+
+func (x *ConfigFileKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfigFileKeys.ProtoReflect.Descriptor instead.
+func (*ConfigFileKeys) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ConfigFileKeys) GetVariables() []string {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *ConfigFileKeys) GetSettings() []string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type DeployResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Service    string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Revision   string                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Url        string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
 	PreviewUrl string                 `protobuf:"bytes,4,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
+	// After a rollback, the secrets that were changed, added or removed since this revision.
+	// The next deploy applies those changes again.
+	OutdatedSecrets []string `protobuf:"bytes,10,rep,name=outdated_secrets,json=outdatedSecrets,proto3" json:"outdated_secrets,omitempty"`
 	// As in Revision.
 	StartMode       string `protobuf:"bytes,5,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
 	StartModeReason string `protobuf:"bytes,6,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
@@ -725,7 +793,7 @@ type DeployResponse struct {
 
 func (x *DeployResponse) Reset() {
 	*x = DeployResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[10]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +805,7 @@ func (x *DeployResponse) String() string {
 func (*DeployResponse) ProtoMessage() {}
 
 func (x *DeployResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[10]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +818,7 @@ func (x *DeployResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployResponse.ProtoReflect.Descriptor instead.
 func (*DeployResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{10}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeployResponse) GetService() string {
@@ -781,6 +849,13 @@ func (x *DeployResponse) GetPreviewUrl() string {
 	return ""
 }
 
+func (x *DeployResponse) GetOutdatedSecrets() []string {
+	if x != nil {
+		return x.OutdatedSecrets
+	}
+	return nil
+}
+
 func (x *DeployResponse) GetStartMode() string {
 	if x != nil {
 		return x.StartMode
@@ -807,7 +882,7 @@ type DeployEvent struct {
 
 func (x *DeployEvent) Reset() {
 	*x = DeployEvent{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[11]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +894,7 @@ func (x *DeployEvent) String() string {
 func (*DeployEvent) ProtoMessage() {}
 
 func (x *DeployEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[11]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +907,7 @@ func (x *DeployEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployEvent.ProtoReflect.Descriptor instead.
 func (*DeployEvent) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{11}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeployEvent) GetStep() string {
@@ -870,7 +945,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[12]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +957,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[12]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +970,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{12}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RollbackRequest) GetProject() string {
@@ -936,7 +1011,7 @@ type TrafficTarget struct {
 
 func (x *TrafficTarget) Reset() {
 	*x = TrafficTarget{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[13]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1023,7 @@ func (x *TrafficTarget) String() string {
 func (*TrafficTarget) ProtoMessage() {}
 
 func (x *TrafficTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[13]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1036,7 @@ func (x *TrafficTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficTarget.ProtoReflect.Descriptor instead.
 func (*TrafficTarget) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{13}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TrafficTarget) GetRevision() string {
@@ -991,7 +1066,7 @@ type SetTrafficRequest struct {
 
 func (x *SetTrafficRequest) Reset() {
 	*x = SetTrafficRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[14]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1078,7 @@ func (x *SetTrafficRequest) String() string {
 func (*SetTrafficRequest) ProtoMessage() {}
 
 func (x *SetTrafficRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[14]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1091,7 @@ func (x *SetTrafficRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTrafficRequest.ProtoReflect.Descriptor instead.
 func (*SetTrafficRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{14}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetTrafficRequest) GetProject() string {
@@ -1056,7 +1131,7 @@ type SetTrafficResponse struct {
 
 func (x *SetTrafficResponse) Reset() {
 	*x = SetTrafficResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[15]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1143,7 @@ func (x *SetTrafficResponse) String() string {
 func (*SetTrafficResponse) ProtoMessage() {}
 
 func (x *SetTrafficResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[15]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1156,7 @@ func (x *SetTrafficResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTrafficResponse.ProtoReflect.Descriptor instead.
 func (*SetTrafficResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{15}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetTrafficResponse) GetTraffic() []*TrafficTarget {
@@ -1089,6 +1164,82 @@ func (x *SetTrafficResponse) GetTraffic() []*TrafficTarget {
 		return x.Traffic
 	}
 	return nil
+}
+
+type SetPreviewRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Project        string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
+	Service        string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
+	Revision       string                 `protobuf:"bytes,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Disable        bool                   `protobuf:"varint,4,opt,name=disable,proto3" json:"disable,omitempty"`
+	IdempotencyKey string                 `protobuf:"bytes,5,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SetPreviewRequest) Reset() {
+	*x = SetPreviewRequest{}
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetPreviewRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetPreviewRequest) ProtoMessage() {}
+
+func (x *SetPreviewRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetPreviewRequest.ProtoReflect.Descriptor instead.
+func (*SetPreviewRequest) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SetPreviewRequest) GetProject() string {
+	if x != nil {
+		return x.Project
+	}
+	return ""
+}
+
+func (x *SetPreviewRequest) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *SetPreviewRequest) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
+func (x *SetPreviewRequest) GetDisable() bool {
+	if x != nil {
+		return x.Disable
+	}
+	return false
+}
+
+func (x *SetPreviewRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type DeleteServiceRequest struct {
@@ -1102,7 +1253,7 @@ type DeleteServiceRequest struct {
 
 func (x *DeleteServiceRequest) Reset() {
 	*x = DeleteServiceRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[16]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1265,7 @@ func (x *DeleteServiceRequest) String() string {
 func (*DeleteServiceRequest) ProtoMessage() {}
 
 func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[16]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1278,7 @@ func (x *DeleteServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceRequest.ProtoReflect.Descriptor instead.
 func (*DeleteServiceRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{16}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteServiceRequest) GetProject() string {
@@ -1159,7 +1310,7 @@ type DeleteServiceResponse struct {
 
 func (x *DeleteServiceResponse) Reset() {
 	*x = DeleteServiceResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[17]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1322,7 @@ func (x *DeleteServiceResponse) String() string {
 func (*DeleteServiceResponse) ProtoMessage() {}
 
 func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[17]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1335,7 @@ func (x *DeleteServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteServiceResponse.ProtoReflect.Descriptor instead.
 func (*DeleteServiceResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{17}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{19}
 }
 
 type Service struct {
@@ -1207,7 +1358,7 @@ type Service struct {
 
 func (x *Service) Reset() {
 	*x = Service{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[18]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1370,7 @@ func (x *Service) String() string {
 func (*Service) ProtoMessage() {}
 
 func (x *Service) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[18]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1383,7 @@ func (x *Service) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Service.ProtoReflect.Descriptor instead.
 func (*Service) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{18}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Service) GetProject() string {
@@ -1314,7 +1465,7 @@ type ListServicesRequest struct {
 
 func (x *ListServicesRequest) Reset() {
 	*x = ListServicesRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[19]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1477,7 @@ func (x *ListServicesRequest) String() string {
 func (*ListServicesRequest) ProtoMessage() {}
 
 func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[19]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1490,7 @@ func (x *ListServicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesRequest.ProtoReflect.Descriptor instead.
 func (*ListServicesRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{19}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListServicesRequest) GetProject() string {
@@ -1391,7 +1542,7 @@ type ListServicesResponse struct {
 
 func (x *ListServicesResponse) Reset() {
 	*x = ListServicesResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[20]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1554,7 @@ func (x *ListServicesResponse) String() string {
 func (*ListServicesResponse) ProtoMessage() {}
 
 func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[20]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1567,7 @@ func (x *ListServicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServicesResponse.ProtoReflect.Descriptor instead.
 func (*ListServicesResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{20}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListServicesResponse) GetServices() []*Service {
@@ -1450,7 +1601,7 @@ type GetServiceRequest struct {
 
 func (x *GetServiceRequest) Reset() {
 	*x = GetServiceRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[21]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1613,7 @@ func (x *GetServiceRequest) String() string {
 func (*GetServiceRequest) ProtoMessage() {}
 
 func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[21]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1626,7 @@ func (x *GetServiceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceRequest.ProtoReflect.Descriptor instead.
 func (*GetServiceRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{21}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetServiceRequest) GetProject() string {
@@ -1508,7 +1659,7 @@ type GetServiceResponse struct {
 
 func (x *GetServiceResponse) Reset() {
 	*x = GetServiceResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[22]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1671,7 @@ func (x *GetServiceResponse) String() string {
 func (*GetServiceResponse) ProtoMessage() {}
 
 func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[22]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1684,7 @@ func (x *GetServiceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetServiceResponse.ProtoReflect.Descriptor instead.
 func (*GetServiceResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{22}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetServiceResponse) GetService() *Service {
@@ -1599,7 +1750,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[23]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1762,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[23]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1775,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{23}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Instance) GetId() string {
@@ -1679,7 +1830,8 @@ type Revision struct {
 	Env            map[string]string      `protobuf:"bytes,6,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	SecretNames    []string               `protobuf:"bytes,7,rep,name=secret_names,json=secretNames,proto3" json:"secret_names,omitempty"`
 	TrafficPercent int32                  `protobuf:"varint,8,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
-	PreviewUrl     string                 `protobuf:"bytes,9,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
+	// Empty unless the revision has traffic or its preview is enabled.
+	PreviewUrl string `protobuf:"bytes,9,opt,name=preview_url,json=previewUrl,proto3" json:"preview_url,omitempty"`
 	// How instances start: "clone" or "boot". Empty if it is not known yet.
 	StartMode       string `protobuf:"bytes,10,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
 	StartModeReason string `protobuf:"bytes,11,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
@@ -1689,7 +1841,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[24]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1853,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[24]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1866,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{24}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Revision) GetRevision() string {
@@ -1804,7 +1956,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1968,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1981,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRevisionsRequest) GetProject() string {
@@ -1856,7 +2008,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2020,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2033,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() []*Revision {
@@ -1907,7 +2059,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2071,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2084,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lease) GetId() string {
@@ -1994,7 +2146,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2158,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2171,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListLeasesRequest) GetProject() string {
@@ -2048,7 +2200,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2212,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2225,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -2111,7 +2263,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2275,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2288,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -2186,7 +2338,7 @@ type GetLogsRequest struct {
 
 func (x *GetLogsRequest) Reset() {
 	*x = GetLogsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2350,7 @@ func (x *GetLogsRequest) String() string {
 func (*GetLogsRequest) ProtoMessage() {}
 
 func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2363,7 @@ func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetLogsRequest) GetProject() string {
@@ -2246,7 +2398,7 @@ type GetLogsResponse struct {
 
 func (x *GetLogsResponse) Reset() {
 	*x = GetLogsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2410,7 @@ func (x *GetLogsResponse) String() string {
 func (*GetLogsResponse) ProtoMessage() {}
 
 func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2423,7 @@ func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetLogsResponse) GetEntries() []*LogEntry {
@@ -2301,7 +2453,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2465,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2478,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetUsageRequest) GetProject() string {
@@ -2363,7 +2515,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2527,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2540,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetUsageResponse) GetRequestCount() int64 {
@@ -2429,7 +2581,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2593,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2606,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WakeSample) GetTime() *timestamppb.Timestamp {
@@ -2483,7 +2635,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2647,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2660,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Domain) GetName() string {
@@ -2546,7 +2698,7 @@ type SetDomainRequest struct {
 
 func (x *SetDomainRequest) Reset() {
 	*x = SetDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2710,7 @@ func (x *SetDomainRequest) String() string {
 func (*SetDomainRequest) ProtoMessage() {}
 
 func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2723,7 @@ func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDomainRequest.ProtoReflect.Descriptor instead.
 func (*SetDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetDomainRequest) GetProject() string {
@@ -2619,7 +2771,7 @@ type DeleteDomainRequest struct {
 
 func (x *DeleteDomainRequest) Reset() {
 	*x = DeleteDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2783,7 @@ func (x *DeleteDomainRequest) String() string {
 func (*DeleteDomainRequest) ProtoMessage() {}
 
 func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2796,7 @@ func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteDomainRequest) GetProject() string {
@@ -2669,7 +2821,7 @@ type DeleteDomainResponse struct {
 
 func (x *DeleteDomainResponse) Reset() {
 	*x = DeleteDomainResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2833,7 @@ func (x *DeleteDomainResponse) String() string {
 func (*DeleteDomainResponse) ProtoMessage() {}
 
 func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2846,7 @@ func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDomainResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
 }
 
 type ListDomainsRequest struct {
@@ -2708,7 +2860,7 @@ type ListDomainsRequest struct {
 
 func (x *ListDomainsRequest) Reset() {
 	*x = ListDomainsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2720,7 +2872,7 @@ func (x *ListDomainsRequest) String() string {
 func (*ListDomainsRequest) ProtoMessage() {}
 
 func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2733,7 +2885,7 @@ func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListDomainsRequest) GetProject() string {
@@ -2759,7 +2911,7 @@ type ListDomainsResponse struct {
 
 func (x *ListDomainsResponse) Reset() {
 	*x = ListDomainsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2923,7 @@ func (x *ListDomainsResponse) String() string {
 func (*ListDomainsResponse) ProtoMessage() {}
 
 func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2936,7 @@ func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListDomainsResponse) GetDomains() []*Domain {
@@ -2844,7 +2996,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x05R\x05count\"\xa0\x04\n" +
+	"\x05count\x18\x02 \x01(\x05R\x05count\"\xdc\x04\n" +
 	"\rDeployRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +
@@ -2858,19 +3010,26 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"no_traffic\x18\t \x01(\bR\tnoTraffic\x12'\n" +
 	"\x0fidempotency_key\x18\n" +
 	" \x01(\tR\x0eidempotencyKey\x12\x18\n" +
-	"\arestart\x18\x14 \x01(\bR\arestart\x1a6\n" +
+	"\arestart\x18\x14 \x01(\bR\arestart\x12:\n" +
+	"\vconfig_file\x18\v \x01(\v2\x19.cirrus.v1.ConfigFileKeysR\n" +
+	"configFile\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
 	"\fSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
+	"\x0eConfigFileKeys\x12\x1c\n" +
+	"\tvariables\x18\x01 \x03(\tR\tvariables\x12\x1a\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\"\xef\x01\n" +
 	"\x0eDeployResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1f\n" +
 	"\vpreview_url\x18\x04 \x01(\tR\n" +
-	"previewUrl\x12\x1d\n" +
+	"previewUrl\x12)\n" +
+	"\x10outdated_secrets\x18\n" +
+	" \x03(\tR\x0foutdatedSecrets\x12\x1d\n" +
 	"\n" +
 	"start_mode\x18\x05 \x01(\tR\tstartMode\x12*\n" +
 	"\x11start_mode_reason\x18\x06 \x01(\tR\x0fstartModeReason\"n\n" +
@@ -2892,7 +3051,13 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\atraffic\x18\x03 \x03(\v2\x18.cirrus.v1.TrafficTargetR\atraffic\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"H\n" +
 	"\x12SetTrafficResponse\x122\n" +
-	"\atraffic\x18\x01 \x03(\v2\x18.cirrus.v1.TrafficTargetR\atraffic\"s\n" +
+	"\atraffic\x18\x01 \x03(\v2\x18.cirrus.v1.TrafficTargetR\atraffic\"\xa6\x01\n" +
+	"\x11SetPreviewRequest\x12\x18\n" +
+	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\tR\brevision\x12\x18\n" +
+	"\adisable\x18\x04 \x01(\bR\adisable\x12'\n" +
+	"\x0fidempotency_key\x18\x05 \x01(\tR\x0eidempotencyKey\"s\n" +
 	"\x14DeleteServiceRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12'\n" +
@@ -3028,7 +3193,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\"B\n" +
 	"\x13ListDomainsResponse\x12+\n" +
-	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\x82\v\n" +
+	"\adomains\x18\x01 \x03(\v2\x11.cirrus.v1.DomainR\adomains2\xc3\v\n" +
 	"\rCirrusService\x12Q\n" +
 	"\vGetIdentity\x12\x1d.cirrus.v1.GetIdentityRequest\x1a\x1e.cirrus.v1.GetIdentityResponse\"\x03\x90\x02\x01\x12[\n" +
 	"\x10FindMissingBlobs\x12\".cirrus.v1.FindMissingBlobsRequest\x1a#.cirrus.v1.FindMissingBlobsResponse\x12I\n" +
@@ -3038,7 +3203,9 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x12DeployWithProgress\x12\x18.cirrus.v1.DeployRequest\x1a\x16.cirrus.v1.DeployEvent0\x01\x12A\n" +
 	"\bRollback\x12\x1a.cirrus.v1.RollbackRequest\x1a\x19.cirrus.v1.DeployResponse\x12I\n" +
 	"\n" +
-	"SetTraffic\x12\x1c.cirrus.v1.SetTrafficRequest\x1a\x1d.cirrus.v1.SetTrafficResponse\x12R\n" +
+	"SetTraffic\x12\x1c.cirrus.v1.SetTrafficRequest\x1a\x1d.cirrus.v1.SetTrafficResponse\x12?\n" +
+	"\n" +
+	"SetPreview\x12\x1c.cirrus.v1.SetPreviewRequest\x1a\x13.cirrus.v1.Revision\x12R\n" +
 	"\rDeleteService\x12\x1f.cirrus.v1.DeleteServiceRequest\x1a .cirrus.v1.DeleteServiceResponse\x12T\n" +
 	"\fListServices\x12\x1e.cirrus.v1.ListServicesRequest\x1a\x1f.cirrus.v1.ListServicesResponse\"\x03\x90\x02\x01\x12N\n" +
 	"\n" +
@@ -3066,7 +3233,7 @@ func file_cirrus_v1_cirrus_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_cirrus_proto_rawDescData
 }
 
-var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),       // 0: cirrus.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),      // 1: cirrus.v1.GetIdentityResponse
@@ -3078,118 +3245,123 @@ var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*Warmup)(nil),                   // 7: cirrus.v1.Warmup
 	(*WarmupRequest)(nil),            // 8: cirrus.v1.WarmupRequest
 	(*DeployRequest)(nil),            // 9: cirrus.v1.DeployRequest
-	(*DeployResponse)(nil),           // 10: cirrus.v1.DeployResponse
-	(*DeployEvent)(nil),              // 11: cirrus.v1.DeployEvent
-	(*RollbackRequest)(nil),          // 12: cirrus.v1.RollbackRequest
-	(*TrafficTarget)(nil),            // 13: cirrus.v1.TrafficTarget
-	(*SetTrafficRequest)(nil),        // 14: cirrus.v1.SetTrafficRequest
-	(*SetTrafficResponse)(nil),       // 15: cirrus.v1.SetTrafficResponse
-	(*DeleteServiceRequest)(nil),     // 16: cirrus.v1.DeleteServiceRequest
-	(*DeleteServiceResponse)(nil),    // 17: cirrus.v1.DeleteServiceResponse
-	(*Service)(nil),                  // 18: cirrus.v1.Service
-	(*ListServicesRequest)(nil),      // 19: cirrus.v1.ListServicesRequest
-	(*ListServicesResponse)(nil),     // 20: cirrus.v1.ListServicesResponse
-	(*GetServiceRequest)(nil),        // 21: cirrus.v1.GetServiceRequest
-	(*GetServiceResponse)(nil),       // 22: cirrus.v1.GetServiceResponse
-	(*Instance)(nil),                 // 23: cirrus.v1.Instance
-	(*Revision)(nil),                 // 24: cirrus.v1.Revision
-	(*ListRevisionsRequest)(nil),     // 25: cirrus.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),    // 26: cirrus.v1.ListRevisionsResponse
-	(*Lease)(nil),                    // 27: cirrus.v1.Lease
-	(*ListLeasesRequest)(nil),        // 28: cirrus.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),       // 29: cirrus.v1.ListLeasesResponse
-	(*LogEntry)(nil),                 // 30: cirrus.v1.LogEntry
-	(*GetLogsRequest)(nil),           // 31: cirrus.v1.GetLogsRequest
-	(*GetLogsResponse)(nil),          // 32: cirrus.v1.GetLogsResponse
-	(*GetUsageRequest)(nil),          // 33: cirrus.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),         // 34: cirrus.v1.GetUsageResponse
-	(*WakeSample)(nil),               // 35: cirrus.v1.WakeSample
-	(*Domain)(nil),                   // 36: cirrus.v1.Domain
-	(*SetDomainRequest)(nil),         // 37: cirrus.v1.SetDomainRequest
-	(*DeleteDomainRequest)(nil),      // 38: cirrus.v1.DeleteDomainRequest
-	(*DeleteDomainResponse)(nil),     // 39: cirrus.v1.DeleteDomainResponse
-	(*ListDomainsRequest)(nil),       // 40: cirrus.v1.ListDomainsRequest
-	(*ListDomainsResponse)(nil),      // 41: cirrus.v1.ListDomainsResponse
-	nil,                              // 42: cirrus.v1.DeployRequest.EnvEntry
-	nil,                              // 43: cirrus.v1.DeployRequest.SecretsEntry
-	nil,                              // 44: cirrus.v1.Revision.EnvEntry
-	(*durationpb.Duration)(nil),      // 45: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 46: google.protobuf.Timestamp
+	(*ConfigFileKeys)(nil),           // 10: cirrus.v1.ConfigFileKeys
+	(*DeployResponse)(nil),           // 11: cirrus.v1.DeployResponse
+	(*DeployEvent)(nil),              // 12: cirrus.v1.DeployEvent
+	(*RollbackRequest)(nil),          // 13: cirrus.v1.RollbackRequest
+	(*TrafficTarget)(nil),            // 14: cirrus.v1.TrafficTarget
+	(*SetTrafficRequest)(nil),        // 15: cirrus.v1.SetTrafficRequest
+	(*SetTrafficResponse)(nil),       // 16: cirrus.v1.SetTrafficResponse
+	(*SetPreviewRequest)(nil),        // 17: cirrus.v1.SetPreviewRequest
+	(*DeleteServiceRequest)(nil),     // 18: cirrus.v1.DeleteServiceRequest
+	(*DeleteServiceResponse)(nil),    // 19: cirrus.v1.DeleteServiceResponse
+	(*Service)(nil),                  // 20: cirrus.v1.Service
+	(*ListServicesRequest)(nil),      // 21: cirrus.v1.ListServicesRequest
+	(*ListServicesResponse)(nil),     // 22: cirrus.v1.ListServicesResponse
+	(*GetServiceRequest)(nil),        // 23: cirrus.v1.GetServiceRequest
+	(*GetServiceResponse)(nil),       // 24: cirrus.v1.GetServiceResponse
+	(*Instance)(nil),                 // 25: cirrus.v1.Instance
+	(*Revision)(nil),                 // 26: cirrus.v1.Revision
+	(*ListRevisionsRequest)(nil),     // 27: cirrus.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),    // 28: cirrus.v1.ListRevisionsResponse
+	(*Lease)(nil),                    // 29: cirrus.v1.Lease
+	(*ListLeasesRequest)(nil),        // 30: cirrus.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),       // 31: cirrus.v1.ListLeasesResponse
+	(*LogEntry)(nil),                 // 32: cirrus.v1.LogEntry
+	(*GetLogsRequest)(nil),           // 33: cirrus.v1.GetLogsRequest
+	(*GetLogsResponse)(nil),          // 34: cirrus.v1.GetLogsResponse
+	(*GetUsageRequest)(nil),          // 35: cirrus.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),         // 36: cirrus.v1.GetUsageResponse
+	(*WakeSample)(nil),               // 37: cirrus.v1.WakeSample
+	(*Domain)(nil),                   // 38: cirrus.v1.Domain
+	(*SetDomainRequest)(nil),         // 39: cirrus.v1.SetDomainRequest
+	(*DeleteDomainRequest)(nil),      // 40: cirrus.v1.DeleteDomainRequest
+	(*DeleteDomainResponse)(nil),     // 41: cirrus.v1.DeleteDomainResponse
+	(*ListDomainsRequest)(nil),       // 42: cirrus.v1.ListDomainsRequest
+	(*ListDomainsResponse)(nil),      // 43: cirrus.v1.ListDomainsResponse
+	nil,                              // 44: cirrus.v1.DeployRequest.EnvEntry
+	nil,                              // 45: cirrus.v1.DeployRequest.SecretsEntry
+	nil,                              // 46: cirrus.v1.Revision.EnvEntry
+	(*durationpb.Duration)(nil),      // 47: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
 }
 var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
-	45, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
-	45, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
-	45, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
+	47, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
+	47, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
+	47, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
 	7,  // 3: cirrus.v1.Settings.warmup:type_name -> cirrus.v1.Warmup
-	45, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
+	47, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
 	8,  // 5: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
 	6,  // 6: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
-	42, // 7: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
-	43, // 8: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
-	10, // 9: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
-	13, // 10: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
-	13, // 11: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
-	13, // 12: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
-	46, // 13: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
-	18, // 14: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
-	18, // 15: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
-	24, // 16: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
-	23, // 17: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
-	46, // 18: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	46, // 19: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
-	6,  // 20: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
-	44, // 21: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
-	24, // 22: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
-	46, // 23: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	46, // 24: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	27, // 25: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
-	46, // 26: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	30, // 27: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	35, // 28: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	46, // 29: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	46, // 30: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	36, // 31: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 32: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 33: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 34: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 35: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 36: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	12, // 37: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	14, // 38: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	16, // 39: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	19, // 40: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	21, // 41: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	25, // 42: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	28, // 43: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	31, // 44: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	31, // 45: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	33, // 46: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	37, // 47: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	38, // 48: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	40, // 49: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 50: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 51: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 52: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	10, // 53: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	11, // 54: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	10, // 55: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	15, // 56: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	17, // 57: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	20, // 58: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	22, // 59: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	26, // 60: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	29, // 61: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	32, // 62: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	32, // 63: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	34, // 64: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	36, // 65: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	39, // 66: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	41, // 67: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	44, // 7: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
+	45, // 8: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
+	10, // 9: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	11, // 10: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
+	14, // 11: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 12: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 13: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
+	48, // 14: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
+	20, // 15: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
+	20, // 16: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
+	26, // 17: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
+	25, // 18: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
+	48, // 19: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	48, // 20: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
+	6,  // 21: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
+	46, // 22: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
+	26, // 23: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
+	48, // 24: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	48, // 25: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	29, // 26: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
+	48, // 27: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	32, // 28: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
+	37, // 29: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	48, // 30: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	48, // 31: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	38, // 32: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 33: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 34: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 35: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	9,  // 36: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 37: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 38: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 39: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 40: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 41: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 42: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 43: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	27, // 44: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	30, // 45: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	33, // 46: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	33, // 47: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	35, // 48: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	39, // 49: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	40, // 50: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	42, // 51: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 52: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 53: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 54: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	11, // 55: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 56: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 57: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 58: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	26, // 59: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 60: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 61: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 62: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	28, // 63: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	31, // 64: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	34, // 65: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	34, // 66: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	36, // 67: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	38, // 68: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	41, // 69: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	43, // 70: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	52, // [52:71] is the sub-list for method output_type
+	33, // [33:52] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }
@@ -3204,7 +3376,7 @@ func file_cirrus_v1_cirrus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_cirrus_proto_rawDesc), len(file_cirrus_v1_cirrus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 )
 
 // RevisionSpec is the immutable definition of one revision. Key: SERVICE_KEY/REVISION.
+// The key SERVICE_KEY/0 is mutable, and has only the service's current secrets.
 type RevisionSpec struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision  int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
@@ -34,6 +35,10 @@ type RevisionSpec struct {
 	Settings      *v1.Settings      `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
 	Env           map[string]string `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	SealedSecrets map[string][]byte `protobuf:"bytes,6,rep,name=sealed_secrets,json=sealedSecrets,proto3" json:"sealed_secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The revision that last set or removed each secret. Without an entry, it is this revision.
+	SecretVersions map[string]uint64 `protobuf:"bytes,7,rep,name=secret_versions,json=secretVersions,proto3" json:"secret_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The variables, secrets and settings whose values came from a configuration file.
+	ConfigFile *v1.ConfigFileKeys `protobuf:"bytes,8,opt,name=config_file,json=configFile,proto3" json:"config_file,omitempty"`
 	// Only revisions of one scope share a snapshot. It is the key of the spec that
 	// last required a new boot, or empty for the scope of the whole project.
 	SnapshotScope string `protobuf:"bytes,20,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
@@ -112,6 +117,20 @@ func (x *RevisionSpec) GetEnv() map[string]string {
 func (x *RevisionSpec) GetSealedSecrets() map[string][]byte {
 	if x != nil {
 		return x.SealedSecrets
+	}
+	return nil
+}
+
+func (x *RevisionSpec) GetSecretVersions() map[string]uint64 {
+	if x != nil {
+		return x.SecretVersions
+	}
+	return nil
+}
+
+func (x *RevisionSpec) GetConfigFile() *v1.ConfigFileKeys {
+	if x != nil {
+		return x.ConfigFile
 	}
 	return nil
 }
@@ -252,7 +271,7 @@ func (x *Operation) GetRevision() uint64 {
 	return 0
 }
 
-// ArtifactRecord protects an artifact's blobs from garbage collection. Key: PROJECT/DIGEST.
+// ArtifactRecord protects an artifact's blobs from garbage collection. Key: PROJECT_ID/DIGEST.
 type ArtifactRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
@@ -352,8 +371,11 @@ type ProjectRecord struct {
 	Deleting bool `protobuf:"varint,4,opt,name=deleting,proto3" json:"deleting,omitempty"`
 	// Normalized host names.
 	AllowedDomains []string `protobuf:"bytes,5,rep,name=allowed_domains,json=allowedDomains,proto3" json:"allowed_domains,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Random, so that a later project with the same name inherits nothing. If it is empty,
+	// as in the default project and those of the first release, the name is the ID.
+	Id            string `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProjectRecord) Reset() {
@@ -419,6 +441,13 @@ func (x *ProjectRecord) GetAllowedDomains() []string {
 		return x.AllowedDomains
 	}
 	return nil
+}
+
+func (x *ProjectRecord) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 // Key: the controller's name. The record outlives the controller's membership.
@@ -536,7 +565,7 @@ func (x *TokenRecord) GetSecretHash() []byte {
 	return nil
 }
 
-// UsageRecord is the total of a service since its first deploy. Key: SERVICE_KEY.
+// UsageRecord is the total of a service since its first deploy. Key: naming.ServiceIdentity.
 type UsageRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision   int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
@@ -807,14 +836,17 @@ var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\xb2\x04\n" +
+	"\x1bcontroller/v1/records.proto\x12\x14cirrus.controller.v1\x1a\x15cirrus/v1/admin.proto\x1a\x16cirrus/v1/cirrus.proto\"\x92\x06\n" +
 	"\fRevisionSpec\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\x12\x18\n" +
 	"\acommand\x18\x03 \x03(\tR\acommand\x12/\n" +
 	"\bsettings\x18\x04 \x01(\v2\x13.cirrus.v1.SettingsR\bsettings\x12=\n" +
 	"\x03env\x18\x05 \x03(\v2+.cirrus.controller.v1.RevisionSpec.EnvEntryR\x03env\x12\\\n" +
-	"\x0esealed_secrets\x18\x06 \x03(\v25.cirrus.controller.v1.RevisionSpec.SealedSecretsEntryR\rsealedSecrets\x12%\n" +
+	"\x0esealed_secrets\x18\x06 \x03(\v25.cirrus.controller.v1.RevisionSpec.SealedSecretsEntryR\rsealedSecrets\x12_\n" +
+	"\x0fsecret_versions\x18\a \x03(\v26.cirrus.controller.v1.RevisionSpec.SecretVersionsEntryR\x0esecretVersions\x12:\n" +
+	"\vconfig_file\x18\b \x01(\v2\x19.cirrus.v1.ConfigFileKeysR\n" +
+	"configFile\x12%\n" +
 	"\x0esnapshot_scope\x18\x14 \x01(\tR\rsnapshotScope\x12\x1d\n" +
 	"\n" +
 	"start_mode\x18\x15 \x01(\tR\tstartMode\x12*\n" +
@@ -824,7 +856,10 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12SealedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aA\n" +
+	"\x13SecretVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
 	"\fOperationLog\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12?\n" +
 	"\n" +
@@ -842,13 +877,14 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"storage_id\x18\x04 \x01(\tR\tstorageId\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12\x1b\n" +
-	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\xb7\x01\n" +
+	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\xc7\x01\n" +
 	"\rProjectRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\x05quota\x18\x03 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12\x1a\n" +
 	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12'\n" +
-	"\x0fallowed_domains\x18\x05 \x03(\tR\x0eallowedDomains\"R\n" +
+	"\x0fallowed_domains\x18\x05 \x03(\tR\x0eallowedDomains\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\tR\x02id\"R\n" +
 	"\x10ControllerRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x17\n" +
 	"\aapi_url\x18\x02 \x01(\tR\x06apiUrl\"}\n" +
@@ -893,37 +929,41 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),     // 0: cirrus.controller.v1.RevisionSpec
-	(*OperationLog)(nil),     // 1: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),        // 2: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),   // 3: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),    // 4: cirrus.controller.v1.ProjectRecord
-	(*ControllerRecord)(nil), // 5: cirrus.controller.v1.ControllerRecord
-	(*TokenRecord)(nil),      // 6: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),      // 7: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),      // 8: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),       // 9: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),       // 10: cirrus.controller.v1.LockRecord
-	nil,                      // 11: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                      // 12: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	(*v1.Settings)(nil),      // 13: cirrus.v1.Settings
-	(*v1.Quota)(nil),         // 14: cirrus.v1.Quota
-	(*v1.Token)(nil),         // 15: cirrus.v1.Token
+	(*RevisionSpec)(nil),      // 0: cirrus.controller.v1.RevisionSpec
+	(*OperationLog)(nil),      // 1: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),         // 2: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),    // 3: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),     // 4: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil),  // 5: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),       // 6: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),       // 7: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),       // 8: cirrus.controller.v1.UsageCursor
+	(*AcmeRecord)(nil),        // 9: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),        // 10: cirrus.controller.v1.LockRecord
+	nil,                       // 11: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                       // 12: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	nil,                       // 13: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	(*v1.Settings)(nil),       // 14: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil), // 15: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),          // 16: cirrus.v1.Quota
+	(*v1.Token)(nil),          // 17: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	13, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	14, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
 	11, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
 	12, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	2,  // 3: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	14, // 4: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	15, // 5: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	15, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	2,  // 5: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
+	16, // 6: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	17, // 7: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }
@@ -937,7 +977,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

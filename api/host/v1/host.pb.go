@@ -30,8 +30,12 @@ type BootSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Lowercase hexadecimal hash of the other fields, with the secrets' values in
 	// place of their ciphertext. Equal keys share one snapshot.
-	SnapshotKey    string            `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
-	Project        string            `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
+	SnapshotKey string `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
+	Project     string `protobuf:"bytes,2,opt,name=project,proto3" json:"project,omitempty"`
+	// See cirrus.cluster.v1.ServiceRecord. service_id selects the log that
+	// receives the boot output, and is not part of snapshot_key.
+	ProjectId      string            `protobuf:"bytes,15,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
+	ServiceId      uint64            `protobuf:"fixed64,16,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	ArtifactDigest string            `protobuf:"bytes,3,opt,name=artifact_digest,json=artifactDigest,proto3" json:"artifact_digest,omitempty"`
 	Command        []string          `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`
 	Environment    map[string]string `protobuf:"bytes,5,rep,name=environment,proto3" json:"environment,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -103,6 +107,20 @@ func (x *BootSpec) GetProject() string {
 		return x.Project
 	}
 	return ""
+}
+
+func (x *BootSpec) GetProjectId() string {
+	if x != nil {
+		return x.ProjectId
+	}
+	return ""
+}
+
+func (x *BootSpec) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
 }
 
 func (x *BootSpec) GetArtifactDigest() string {
@@ -1187,6 +1205,7 @@ func (x *Instance) GetStartTime() *timestamppb.Timestamp {
 type ReadLogsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ServiceKey string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	ServiceId  uint64                 `protobuf:"fixed64,5,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
 	// Number of stored lines to send, counted from the end. Zero means all.
 	TailLineCount uint32 `protobuf:"varint,2,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
 	// Keeps the stream open and sends new lines.
@@ -1232,6 +1251,13 @@ func (x *ReadLogsRequest) GetServiceKey() string {
 		return x.ServiceKey
 	}
 	return ""
+}
+
+func (x *ReadLogsRequest) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
 }
 
 func (x *ReadLogsRequest) GetTailLineCount() uint32 {
@@ -1671,10 +1697,14 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xaf\x06\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
-	"\aproject\x18\x02 \x01(\tR\aproject\x12'\n" +
+	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1d\n" +
+	"\n" +
+	"project_id\x18\x0f \x01(\tR\tprojectId\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x10 \x01(\x06R\tserviceId\x12'\n" +
 	"\x0fartifact_digest\x18\x03 \x01(\tR\x0eartifactDigest\x12\x18\n" +
 	"\acommand\x18\x04 \x03(\tR\acommand\x12K\n" +
 	"\venvironment\x18\x05 \x03(\v2).cirrus.host.v1.BootSpec.EnvironmentEntryR\venvironment\x12R\n" +
@@ -1766,10 +1796,12 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\vlease_count\x18\x05 \x01(\rR\n" +
 	"leaseCount\x129\n" +
 	"\n" +
-	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xa4\x01\n" +
+	"start_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\xc3\x01\n" +
 	"\x0fReadLogsRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
-	"serviceKey\x12&\n" +
+	"serviceKey\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\x05 \x01(\x06R\tserviceId\x12&\n" +
 	"\x0ftail_line_count\x18\x02 \x01(\rR\rtailLineCount\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x120\n" +
 	"\x05since\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\"F\n" +

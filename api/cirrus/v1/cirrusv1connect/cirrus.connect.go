@@ -56,6 +56,9 @@ const (
 	// CirrusServiceSetTrafficProcedure is the fully-qualified name of the CirrusService's SetTraffic
 	// RPC.
 	CirrusServiceSetTrafficProcedure = "/cirrus.v1.CirrusService/SetTraffic"
+	// CirrusServiceSetPreviewProcedure is the fully-qualified name of the CirrusService's SetPreview
+	// RPC.
+	CirrusServiceSetPreviewProcedure = "/cirrus.v1.CirrusService/SetPreview"
 	// CirrusServiceDeleteServiceProcedure is the fully-qualified name of the CirrusService's
 	// DeleteService RPC.
 	CirrusServiceDeleteServiceProcedure = "/cirrus.v1.CirrusService/DeleteService"
@@ -102,6 +105,8 @@ type CirrusServiceClient interface {
 	DeployWithProgress(context.Context, *v1.DeployRequest) (*connect.ServerStreamForClient[v1.DeployEvent], error)
 	Rollback(context.Context, *v1.RollbackRequest) (*v1.DeployResponse, error)
 	SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error)
+	// Lets a revision answer at its preview URL while it has no traffic, or ends that.
+	SetPreview(context.Context, *v1.SetPreviewRequest) (*v1.Revision, error)
 	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
 	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
 	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
@@ -170,6 +175,12 @@ func NewCirrusServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+CirrusServiceSetTrafficProcedure,
 			connect.WithSchema(cirrusServiceMethods.ByName("SetTraffic")),
+			connect.WithClientOptions(opts...),
+		),
+		setPreview: connect.NewClient[v1.SetPreviewRequest, v1.Revision](
+			httpClient,
+			baseURL+CirrusServiceSetPreviewProcedure,
+			connect.WithSchema(cirrusServiceMethods.ByName("SetPreview")),
 			connect.WithClientOptions(opts...),
 		),
 		deleteService: connect.NewClient[v1.DeleteServiceRequest, v1.DeleteServiceResponse](
@@ -258,6 +269,7 @@ type cirrusServiceClient struct {
 	deployWithProgress *connect.Client[v1.DeployRequest, v1.DeployEvent]
 	rollback           *connect.Client[v1.RollbackRequest, v1.DeployResponse]
 	setTraffic         *connect.Client[v1.SetTrafficRequest, v1.SetTrafficResponse]
+	setPreview         *connect.Client[v1.SetPreviewRequest, v1.Revision]
 	deleteService      *connect.Client[v1.DeleteServiceRequest, v1.DeleteServiceResponse]
 	listServices       *connect.Client[v1.ListServicesRequest, v1.ListServicesResponse]
 	getService         *connect.Client[v1.GetServiceRequest, v1.GetServiceResponse]
@@ -324,6 +336,15 @@ func (c *cirrusServiceClient) Rollback(ctx context.Context, req *v1.RollbackRequ
 // SetTraffic calls cirrus.v1.CirrusService.SetTraffic.
 func (c *cirrusServiceClient) SetTraffic(ctx context.Context, req *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error) {
 	response, err := c.setTraffic.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetPreview calls cirrus.v1.CirrusService.SetPreview.
+func (c *cirrusServiceClient) SetPreview(ctx context.Context, req *v1.SetPreviewRequest) (*v1.Revision, error) {
+	response, err := c.setPreview.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -439,6 +460,8 @@ type CirrusServiceHandler interface {
 	DeployWithProgress(context.Context, *v1.DeployRequest, *connect.ServerStream[v1.DeployEvent]) error
 	Rollback(context.Context, *v1.RollbackRequest) (*v1.DeployResponse, error)
 	SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error)
+	// Lets a revision answer at its preview URL while it has no traffic, or ends that.
+	SetPreview(context.Context, *v1.SetPreviewRequest) (*v1.Revision, error)
 	DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error)
 	ListServices(context.Context, *v1.ListServicesRequest) (*v1.ListServicesResponse, error)
 	GetService(context.Context, *v1.GetServiceRequest) (*v1.GetServiceResponse, error)
@@ -503,6 +526,12 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 		CirrusServiceSetTrafficProcedure,
 		svc.SetTraffic,
 		connect.WithSchema(cirrusServiceMethods.ByName("SetTraffic")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cirrusServiceSetPreviewHandler := connect.NewUnaryHandlerSimple(
+		CirrusServiceSetPreviewProcedure,
+		svc.SetPreview,
+		connect.WithSchema(cirrusServiceMethods.ByName("SetPreview")),
 		connect.WithHandlerOptions(opts...),
 	)
 	cirrusServiceDeleteServiceHandler := connect.NewUnaryHandlerSimple(
@@ -595,6 +624,8 @@ func NewCirrusServiceHandler(svc CirrusServiceHandler, opts ...connect.HandlerOp
 			cirrusServiceRollbackHandler.ServeHTTP(w, r)
 		case CirrusServiceSetTrafficProcedure:
 			cirrusServiceSetTrafficHandler.ServeHTTP(w, r)
+		case CirrusServiceSetPreviewProcedure:
+			cirrusServiceSetPreviewHandler.ServeHTTP(w, r)
 		case CirrusServiceDeleteServiceProcedure:
 			cirrusServiceDeleteServiceHandler.ServeHTTP(w, r)
 		case CirrusServiceListServicesProcedure:
@@ -652,6 +683,10 @@ func (UnimplementedCirrusServiceHandler) Rollback(context.Context, *v1.RollbackR
 
 func (UnimplementedCirrusServiceHandler) SetTraffic(context.Context, *v1.SetTrafficRequest) (*v1.SetTrafficResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.SetTraffic is not implemented"))
+}
+
+func (UnimplementedCirrusServiceHandler) SetPreview(context.Context, *v1.SetPreviewRequest) (*v1.Revision, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.v1.CirrusService.SetPreview is not implemented"))
 }
 
 func (UnimplementedCirrusServiceHandler) DeleteService(context.Context, *v1.DeleteServiceRequest) (*v1.DeleteServiceResponse, error) {
