@@ -105,16 +105,14 @@ func verifyBackup(key *backup.Key, file *os.File) (size int64, err error) {
 	return info.Size(), backup.Verify(archive)
 }
 
-// restoreBackup reads an unencrypted archive if keyFile is empty.
-func restoreBackup(ctx context.Context, target newNodeFlags, archive io.Reader, keyFile string) error {
-	if keyFile != "" {
-		key, err := backup.LoadKey(keyFile)
-		if err != nil {
-			return err
-		}
-		if archive, err = key.Decrypt(archive); err != nil {
-			return err
-		}
+func restoreBackup(ctx context.Context, target newNodeFlags, ciphertext io.Reader, keyFile string) error {
+	key, err := backup.LoadKey(keyFile)
+	if err != nil {
+		return err
+	}
+	archive, err := key.Decrypt(ciphertext)
+	if err != nil {
+		return err
 	}
 	return controller.RestoreCluster(ctx, target.dataDir, target.name, archive)
 }
@@ -141,9 +139,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	target.addFlags(command)
 	command.Flags().StringVar(&keyFile, "key-file", "", "`file` with the key that encrypted the backup")
-	command.Flags().Bool("unencrypted", false, "FILE is not encrypted, like the output of the API call CreateBackup")
-	command.MarkFlagsOneRequired("key-file", "unencrypted")
-	command.MarkFlagsMutuallyExclusive("key-file", "unencrypted")
+	_ = command.MarkFlagRequired("key-file")
 	return command
 }
 

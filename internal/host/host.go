@@ -180,7 +180,6 @@ func (h *host) newRPCHandler() http.Handler {
 	path, handler = hostv1connect.NewPeerServiceHandler(&peers.Service{
 		Snapshots:          h.snapshots,
 		CompatibilityClass: h.driver.CompatibilityClass(),
-		Receive:            h.receiveMessages,
 		Rebuild:            h.provisioner.RebuildForPeer,
 	})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleHost))

@@ -90,7 +90,7 @@ func TestRestoreServesStateOfBackup(t *testing.T) {
 	site.runCommand("backup", backupPath+".other", keyFlag+".other")
 	require.ErrorContains(t, site.tryCommand("backup", filepath.Join(site.directory, "backup.key"), keyFlag), "FILE and --key-file")
 	require.ErrorContains(t, site.tryCommand("restore", backupPath, keyFlag+".other", "--data-dir", t.TempDir(), "--name", "other"), "a key other than")
-	require.ErrorContains(t, site.tryCommand("restore", backupPath, "--unencrypted", "--data-dir", t.TempDir(), "--name", "other"), "not a complete Cirrus backup")
+	require.ErrorContains(t, site.tryCommand("restore", filepath.Join(site.directory, "api.crt"), keyFlag, "--data-dir", t.TempDir(), "--name", "other"), "not written by cirrus backup")
 	site.deployTestApp("web", "--project", "team", "--secret", "KEY=after-backup")
 	site.controllers[0].stopProcess(syscall.SIGKILL)
 

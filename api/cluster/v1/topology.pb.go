@@ -195,8 +195,10 @@ type ClusterRecord struct {
 	Domain        string `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
 	ShardCount    uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not empty, the proof that the store has lost writes. It then serves nothing until `cirrus recover`.
+	RollbackEvidence string `protobuf:"bytes,10,opt,name=rollback_evidence,json=rollbackEvidence,proto3" json:"rollback_evidence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -264,6 +266,13 @@ func (x *ClusterRecord) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *ClusterRecord) GetRollbackEvidence() string {
+	if x != nil {
+		return x.RollbackEvidence
+	}
+	return ""
+}
+
 // NodeRecord is the membership state of one node.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -300,6 +309,8 @@ type NodeRecord struct {
 	DrainRequested    bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
 	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
 	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	BootId            string    `protobuf:"bytes,28,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -493,6 +504,20 @@ func (x *NodeRecord) GetPredecessorMayRun() bool {
 		return x.PredecessorMayRun
 	}
 	return false
+}
+
+func (x *NodeRecord) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetSourceIp() string {
+	if x != nil {
+		return x.SourceIp
+	}
+	return ""
 }
 
 // ShardRecord places one shard on hosts, which it lists by node name.
@@ -806,7 +831,7 @@ var File_cluster_v1_topology_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\xb5\x01\n" +
+	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\xe2\x01\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1d\n" +
 	"\n" +
@@ -814,7 +839,9 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"\xb5\a\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
+	"\x11rollback_evidence\x18\n" +
+	" \x01(\tR\x10rollbackEvidence\"\xeb\a\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -842,7 +869,9 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\trestarted\x18\x18 \x01(\bR\trestarted\x12'\n" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
 	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12.\n" +
-	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x1a<\n" +
+	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12\x17\n" +
+	"\aboot_id\x18\x1c \x01(\tR\x06bootId\x12\x1b\n" +
+	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x02\n" +

@@ -9,6 +9,7 @@
 package controllerv1
 
 import (
+	v1 "cirrus.example/cirrus/api/cluster/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -105,7 +106,7 @@ type PeerState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Members       []*Member              `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
-	// By member ID, a committed Raft index that the member had on its disk.
+	// Written only by the first release. A start moves it to LogProgress.durable_indexes.
 	DurableIndexes map[uint64]uint64 `protobuf:"bytes,3,rep,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -166,6 +167,8 @@ type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set is_leader only after a majority has confirmed it.
 	ConfirmLeadership bool `protobuf:"varint,1,opt,name=confirm_leadership,json=confirmLeadership,proto3" json:"confirm_leadership,omitempty"`
+	// If not zero, the Status.process_id of the caller, which asks for Status.duplicate_address.
+	StartingProcessId uint64 `protobuf:"fixed64,2,opt,name=starting_process_id,json=startingProcessId,proto3" json:"starting_process_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -207,6 +210,13 @@ func (x *GetStatusRequest) GetConfirmLeadership() bool {
 	return false
 }
 
+func (x *GetStatusRequest) GetStartingProcessId() uint64 {
+	if x != nil {
+		return x.StartingProcessId
+	}
+	return 0
+}
+
 type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -219,6 +229,11 @@ type Status struct {
 	State    *PeerState `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	// Leader only: by member ID, the last Raft index that the member acknowledged.
 	AcknowledgedIndexes map[uint64]uint64 `protobuf:"bytes,8,rep,name=acknowledged_indexes,json=acknowledgedIndexes,proto3" json:"acknowledged_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Progress            *v1.LogProgress   `protobuf:"bytes,9,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Random for each start.
+	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The registered address of the caller's name, if another process of that name answers there.
+	DuplicateAddress string `protobuf:"bytes,11,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
 	// Why the controller is not ready, or empty.
 	Problem       string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -311,11 +326,120 @@ func (x *Status) GetAcknowledgedIndexes() map[uint64]uint64 {
 	return nil
 }
 
+func (x *Status) GetProgress() *v1.LogProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *Status) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *Status) GetDuplicateAddress() string {
+	if x != nil {
+		return x.DuplicateAddress
+	}
+	return ""
+}
+
 func (x *Status) GetProblem() string {
 	if x != nil {
 		return x.Problem
 	}
 	return ""
+}
+
+type WaitForIndexRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForIndexRequest) Reset() {
+	*x = WaitForIndexRequest{}
+	mi := &file_controller_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForIndexRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForIndexRequest) ProtoMessage() {}
+
+func (x *WaitForIndexRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForIndexRequest.ProtoReflect.Descriptor instead.
+func (*WaitForIndexRequest) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WaitForIndexRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *WaitForIndexRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type WaitForIndexResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForIndexResponse) Reset() {
+	*x = WaitForIndexResponse{}
+	mi := &file_controller_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForIndexResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForIndexResponse) ProtoMessage() {}
+
+func (x *WaitForIndexResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForIndexResponse.ProtoReflect.Descriptor instead.
+func (*WaitForIndexResponse) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 type AddLearnerRequest struct {
@@ -329,7 +453,7 @@ type AddLearnerRequest struct {
 
 func (x *AddLearnerRequest) Reset() {
 	*x = AddLearnerRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[4]
+	mi := &file_controller_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +465,7 @@ func (x *AddLearnerRequest) String() string {
 func (*AddLearnerRequest) ProtoMessage() {}
 
 func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[4]
+	mi := &file_controller_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +478,7 @@ func (x *AddLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerRequest.ProtoReflect.Descriptor instead.
 func (*AddLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AddLearnerRequest) GetStoreAddress() string {
@@ -380,7 +504,7 @@ type AddLearnerResponse struct {
 
 func (x *AddLearnerResponse) Reset() {
 	*x = AddLearnerResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[5]
+	mi := &file_controller_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +516,7 @@ func (x *AddLearnerResponse) String() string {
 func (*AddLearnerResponse) ProtoMessage() {}
 
 func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[5]
+	mi := &file_controller_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +529,7 @@ func (x *AddLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLearnerResponse.ProtoReflect.Descriptor instead.
 func (*AddLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AddLearnerResponse) GetMembers() []*Member {
@@ -424,7 +548,7 @@ type PromoteLearnerRequest struct {
 
 func (x *PromoteLearnerRequest) Reset() {
 	*x = PromoteLearnerRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[6]
+	mi := &file_controller_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +560,7 @@ func (x *PromoteLearnerRequest) String() string {
 func (*PromoteLearnerRequest) ProtoMessage() {}
 
 func (x *PromoteLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[6]
+	mi := &file_controller_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +573,7 @@ func (x *PromoteLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteLearnerRequest.ProtoReflect.Descriptor instead.
 func (*PromoteLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PromoteLearnerRequest) GetMemberId() uint64 {
@@ -467,7 +591,7 @@ type PromoteLearnerResponse struct {
 
 func (x *PromoteLearnerResponse) Reset() {
 	*x = PromoteLearnerResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[7]
+	mi := &file_controller_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +603,7 @@ func (x *PromoteLearnerResponse) String() string {
 func (*PromoteLearnerResponse) ProtoMessage() {}
 
 func (x *PromoteLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[7]
+	mi := &file_controller_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +616,7 @@ func (x *PromoteLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PromoteLearnerResponse.ProtoReflect.Descriptor instead.
 func (*PromoteLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 type GetLocalBlobRequest struct {
@@ -505,7 +629,7 @@ type GetLocalBlobRequest struct {
 
 func (x *GetLocalBlobRequest) Reset() {
 	*x = GetLocalBlobRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[8]
+	mi := &file_controller_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +641,7 @@ func (x *GetLocalBlobRequest) String() string {
 func (*GetLocalBlobRequest) ProtoMessage() {}
 
 func (x *GetLocalBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[8]
+	mi := &file_controller_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +654,7 @@ func (x *GetLocalBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetLocalBlobRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetLocalBlobRequest) GetProject() string {
@@ -556,7 +680,7 @@ type GetLocalBlobResponse struct {
 
 func (x *GetLocalBlobResponse) Reset() {
 	*x = GetLocalBlobResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[9]
+	mi := &file_controller_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +692,7 @@ func (x *GetLocalBlobResponse) String() string {
 func (*GetLocalBlobResponse) ProtoMessage() {}
 
 func (x *GetLocalBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[9]
+	mi := &file_controller_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +705,7 @@ func (x *GetLocalBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetLocalBlobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetLocalBlobResponse) GetData() []byte {
@@ -601,7 +725,7 @@ type CopyArtifactRequest struct {
 
 func (x *CopyArtifactRequest) Reset() {
 	*x = CopyArtifactRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +737,7 @@ func (x *CopyArtifactRequest) String() string {
 func (*CopyArtifactRequest) ProtoMessage() {}
 
 func (x *CopyArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +750,7 @@ func (x *CopyArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArtifactRequest.ProtoReflect.Descriptor instead.
 func (*CopyArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CopyArtifactRequest) GetProject() string {
@@ -651,7 +775,7 @@ type CopyArtifactResponse struct {
 
 func (x *CopyArtifactResponse) Reset() {
 	*x = CopyArtifactResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +787,7 @@ func (x *CopyArtifactResponse) String() string {
 func (*CopyArtifactResponse) ProtoMessage() {}
 
 func (x *CopyArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +800,7 @@ func (x *CopyArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArtifactResponse.ProtoReflect.Descriptor instead.
 func (*CopyArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 type RepairArtifactsRequest struct {
@@ -687,7 +811,7 @@ type RepairArtifactsRequest struct {
 
 func (x *RepairArtifactsRequest) Reset() {
 	*x = RepairArtifactsRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	mi := &file_controller_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -699,7 +823,7 @@ func (x *RepairArtifactsRequest) String() string {
 func (*RepairArtifactsRequest) ProtoMessage() {}
 
 func (x *RepairArtifactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	mi := &file_controller_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -712,7 +836,7 @@ func (x *RepairArtifactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArtifactsRequest.ProtoReflect.Descriptor instead.
 func (*RepairArtifactsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 type RepairArtifactsResponse struct {
@@ -725,7 +849,7 @@ type RepairArtifactsResponse struct {
 
 func (x *RepairArtifactsResponse) Reset() {
 	*x = RepairArtifactsResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	mi := &file_controller_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +861,7 @@ func (x *RepairArtifactsResponse) String() string {
 func (*RepairArtifactsResponse) ProtoMessage() {}
 
 func (x *RepairArtifactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	mi := &file_controller_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +874,7 @@ func (x *RepairArtifactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArtifactsResponse.ProtoReflect.Descriptor instead.
 func (*RepairArtifactsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RepairArtifactsResponse) GetIncompleteKeys() []string {
@@ -764,7 +888,7 @@ var File_controller_v1_peer_proto protoreflect.FileDescriptor
 
 const file_controller_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x18controller/v1/peer.proto\x12\x14cirrus.controller.v1\"\x99\x01\n" +
+	"\x18controller/v1/peer.proto\x12\x14cirrus.controller.v1\x1a\x19cluster/v1/recovery.proto\"\x99\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -778,9 +902,10 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x0fdurable_indexes\x18\x03 \x03(\v23.cirrus.controller.v1.PeerState.DurableIndexesEntryR\x0edurableIndexes\x1aA\n" +
 	"\x13DurableIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"A\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
 	"\x10GetStatusRequest\x12-\n" +
-	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\"\xa1\x03\n" +
+	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\x12.\n" +
+	"\x13starting_process_id\x18\x02 \x01(\x06R\x11startingProcessId\"\xa9\x04\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x12\n" +
@@ -789,11 +914,20 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\thas_store\x18\x05 \x01(\bR\bhasStore\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x125\n" +
 	"\x05state\x18\a \x01(\v2\x1f.cirrus.controller.v1.PeerStateR\x05state\x12h\n" +
-	"\x14acknowledged_indexes\x18\b \x03(\v25.cirrus.controller.v1.Status.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x12\x18\n" +
+	"\x14acknowledged_indexes\x18\b \x03(\v25.cirrus.controller.v1.Status.AcknowledgedIndexesEntryR\x13acknowledgedIndexes\x12:\n" +
+	"\bprogress\x18\t \x01(\v2\x1e.cirrus.cluster.v1.LogProgressR\bprogress\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\n" +
+	" \x01(\x06R\tprocessId\x12+\n" +
+	"\x11duplicate_address\x18\v \x01(\tR\x10duplicateAddress\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"c\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"H\n" +
+	"\x13WaitForIndexRequest\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
+	"\x14WaitForIndexResponse\"c\n" +
 	"\x11AddLearnerRequest\x12#\n" +
 	"\rstore_address\x18\x01 \x01(\tR\fstoreAddress\x12)\n" +
 	"\x10remove_unstarted\x18\x02 \x01(\bR\x0fremoveUnstarted\"L\n" +
@@ -813,9 +947,10 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x14CopyArtifactResponse\"\x18\n" +
 	"\x16RepairArtifactsRequest\"B\n" +
 	"\x17RepairArtifactsResponse\x12'\n" +
-	"\x0fincomplete_keys\x18\x01 \x03(\tR\x0eincompleteKeys2\xb0\x02\n" +
+	"\x0fincomplete_keys\x18\x01 \x03(\tR\x0eincompleteKeys2\x97\x03\n" +
 	"\rQuorumService\x12Q\n" +
-	"\tGetStatus\x12&.cirrus.controller.v1.GetStatusRequest\x1a\x1c.cirrus.controller.v1.Status\x12_\n" +
+	"\tGetStatus\x12&.cirrus.controller.v1.GetStatusRequest\x1a\x1c.cirrus.controller.v1.Status\x12e\n" +
+	"\fWaitForIndex\x12).cirrus.controller.v1.WaitForIndexRequest\x1a*.cirrus.controller.v1.WaitForIndexResponse\x12_\n" +
 	"\n" +
 	"AddLearner\x12'.cirrus.controller.v1.AddLearnerRequest\x1a(.cirrus.controller.v1.AddLearnerResponse\x12k\n" +
 	"\x0ePromoteLearner\x12+.cirrus.controller.v1.PromoteLearnerRequest\x1a,.cirrus.controller.v1.PromoteLearnerResponse2\xd1\x02\n" +
@@ -836,48 +971,54 @@ func file_controller_v1_peer_proto_rawDescGZIP() []byte {
 	return file_controller_v1_peer_proto_rawDescData
 }
 
-var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_controller_v1_peer_proto_goTypes = []any{
 	(*Member)(nil),                  // 0: cirrus.controller.v1.Member
 	(*PeerState)(nil),               // 1: cirrus.controller.v1.PeerState
 	(*GetStatusRequest)(nil),        // 2: cirrus.controller.v1.GetStatusRequest
 	(*Status)(nil),                  // 3: cirrus.controller.v1.Status
-	(*AddLearnerRequest)(nil),       // 4: cirrus.controller.v1.AddLearnerRequest
-	(*AddLearnerResponse)(nil),      // 5: cirrus.controller.v1.AddLearnerResponse
-	(*PromoteLearnerRequest)(nil),   // 6: cirrus.controller.v1.PromoteLearnerRequest
-	(*PromoteLearnerResponse)(nil),  // 7: cirrus.controller.v1.PromoteLearnerResponse
-	(*GetLocalBlobRequest)(nil),     // 8: cirrus.controller.v1.GetLocalBlobRequest
-	(*GetLocalBlobResponse)(nil),    // 9: cirrus.controller.v1.GetLocalBlobResponse
-	(*CopyArtifactRequest)(nil),     // 10: cirrus.controller.v1.CopyArtifactRequest
-	(*CopyArtifactResponse)(nil),    // 11: cirrus.controller.v1.CopyArtifactResponse
-	(*RepairArtifactsRequest)(nil),  // 12: cirrus.controller.v1.RepairArtifactsRequest
-	(*RepairArtifactsResponse)(nil), // 13: cirrus.controller.v1.RepairArtifactsResponse
-	nil,                             // 14: cirrus.controller.v1.PeerState.DurableIndexesEntry
-	nil,                             // 15: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	(*WaitForIndexRequest)(nil),     // 4: cirrus.controller.v1.WaitForIndexRequest
+	(*WaitForIndexResponse)(nil),    // 5: cirrus.controller.v1.WaitForIndexResponse
+	(*AddLearnerRequest)(nil),       // 6: cirrus.controller.v1.AddLearnerRequest
+	(*AddLearnerResponse)(nil),      // 7: cirrus.controller.v1.AddLearnerResponse
+	(*PromoteLearnerRequest)(nil),   // 8: cirrus.controller.v1.PromoteLearnerRequest
+	(*PromoteLearnerResponse)(nil),  // 9: cirrus.controller.v1.PromoteLearnerResponse
+	(*GetLocalBlobRequest)(nil),     // 10: cirrus.controller.v1.GetLocalBlobRequest
+	(*GetLocalBlobResponse)(nil),    // 11: cirrus.controller.v1.GetLocalBlobResponse
+	(*CopyArtifactRequest)(nil),     // 12: cirrus.controller.v1.CopyArtifactRequest
+	(*CopyArtifactResponse)(nil),    // 13: cirrus.controller.v1.CopyArtifactResponse
+	(*RepairArtifactsRequest)(nil),  // 14: cirrus.controller.v1.RepairArtifactsRequest
+	(*RepairArtifactsResponse)(nil), // 15: cirrus.controller.v1.RepairArtifactsResponse
+	nil,                             // 16: cirrus.controller.v1.PeerState.DurableIndexesEntry
+	nil,                             // 17: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	(*v1.LogProgress)(nil),          // 18: cirrus.cluster.v1.LogProgress
 }
 var file_controller_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: cirrus.controller.v1.PeerState.members:type_name -> cirrus.controller.v1.Member
-	14, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
+	16, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
 	1,  // 2: cirrus.controller.v1.Status.state:type_name -> cirrus.controller.v1.PeerState
-	15, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
-	0,  // 4: cirrus.controller.v1.AddLearnerResponse.members:type_name -> cirrus.controller.v1.Member
-	2,  // 5: cirrus.controller.v1.QuorumService.GetStatus:input_type -> cirrus.controller.v1.GetStatusRequest
-	4,  // 6: cirrus.controller.v1.QuorumService.AddLearner:input_type -> cirrus.controller.v1.AddLearnerRequest
-	6,  // 7: cirrus.controller.v1.QuorumService.PromoteLearner:input_type -> cirrus.controller.v1.PromoteLearnerRequest
-	8,  // 8: cirrus.controller.v1.RepositoryService.GetLocalBlob:input_type -> cirrus.controller.v1.GetLocalBlobRequest
-	10, // 9: cirrus.controller.v1.RepositoryService.CopyArtifact:input_type -> cirrus.controller.v1.CopyArtifactRequest
-	12, // 10: cirrus.controller.v1.RepositoryService.RepairArtifacts:input_type -> cirrus.controller.v1.RepairArtifactsRequest
-	3,  // 11: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
-	5,  // 12: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
-	7,  // 13: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
-	9,  // 14: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
-	11, // 15: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
-	13, // 16: cirrus.controller.v1.RepositoryService.RepairArtifacts:output_type -> cirrus.controller.v1.RepairArtifactsResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	17, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	18, // 4: cirrus.controller.v1.Status.progress:type_name -> cirrus.cluster.v1.LogProgress
+	0,  // 5: cirrus.controller.v1.AddLearnerResponse.members:type_name -> cirrus.controller.v1.Member
+	2,  // 6: cirrus.controller.v1.QuorumService.GetStatus:input_type -> cirrus.controller.v1.GetStatusRequest
+	4,  // 7: cirrus.controller.v1.QuorumService.WaitForIndex:input_type -> cirrus.controller.v1.WaitForIndexRequest
+	6,  // 8: cirrus.controller.v1.QuorumService.AddLearner:input_type -> cirrus.controller.v1.AddLearnerRequest
+	8,  // 9: cirrus.controller.v1.QuorumService.PromoteLearner:input_type -> cirrus.controller.v1.PromoteLearnerRequest
+	10, // 10: cirrus.controller.v1.RepositoryService.GetLocalBlob:input_type -> cirrus.controller.v1.GetLocalBlobRequest
+	12, // 11: cirrus.controller.v1.RepositoryService.CopyArtifact:input_type -> cirrus.controller.v1.CopyArtifactRequest
+	14, // 12: cirrus.controller.v1.RepositoryService.RepairArtifacts:input_type -> cirrus.controller.v1.RepairArtifactsRequest
+	3,  // 13: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
+	5,  // 14: cirrus.controller.v1.QuorumService.WaitForIndex:output_type -> cirrus.controller.v1.WaitForIndexResponse
+	7,  // 15: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
+	9,  // 16: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
+	11, // 17: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
+	13, // 18: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
+	15, // 19: cirrus.controller.v1.RepositoryService.RepairArtifacts:output_type -> cirrus.controller.v1.RepairArtifactsResponse
+	13, // [13:20] is the sub-list for method output_type
+	6,  // [6:13] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_peer_proto_init() }
@@ -891,7 +1032,7 @@ func file_controller_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_peer_proto_rawDesc), len(file_controller_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

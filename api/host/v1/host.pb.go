@@ -759,7 +759,9 @@ func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
 type ApplyRecordRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A serialized cirrus.cluster.v1.ServiceRecord, which may be a tombstone.
-	Record        []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Record []byte `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// The cluster to which the record's store revision refers.
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +801,13 @@ func (x *ApplyRecordRequest) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *ApplyRecordRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type ApplyRecordResponse struct {
@@ -1395,87 +1404,6 @@ func (x *LogEntry) GetText() string {
 	return ""
 }
 
-type DeliverRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The result of home.MarshalMessages.
-	Batch         []byte `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliverRequest) Reset() {
-	*x = DeliverRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliverRequest) ProtoMessage() {}
-
-func (x *DeliverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliverRequest.ProtoReflect.Descriptor instead.
-func (*DeliverRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *DeliverRequest) GetBatch() []byte {
-	if x != nil {
-		return x.Batch
-	}
-	return nil
-}
-
-type DeliverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DeliverResponse) Reset() {
-	*x = DeliverResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DeliverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DeliverResponse) ProtoMessage() {}
-
-func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
-func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
-}
-
 type FetchSnapshotRequest struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotKey        string                 `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
@@ -1486,7 +1414,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1426,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1439,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1537,7 +1465,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1477,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1490,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1585,7 +1513,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1525,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1538,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -1658,7 +1586,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1598,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1611,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -1762,9 +1690,11 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12'\n" +
 	"\x0fartifact_digest\x18\x02 \x01(\tR\x0eartifactDigest\"\x1a\n" +
-	"\x18PrefetchArtifactResponse\",\n" +
+	"\x18PrefetchArtifactResponse\"K\n" +
 	"\x12ApplyRecordRequest\x12\x16\n" +
-	"\x06record\x18\x01 \x01(\fR\x06record\"\x15\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x15\n" +
 	"\x13ApplyRecordResponse\"J\n" +
 	"\x11ListLeasesRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
@@ -1812,10 +1742,7 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vinstance_id\x18\x03 \x01(\tR\n" +
 	"instanceId\x12\x12\n" +
-	"\x04text\x18\x04 \x01(\tR\x04text\"&\n" +
-	"\x0eDeliverRequest\x12\x14\n" +
-	"\x05batch\x18\x01 \x01(\fR\x05batch\"\x11\n" +
-	"\x0fDeliverResponse\"j\n" +
+	"\x04text\x18\x04 \x01(\tR\x04text\"j\n" +
 	"\x14FetchSnapshotRequest\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\"+\n" +
@@ -1839,9 +1766,8 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
 	"ListLeases\x12!.cirrus.host.v1.ListLeasesRequest\x1a\".cirrus.host.v1.ListLeasesResponse\x12\\\n" +
 	"\rListInstances\x12$.cirrus.host.v1.ListInstancesRequest\x1a%.cirrus.host.v1.ListInstancesResponse\x12O\n" +
-	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\x9d\x02\n" +
-	"\vPeerService\x12J\n" +
-	"\aDeliver\x12\x1e.cirrus.host.v1.DeliverRequest\x1a\x1f.cirrus.host.v1.DeliverResponse\x12^\n" +
+	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xd1\x01\n" +
+	"\vPeerService\x12^\n" +
 	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01\x12b\n" +
 	"\x0fRebuildSnapshot\x12&.cirrus.host.v1.RebuildSnapshotRequest\x1a'.cirrus.host.v1.RebuildSnapshotResponseB*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
 
@@ -1857,7 +1783,7 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
@@ -1881,21 +1807,19 @@ var file_host_v1_host_proto_goTypes = []any{
 	(*ReadLogsRequest)(nil),           // 19: cirrus.host.v1.ReadLogsRequest
 	(*ReadLogsResponse)(nil),          // 20: cirrus.host.v1.ReadLogsResponse
 	(*LogEntry)(nil),                  // 21: cirrus.host.v1.LogEntry
-	(*DeliverRequest)(nil),            // 22: cirrus.host.v1.DeliverRequest
-	(*DeliverResponse)(nil),           // 23: cirrus.host.v1.DeliverResponse
-	(*FetchSnapshotRequest)(nil),      // 24: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 25: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 26: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 27: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 28: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 29: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
+	(*FetchSnapshotRequest)(nil),      // 22: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 23: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 24: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 25: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 26: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 27: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	28, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	29, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	30, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	26, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	27, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	28, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
 	0,  // 3: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	2,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	6,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
@@ -1903,13 +1827,13 @@ var file_host_v1_host_proto_depIdxs = []int32{
 	0,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	2,  // 8: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	15, // 9: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	31, // 10: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	31, // 11: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	29, // 10: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	29, // 11: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
 	18, // 12: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	31, // 13: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	31, // 14: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	29, // 13: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	29, // 14: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
 	21, // 15: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	31, // 16: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	29, // 16: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
 	6,  // 17: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	3,  // 18: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
 	7,  // 19: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
@@ -1919,22 +1843,20 @@ var file_host_v1_host_proto_depIdxs = []int32{
 	13, // 23: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
 	16, // 24: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
 	19, // 25: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	22, // 26: cirrus.host.v1.PeerService.Deliver:input_type -> cirrus.host.v1.DeliverRequest
-	24, // 27: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	26, // 28: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	4,  // 29: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	8,  // 30: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	10, // 31: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	12, // 33: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	14, // 34: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	17, // 35: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	20, // 36: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	23, // 37: cirrus.host.v1.PeerService.Deliver:output_type -> cirrus.host.v1.DeliverResponse
-	25, // 38: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	27, // 39: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	29, // [29:40] is the sub-list for method output_type
-	18, // [18:29] is the sub-list for method input_type
+	22, // 26: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	24, // 27: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	4,  // 28: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	8,  // 29: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	10, // 30: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	12, // 32: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	14, // 33: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	17, // 34: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	20, // 35: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	23, // 36: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	25, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	28, // [28:38] is the sub-list for method output_type
+	18, // [18:28] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -1951,7 +1873,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -95,6 +95,7 @@ type RenewRequest struct {
 	Phase                  v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
 	WitnessVersion         int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
 	ConflictingIncarnation int64                  `protobuf:"varint,12,opt,name=conflicting_incarnation,json=conflictingIncarnation,proto3" json:"conflicting_incarnation,omitempty"`
+	BootId                 string                 `protobuf:"bytes,15,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -212,6 +213,13 @@ func (x *RenewRequest) GetConflictingIncarnation() int64 {
 		return x.ConflictingIncarnation
 	}
 	return 0
+}
+
+func (x *RenewRequest) GetBootId() string {
+	if x != nil {
+		return x.BootId
+	}
+	return ""
 }
 
 func (x *RenewRequest) GetProblem() string {
@@ -873,7 +881,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xd9\x03\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xf2\x03\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -888,7 +896,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\x05phase\x18\n" +
 	" \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12'\n" +
 	"\x0fwitness_version\x18\v \x01(\x03R\x0ewitnessVersion\x127\n" +
-	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\x12\x18\n" +
+	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\x12\x17\n" +
+	"\aboot_id\x18\x0f \x01(\tR\x06bootId\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8c\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +

@@ -56,6 +56,7 @@ type Protocol struct {
 // ServeRPC serves handler over mTLS and HTTP/2 to the cluster's nodes until ctx
 // ends, then closes listener and every connection and returns nil.
 func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity, handler http.Handler, protocols ...Protocol) error {
+	handler = requireProtocolVersion(handler, identity.Name)
 	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
 	}))
@@ -101,7 +102,7 @@ func runServer(ctx context.Context, listener net.Listener, server *http.Server) 
 func NewRPCClient(identity *pki.Identity, role pki.Role, name string) *http.Client {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP2(true)
-	return &http.Client{Transport: &http.Transport{
+	return &http.Client{Transport: versionCheckingTransport{ownName: identity.Name, Transport: &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:     identity.ClientTLS(role, name),
 		TLSHandshakeTimeout: 2 * connectTimeout,
@@ -110,10 +111,10 @@ func NewRPCClient(identity *pki.Identity, role pki.Role, name string) *http.Clie
 		DisableCompression:  true,
 		Protocols:           protocols,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingTimeout},
-	}}
+	}}}
 }
 
 // FormatRPCURL returns the Connect base URL of the RPC server at address.
 func FormatRPCURL(address string) string {
-	return "https://" + address
+	return "https://" + address + protocolPathPrefix
 }

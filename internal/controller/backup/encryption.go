@@ -60,7 +60,7 @@ func (k *Key) Decrypt(input io.Reader) (io.Reader, error) {
 		return nil, fmt.Errorf("the backup was encrypted with a key other than the one in %s", k.path)
 	}
 	if err != nil {
-		return nil, errors.New("the file is damaged or is not an encrypted backup; restore an unencrypted one with --unencrypted")
+		return nil, errors.New("the file is damaged or was not written by cirrus backup")
 	}
 	return archive, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,19 +16,20 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 // An escrow connection carries one batch of messages per line, in both directions. With an RPC per
-// batch, the home of a wide spread has no CPU for anything else. See journal/205-starting-a-spread.md.
+// batch, the home of a wide spread has no CPU for anything else.
 const (
-	escrowProtocolName = "cirrus-escrow/1"
-	maxBatchSize       = 256 << 20
+	maxBatchSize = 256 << 20
 	// networkTimeout bounds a dial, a write, and the wait for a TCP acknowledgement.
 	networkTimeout = 5 * time.Second
 	idleTimeout    = time.Minute
 )
 
-var errProtocolUnsupported = errors.New("the host does not support " + escrowProtocolName)
+// escrowProtocolName is the ALPN identifier. The handshake with a host of another version fails.
+var escrowProtocolName = "cirrus-escrow/" + strconv.Itoa(version.Protocol)
 
 // NewProtocol returns the protocol that accepts the escrow connections of other hosts.
 func (n *Network) NewProtocol() node.Protocol {
@@ -41,29 +43,21 @@ func (n *Network) NewProtocol() node.Protocol {
 // ensureConnection returns the connection to peer that was last dialed or read from.
 func (n *Network) ensureConnection(peer *hostv1.Peer) (*tls.Conn, error) {
 	n.mutex.Lock()
-	connection, redialTime := n.connections[peer.Name], n.redialTimes[peer.Name]
+	connection := n.connections[peer.Name]
 	n.mutex.Unlock()
 	switch {
 	case connection != nil:
 		return connection, nil
 	case peer.ClusterAddress == "":
 		return nil, errUnknownHost
-	case time.Now().Before(redialTime):
-		return nil, errProtocolUnsupported
 	}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: networkTimeout}, Config: n.config.Identity.ClientTLS(pki.RoleHost, peer.Name)}
-	dialer.Config.NextProtos = []string{escrowProtocolName, "h2"}
+	dialer.Config.NextProtos = []string{escrowProtocolName}
 	dialed, err := dialer.DialContext(n.ctx, "tcp", peer.ClusterAddress)
 	if err != nil {
 		return nil, err
 	}
 	connection = dialed.(*tls.Conn)
-	if connection.ConnectionState().NegotiatedProtocol != escrowProtocolName {
-		n.mutex.Lock()
-		n.redialTimes[peer.Name] = time.Now().Add(idleTimeout)
-		n.mutex.Unlock()
-		return nil, errors.Join(errProtocolUnsupported, connection.Close())
-	}
 	n.setConnection(peer.Name, connection)
 	go n.serveConnection(peer.Name, connection)
 	return connection, nil

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,11 +19,8 @@ import (
 	"cirrus.example/cirrus/internal/host/core/escrow"
 )
 
-const (
-	deliverTimeout = 2 * time.Second
-	// maxQueuedMessages bounds what waits for one silent host. The protocol retransmits.
-	maxQueuedMessages = 1 << 16
-)
+// maxQueuedMessages bounds what waits for one silent host. The protocol retransmits.
+const maxQueuedMessages = 1 << 16
 
 var errUnknownHost = errors.New("the feed has no address for the host")
 
@@ -45,8 +41,6 @@ type Network struct {
 	mutex       sync.Mutex
 	httpClients map[string]*http.Client
 	connections map[string]*tls.Conn
-	// redialTimes has the hosts of an earlier version, which accept messages only by RPC.
-	redialTimes map[string]time.Time
 	// queues has an entry exactly while a goroutine sends to that host.
 	queues map[string][]escrow.Message
 }
@@ -58,7 +52,6 @@ func NewNetwork(ctx context.Context, config Config) *Network {
 		config:      config,
 		httpClients: map[string]*http.Client{},
 		connections: map[string]*tls.Conn{},
-		redialTimes: map[string]time.Time{},
 		queues:      map[string][]escrow.Message{},
 	}
 }
@@ -91,7 +84,7 @@ func (n *Network) Send(envelope escrow.Envelope) {
 // sendQueued batches the messages that arrive during each dial or write.
 func (n *Network) sendQueued(hostName string) {
 	for messages := n.takeQueue(hostName); messages != nil; messages = n.takeQueue(hostName) {
-		if err := n.deliver(hostName, messages); err != nil {
+		if err := n.sendMessages(hostName, messages); err != nil {
 			slog.Debug("dropped escrow messages", "host", hostName, "count", len(messages), "error", err)
 		}
 	}
@@ -107,21 +100,15 @@ func (n *Network) takeQueue(hostName string) []escrow.Message {
 	return messages
 }
 
-func (n *Network) deliver(hostName string, messages []escrow.Message) error {
+func (n *Network) sendMessages(hostName string, messages []escrow.Message) error {
 	batch, err := escrow.MarshalMessages(messages)
 	if err != nil {
 		return err
 	}
 	peer := &hostv1.Peer{Name: hostName, ClusterAddress: n.config.FindAddress(hostName)}
 	connection, err := n.ensureConnection(peer)
-	if err == nil {
-		return n.writeBatch(hostName, connection, batch)
-	}
-	if !errors.Is(err, errProtocolUnsupported) {
+	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, deliverTimeout)
-	defer cancel()
-	_, err = n.newClient(peer).Deliver(ctx, connect.NewRequest(&hostv1.DeliverRequest{Batch: batch}))
-	return err
+	return n.writeBatch(hostName, connection, batch)
 }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"io"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
-	"cirrus.example/cirrus/api/host/v1/hostv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
@@ -43,12 +43,13 @@ func newTestHost(ctx context.Context, identity *pki.Identity, peerAddress string
 }
 
 // startServer returns the address that the host listens on, and a channel for the server's result.
-func (h *testHost) startServer(t *testing.T, address string, protocols ...node.Protocol) (string, <-chan error) {
+func (h *testHost) startServer(t *testing.T, address string) (string, <-chan error) {
 	listener, err := net.Listen("tcp", address)
 	require.NoError(t, err)
-	_, handler := hostv1connect.NewPeerServiceHandler(&Service{Receive: h.config.Receive})
 	result := make(chan error, 1)
-	go func() { result <- node.ServeRPC(h.ctx, listener, h.config.Identity, handler, protocols...) }()
+	go func() {
+		result <- node.ServeRPC(h.ctx, listener, h.config.Identity, http.NotFoundHandler(), h.NewProtocol())
+	}()
 	return listener.Addr().String(), result
 }
 
@@ -58,34 +59,30 @@ func (h *testHost) sendShard(receiver string, shard uint32) {
 
 func TestMessagesArriveInOrderFromTheAuthenticatedSender(t *testing.T) {
 	const messageCount = 1000
-	for name, protocolCount := range map[string]int{"receiver of an earlier version": 0, "current receiver": 1} {
-		t.Run(name, func(t *testing.T) {
-			issueIdentity := pkitest.NewIssuer(t)
-			receiver := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "receiver"), "")
-			address, _ := receiver.startServer(t, "127.0.0.1:0", []node.Protocol{receiver.NewProtocol()}[:protocolCount]...)
-			sender := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "sender"), address)
-			for index := range uint32(messageCount) {
-				// The address of "other" now belongs to the receiver, which must not get its messages.
-				sender.sendShard("other", messageCount)
-				sender.sendShard("receiver", index)
-			}
-			for index := range uint32(messageCount) {
-				require.Equal(t, delivery{"sender", index}, <-receiver.deliveries)
-			}
-			require.Eventually(t, func() bool {
-				sender.mutex.Lock()
-				defer sender.mutex.Unlock()
-				return len(sender.queues) == 0
-			}, time.Minute, time.Millisecond)
-			require.Empty(t, receiver.deliveries)
-		})
+	issueIdentity := pkitest.NewIssuer(t)
+	receiver := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "receiver"), "")
+	address, _ := receiver.startServer(t, "127.0.0.1:0")
+	sender := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "sender"), address)
+	for index := range uint32(messageCount) {
+		// The address of "other" now belongs to the receiver, which must not get its messages.
+		sender.sendShard("other", messageCount)
+		sender.sendShard("receiver", index)
 	}
+	for index := range uint32(messageCount) {
+		require.Equal(t, delivery{"sender", index}, <-receiver.deliveries)
+	}
+	require.Eventually(t, func() bool {
+		sender.mutex.Lock()
+		defer sender.mutex.Unlock()
+		return len(sender.queues) == 0
+	}, time.Minute, time.Millisecond)
+	require.Empty(t, receiver.deliveries)
 }
 
 func TestReplyUsesTheConnectionOfTheSender(t *testing.T) {
 	issueIdentity := pkitest.NewIssuer(t)
 	homeHost := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "home"), "")
-	address, _ := homeHost.startServer(t, "127.0.0.1:0", homeHost.NewProtocol())
+	address, _ := homeHost.startServer(t, "127.0.0.1:0")
 	for shard := range uint32(2) { // The second process of the holder replaces the first, whose connection stays open.
 		holder := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "holder"), address)
 		holder.sendShard("home", shard)
@@ -99,7 +96,7 @@ func TestSenderReconnectsToARestartedHost(t *testing.T) {
 	issueIdentity := pkitest.NewIssuer(t)
 	ctx, stopReceiver := context.WithCancel(t.Context())
 	receiver := newTestHost(ctx, issueIdentity(pki.RoleHost, "receiver"), "")
-	address, result := receiver.startServer(t, "127.0.0.1:0", receiver.NewProtocol())
+	address, result := receiver.startServer(t, "127.0.0.1:0")
 	sender := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "sender"), address)
 	sender.sendShard("receiver", 1)
 	<-receiver.deliveries
@@ -107,7 +104,7 @@ func TestSenderReconnectsToARestartedHost(t *testing.T) {
 	require.NoError(t, <-result)
 
 	receiver = newTestHost(t.Context(), receiver.config.Identity, "")
-	receiver.startServer(t, address, receiver.NewProtocol())
+	receiver.startServer(t, address)
 	require.Eventually(t, func() bool {
 		sender.sendShard("receiver", 2)
 		return len(receiver.deliveries) > 0
@@ -117,7 +114,7 @@ func TestSenderReconnectsToARestartedHost(t *testing.T) {
 func TestRouterCannotSendMessages(t *testing.T) {
 	issueIdentity := pkitest.NewIssuer(t)
 	receiver := newTestHost(t.Context(), issueIdentity(pki.RoleHost, "receiver"), "")
-	address, _ := receiver.startServer(t, "127.0.0.1:0", receiver.NewProtocol())
+	address, _ := receiver.startServer(t, "127.0.0.1:0")
 	router := newTestHost(t.Context(), issueIdentity(pki.RoleRouter, "router"), address)
 	connection, err := router.ensureConnection(&hostv1.Peer{Name: "receiver", ClusterAddress: address})
 	require.NoError(t, err)

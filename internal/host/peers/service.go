@@ -8,8 +8,6 @@ import (
 	"connectrpc.com/connect"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
-	"cirrus.example/cirrus/internal/cluster/node"
-	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/snapshots"
 )
 
@@ -17,20 +15,8 @@ import (
 type Service struct {
 	Snapshots          *snapshots.Store
 	CompatibilityClass string
-	// Receive gets the messages of the authenticated host sender.
-	Receive func(sender string, messages []escrow.Message)
 	// Rebuild builds a lost snapshot. Its first result is set if the app fails.
 	Rebuild func(request *hostv1.RebuildSnapshotRequest) (*hostv1.BuildFailure, error)
-}
-
-// Deliver passes the escrow messages of a host of an earlier version to Receive.
-func (s *Service) Deliver(ctx context.Context, request *connect.Request[hostv1.DeliverRequest]) (*connect.Response[hostv1.DeliverResponse], error) {
-	messages, err := escrow.UnmarshalMessages(request.Msg.Batch)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	s.Receive(node.GetCaller(ctx).Name, messages)
-	return connect.NewResponse(&hostv1.DeliverResponse{}), nil
 }
 
 // FetchSnapshot sends the export of a stored snapshot.

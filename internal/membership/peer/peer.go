@@ -56,8 +56,6 @@ func NewRouter(identity *pki.Identity, router membership.Endpoint) *Router {
 func newClient[Service any](identity *pki.Identity, server pki.Peer, address string, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service) *Client[Service] {
 	newConnection := func() *connection[Service] {
 		httpClient := node.NewRPCClient(identity, server.Role, server.Name)
-		// Overlapping calls to an overloaded server must not start a handshake each.
-		httpClient.Transport.(*http.Transport).MaxConnsPerHost = 1
 		return &connection[Service]{httpClient: httpClient, service: newService(httpClient, node.FormatRPCURL(address))}
 	}
 	return &Client[Service]{newConnection: newConnection, current: newConnection()}

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 const (
 	helloMagic       = "CIRRUS"
-	protocolVersion  = 1
 	handshakeTimeout = 10 * time.Second
 )
 
@@ -50,7 +51,7 @@ func performHandshake(ctx context.Context, conn *tls.Conn, local Hello, loopInde
 }
 
 func exchangeHellos(conn io.ReadWriter, local Hello, loopIndex int) (*Handshake, error) {
-	header := helloHeader{Version: protocolVersion, Incarnation: local.Incarnation, LoopIndex: uint16(loopIndex), NameLength: uint16(len(local.Name))}
+	header := helloHeader{Version: version.Protocol, Incarnation: local.Incarnation, LoopIndex: uint16(loopIndex), NameLength: uint16(len(local.Name))}
 	copy(header.Magic[:], helloMagic)
 	message, err := binary.Append(nil, binary.BigEndian, header)
 	if err != nil {
@@ -62,8 +63,8 @@ func exchangeHellos(conn io.ReadWriter, local Hello, loopIndex int) (*Handshake,
 	if err := binary.Read(conn, binary.BigEndian, &header); err != nil {
 		return nil, err
 	}
-	if string(header.Magic[:]) != helloMagic || header.Version != protocolVersion {
-		return nil, fmt.Errorf("peer speaks protocol %q version %d, expected %q version %d", header.Magic, header.Version, helloMagic, protocolVersion)
+	if string(header.Magic[:]) != helloMagic || header.Version != version.Protocol {
+		return nil, fmt.Errorf("peer speaks protocol %q version %d, expected %q version %d", header.Magic, header.Version, helloMagic, version.Protocol)
 	}
 	name := make([]byte, header.NameLength)
 	_, err = io.ReadFull(conn, name)

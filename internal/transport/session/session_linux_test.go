@@ -213,8 +213,8 @@ func TestHandshakeNamesAnUnsupportedVersion(t *testing.T) {
 	_, err := exchangeHellos(struct {
 		io.Reader
 		io.Writer
-	}{strings.NewReader(helloMagic + "\x00\x02" + strings.Repeat("\x00", 12)), io.Discard}, hostHello, 0)
-	require.ErrorContains(t, err, `version 2, expected "CIRRUS" version 1`)
+	}{strings.NewReader(helloMagic + "\x00\x01" + strings.Repeat("\x00", 12)), io.Discard}, hostHello, 0)
+	require.ErrorContains(t, err, `version 1, expected "CIRRUS" version 2`)
 }
 
 func TestSilenceIsReportedForAPausedHostAndNotForAQueuedRequest(t *testing.T) {

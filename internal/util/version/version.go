@@ -3,6 +3,10 @@ package version
 
 import "runtime/debug"
 
+// Protocol is the version of everything that nodes send each other: RPCs, sessions and
+// escrow messages. Nodes with different values refuse each other.
+const Protocol = 2
+
 // release is set by scripts/release through the linker.
 var release string
 

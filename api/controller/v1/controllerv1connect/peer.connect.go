@@ -38,6 +38,9 @@ const (
 const (
 	// QuorumServiceGetStatusProcedure is the fully-qualified name of the QuorumService's GetStatus RPC.
 	QuorumServiceGetStatusProcedure = "/cirrus.controller.v1.QuorumService/GetStatus"
+	// QuorumServiceWaitForIndexProcedure is the fully-qualified name of the QuorumService's
+	// WaitForIndex RPC.
+	QuorumServiceWaitForIndexProcedure = "/cirrus.controller.v1.QuorumService/WaitForIndex"
 	// QuorumServiceAddLearnerProcedure is the fully-qualified name of the QuorumService's AddLearner
 	// RPC.
 	QuorumServiceAddLearnerProcedure = "/cirrus.controller.v1.QuorumService/AddLearner"
@@ -58,6 +61,8 @@ const (
 // QuorumServiceClient is a client for the cirrus.controller.v1.QuorumService service.
 type QuorumServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
+	// Returns once the member has applied the Raft log up to an index.
+	WaitForIndex(context.Context, *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error)
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
@@ -80,6 +85,12 @@ func NewQuorumServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(quorumServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		waitForIndex: connect.NewClient[v1.WaitForIndexRequest, v1.WaitForIndexResponse](
+			httpClient,
+			baseURL+QuorumServiceWaitForIndexProcedure,
+			connect.WithSchema(quorumServiceMethods.ByName("WaitForIndex")),
+			connect.WithClientOptions(opts...),
+		),
 		addLearner: connect.NewClient[v1.AddLearnerRequest, v1.AddLearnerResponse](
 			httpClient,
 			baseURL+QuorumServiceAddLearnerProcedure,
@@ -98,6 +109,7 @@ func NewQuorumServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 // quorumServiceClient implements QuorumServiceClient.
 type quorumServiceClient struct {
 	getStatus      *connect.Client[v1.GetStatusRequest, v1.Status]
+	waitForIndex   *connect.Client[v1.WaitForIndexRequest, v1.WaitForIndexResponse]
 	addLearner     *connect.Client[v1.AddLearnerRequest, v1.AddLearnerResponse]
 	promoteLearner *connect.Client[v1.PromoteLearnerRequest, v1.PromoteLearnerResponse]
 }
@@ -105,6 +117,11 @@ type quorumServiceClient struct {
 // GetStatus calls cirrus.controller.v1.QuorumService.GetStatus.
 func (c *quorumServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error) {
 	return c.getStatus.CallUnary(ctx, req)
+}
+
+// WaitForIndex calls cirrus.controller.v1.QuorumService.WaitForIndex.
+func (c *quorumServiceClient) WaitForIndex(ctx context.Context, req *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error) {
+	return c.waitForIndex.CallUnary(ctx, req)
 }
 
 // AddLearner calls cirrus.controller.v1.QuorumService.AddLearner.
@@ -120,6 +137,8 @@ func (c *quorumServiceClient) PromoteLearner(ctx context.Context, req *connect.R
 // QuorumServiceHandler is an implementation of the cirrus.controller.v1.QuorumService service.
 type QuorumServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
+	// Returns once the member has applied the Raft log up to an index.
+	WaitForIndex(context.Context, *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error)
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
@@ -138,6 +157,12 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(quorumServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	quorumServiceWaitForIndexHandler := connect.NewUnaryHandler(
+		QuorumServiceWaitForIndexProcedure,
+		svc.WaitForIndex,
+		connect.WithSchema(quorumServiceMethods.ByName("WaitForIndex")),
+		connect.WithHandlerOptions(opts...),
+	)
 	quorumServiceAddLearnerHandler := connect.NewUnaryHandler(
 		QuorumServiceAddLearnerProcedure,
 		svc.AddLearner,
@@ -154,6 +179,8 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 		switch r.URL.Path {
 		case QuorumServiceGetStatusProcedure:
 			quorumServiceGetStatusHandler.ServeHTTP(w, r)
+		case QuorumServiceWaitForIndexProcedure:
+			quorumServiceWaitForIndexHandler.ServeHTTP(w, r)
 		case QuorumServiceAddLearnerProcedure:
 			quorumServiceAddLearnerHandler.ServeHTTP(w, r)
 		case QuorumServicePromoteLearnerProcedure:
@@ -169,6 +196,10 @@ type UnimplementedQuorumServiceHandler struct{}
 
 func (UnimplementedQuorumServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.QuorumService.GetStatus is not implemented"))
+}
+
+func (UnimplementedQuorumServiceHandler) WaitForIndex(context.Context, *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.QuorumService.WaitForIndex is not implemented"))
 }
 
 func (UnimplementedQuorumServiceHandler) AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error) {

@@ -57,8 +57,6 @@ const (
 	HostServiceListInstancesProcedure = "/cirrus.host.v1.HostService/ListInstances"
 	// HostServiceReadLogsProcedure is the fully-qualified name of the HostService's ReadLogs RPC.
 	HostServiceReadLogsProcedure = "/cirrus.host.v1.HostService/ReadLogs"
-	// PeerServiceDeliverProcedure is the fully-qualified name of the PeerService's Deliver RPC.
-	PeerServiceDeliverProcedure = "/cirrus.host.v1.PeerService/Deliver"
 	// PeerServiceFetchSnapshotProcedure is the fully-qualified name of the PeerService's FetchSnapshot
 	// RPC.
 	PeerServiceFetchSnapshotProcedure = "/cirrus.host.v1.PeerService/FetchSnapshot"
@@ -345,8 +343,6 @@ func (UnimplementedHostServiceHandler) ReadLogs(context.Context, *connect.Reques
 
 // PeerServiceClient is a client for the cirrus.host.v1.PeerService service.
 type PeerServiceClient interface {
-	// Deliver hands protocol messages to the receiver's gate and homes, in order.
-	Deliver(context.Context, *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error)
 	// FetchSnapshot sends a snapshot file as it is stored, or fails with NOT_FOUND.
 	FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest]) (*connect.ServerStreamForClient[v1.FetchSnapshotResponse], error)
 	// RebuildSnapshot builds the lost snapshot of a committed revision, once for all
@@ -365,12 +361,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 	baseURL = strings.TrimRight(baseURL, "/")
 	peerServiceMethods := v1.File_host_v1_host_proto.Services().ByName("PeerService").Methods()
 	return &peerServiceClient{
-		deliver: connect.NewClient[v1.DeliverRequest, v1.DeliverResponse](
-			httpClient,
-			baseURL+PeerServiceDeliverProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("Deliver")),
-			connect.WithClientOptions(opts...),
-		),
 		fetchSnapshot: connect.NewClient[v1.FetchSnapshotRequest, v1.FetchSnapshotResponse](
 			httpClient,
 			baseURL+PeerServiceFetchSnapshotProcedure,
@@ -388,14 +378,8 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	deliver         *connect.Client[v1.DeliverRequest, v1.DeliverResponse]
 	fetchSnapshot   *connect.Client[v1.FetchSnapshotRequest, v1.FetchSnapshotResponse]
 	rebuildSnapshot *connect.Client[v1.RebuildSnapshotRequest, v1.RebuildSnapshotResponse]
-}
-
-// Deliver calls cirrus.host.v1.PeerService.Deliver.
-func (c *peerServiceClient) Deliver(ctx context.Context, req *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error) {
-	return c.deliver.CallUnary(ctx, req)
 }
 
 // FetchSnapshot calls cirrus.host.v1.PeerService.FetchSnapshot.
@@ -410,8 +394,6 @@ func (c *peerServiceClient) RebuildSnapshot(ctx context.Context, req *connect.Re
 
 // PeerServiceHandler is an implementation of the cirrus.host.v1.PeerService service.
 type PeerServiceHandler interface {
-	// Deliver hands protocol messages to the receiver's gate and homes, in order.
-	Deliver(context.Context, *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error)
 	// FetchSnapshot sends a snapshot file as it is stored, or fails with NOT_FOUND.
 	FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest], *connect.ServerStream[v1.FetchSnapshotResponse]) error
 	// RebuildSnapshot builds the lost snapshot of a committed revision, once for all
@@ -426,12 +408,6 @@ type PeerServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	peerServiceMethods := v1.File_host_v1_host_proto.Services().ByName("PeerService").Methods()
-	peerServiceDeliverHandler := connect.NewUnaryHandler(
-		PeerServiceDeliverProcedure,
-		svc.Deliver,
-		connect.WithSchema(peerServiceMethods.ByName("Deliver")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceFetchSnapshotHandler := connect.NewServerStreamHandler(
 		PeerServiceFetchSnapshotProcedure,
 		svc.FetchSnapshot,
@@ -446,8 +422,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 	)
 	return "/cirrus.host.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case PeerServiceDeliverProcedure:
-			peerServiceDeliverHandler.ServeHTTP(w, r)
 		case PeerServiceFetchSnapshotProcedure:
 			peerServiceFetchSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceRebuildSnapshotProcedure:
@@ -460,10 +434,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 
 // UnimplementedPeerServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedPeerServiceHandler struct{}
-
-func (UnimplementedPeerServiceHandler) Deliver(context.Context, *connect.Request[v1.DeliverRequest]) (*connect.Response[v1.DeliverResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.PeerService.Deliver is not implemented"))
-}
 
 func (UnimplementedPeerServiceHandler) FetchSnapshot(context.Context, *connect.Request[v1.FetchSnapshotRequest], *connect.ServerStream[v1.FetchSnapshotResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.PeerService.FetchSnapshot is not implemented"))
