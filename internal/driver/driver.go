@@ -71,6 +71,8 @@ type Snapshot interface {
 
 // Instance is one restored copy of an app. All methods are safe for concurrent use.
 type Instance interface {
+	Inspector
+
 	// Connect returns a non-blocking, close-on-exec stream socket connected to
 	// the app's port, which the caller owns. It does not block, so an event loop
 	// may call it. The handshake can still be in progress, in which case a write

@@ -73,6 +73,7 @@ func (i *instance) completeBoot(ctx context.Context, prepare func(context.Contex
 	if running.Err() != nil {
 		return fmt.Errorf("%w before it was ready", context.Cause(running))
 	}
+	i.snapshot.manifest.IsForkingServer = detectForkingServer(i.sandbox)
 	for pid := range i.sandbox.ListProcesses() {
 		i.snapshot.manifest.PIDs = append(i.snapshot.manifest.PIDs, pid)
 	}

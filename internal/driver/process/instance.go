@@ -30,6 +30,7 @@ type instance struct {
 	restored, exited chan struct{}
 	// waitForSandbox is Sandbox.Wait for several callers.
 	waitForSandbox func() error
+	workers        workerHistory
 
 	mutex         sync.Mutex
 	killTimer     *time.Timer // set by the first Stop with a grace period

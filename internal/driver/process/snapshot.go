@@ -26,6 +26,8 @@ type manifest struct {
 	// PIDs are the app's processes, as numbered inside the sandbox.
 	PIDs  []int                `json:"pids"`
 	Start driver.StartDecision `json:"start"`
+	// IsForkingServer is the result of detectForkingServer.
+	IsForkingServer bool `json:"is_forking_server,omitempty"`
 }
 
 func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error {

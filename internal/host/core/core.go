@@ -161,6 +161,16 @@ func (c *Core) RemoveInstance(instance gate.InstanceID, now time.Duration) {
 	c.gate.RemoveInstance(instance, now)
 }
 
+// RetireHungInstance gives an instance no further lease, unless another of its revision was retired too recently.
+func (c *Core) RetireHungInstance(instance gate.InstanceID, now time.Duration) (isRetired bool) {
+	return c.gate.RetireHungInstance(instance, now)
+}
+
+// FailHungRestore stops a restored instance that accepts no connection.
+func (c *Core) FailHungRestore(instance gate.InstanceID, now time.Duration) {
+	c.gate.FailHungRestore(instance, now)
+}
+
 // Receive handles a message from the authenticated host sender.
 func (c *Core) Receive(sender string, message escrow.Message, now time.Duration) {
 	c.escrow.Receive(sender, message, now)

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"cirrus.example/cirrus/internal/driver"
 )
 
 // Protocol is what an app speaks on its port: the service setting `protocol`.
@@ -21,6 +23,9 @@ type Instance interface {
 	Restored() <-chan struct{}
 	Exited() <-chan struct{}
 	IsCrashing() bool
+	DetectServerModel() driver.ServerModel
+	ForksPerConnection() bool
+	FindWorker(clientPort int, waitsForFork bool) driver.Worker
 }
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
@@ -28,7 +33,7 @@ type Endpoint struct {
 	instance Instance
 	protocol Protocol
 	reuse    reusePolicy
-	h2c      h2cPool
+	silence  silenceTracker
 
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
@@ -36,7 +41,7 @@ type Endpoint struct {
 	queue    queueTracker
 	baseline *BaselineTracker
 
-	// Counts of HTTP/1.1 connections, over all loops.
+	// Counts of connections, over all loops.
 	openCount      atomic.Int32
 	keptAliveCount atomic.Int32 // open, and have completed an exchange
 	provenCapacity atomic.Int32 // the highest keptAliveCount so far
@@ -50,7 +55,7 @@ type Endpoint struct {
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
 func NewEndpoint(instance Instance, protocol Protocol, baseline *BaselineTracker) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, baseline: baseline}
+	return &Endpoint{instance: instance, protocol: protocol, baseline: baseline, silence: silenceTracker{started: make(chan struct{}, 1)}}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -80,7 +85,7 @@ func (e *Endpoint) ComputeQueueDelay(now time.Duration) time.Duration {
 // recordResponseTime may lose a concurrent update. It writes nothing while responses are fast.
 func (e *Endpoint) recordResponseTime(duration time.Duration) {
 	previous := time.Duration(e.slowResponseTime.Load())
-	if max(previous, duration) > maxShedInterval/2 {
+	if max(previous, duration) > maxEvictionInterval/2 {
 		e.slowResponseTime.Store(int64(max(duration, previous-previous/32)))
 	}
 }
@@ -95,9 +100,6 @@ func (e *Endpoint) Close() {
 	for _, pool := range pools {
 		pool.worker.loop.Post(pool.close)
 	}
-	if e.protocol == ProtocolH2C {
-		go e.h2c.close()
-	}
 }
 
 func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
@@ -109,8 +111,8 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 	return !e.isClosed
 }
 
-// shedIdleConnections closes one idle connection on each loop.
-func (e *Endpoint) shedIdleConnections() {
+// evictIdleConnections closes one idle connection on each loop.
+func (e *Endpoint) evictIdleConnections() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {
@@ -124,19 +126,5 @@ func isSignaled(signal <-chan struct{}) bool {
 		return true
 	default:
 		return false
-	}
-}
-
-// crashExitTimeout ends the wait for an instance of which only a worker has crashed.
-const crashExitTimeout = 500 * time.Millisecond
-
-// waitForCrashedInstance returns once a crashing instance has exited. A dying app may
-// close a connection before its listener, which would accept and lose the client's next request.
-func waitForCrashedInstance(instance Instance) {
-	if !isSignaled(instance.Exited()) && instance.IsCrashing() {
-		select {
-		case <-instance.Exited():
-		case <-time.After(crashExitTimeout):
-		}
 	}
 }

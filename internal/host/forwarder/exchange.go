@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,34 +14,26 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// upstream sends one request to an app, in the app's protocol, and reports the
-// response to the exchange.
-type upstream interface {
-	sendHead(head *session.RequestHead)
-	sendData(data []byte)
-	sendEnd(trailers []byte)
-	resumeResponse()
-	// abort makes the app see a failure. No report to the exchange follows.
-	abort()
-}
-
 type exchangeState uint8
 
 const (
-	stateAdmitting exchangeState = iota // no byte has been sent to an instance
-	stateRelaying                       // upstream is set
-	stateFinished                       // the lease is released
+	stateAdmitting      exchangeState = iota // no byte has been sent to an instance
+	stateAwaitingWorker                      // connection is set, and the request waits for the app to fork
+	stateRelaying                            // connection is set
+	stateFinished                            // the lease is released
 )
 
 // exchange is one stream, from its ACQUIRE to the release of its lease.
 type exchange struct {
-	router   *routerSession
-	stream   *session.ServerStream
-	service  string
-	lease    Lease
-	endpoint *Endpoint
-	upstream upstream
-	early    *earlyRequest
+	router     *routerSession
+	stream     *session.ServerStream
+	service    string
+	lease      Lease
+	endpoint   *Endpoint
+	connection *appConn
+	early      *earlyRequest
+	// crashQueries is set once watchWorker has been called.
+	crashQueries chan func(hasCrashed bool)
 	// postponed is set while the request waits in the backlog for its admission.
 	postponed *Request
 	// timer sends a deferred LEASED, and then enforces the deadline.
@@ -50,10 +43,14 @@ type exchange struct {
 	deadline  time.Duration // counted from startTime; zero means none
 	ticket    requestTicket // zero unless the request has an endpoint and no response head
 
-	state            exchangeState
-	headCount        uint8
-	mayDeferLeased   bool
-	isLeasedDeferred bool
+	state           exchangeState
+	headCount       uint8
+	hasResponse     bool // the final head has been forwarded
+	hasRequestEnded bool
+	// isProtocolOverridden means that the request does not use the protocol of the service.
+	isProtocolOverridden bool
+	mayDeferLeased       bool
+	isLeasedDeferred     bool
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -143,7 +140,7 @@ func (e *exchange) startTimer() {
 
 func (e *exchange) OnTimer() {
 	if e.getRemainingTime() <= 0 {
-		e.fail(OutcomeDeadlineExceeded, failure.DeadlineExceeded)
+		e.fail(OutcomeDeadlineExceeded, failure.DeadlineExceeded, nil)
 		return
 	}
 	e.sendDeferredLeased()
@@ -153,40 +150,64 @@ func (e *exchange) OnTimer() {
 // startRelay takes a connection only now that the head is here, so that a
 // reused one cannot age while the head is on its way.
 func (e *exchange) startRelay(head *session.RequestHead) {
-	if e.endpoint.protocol == ProtocolH2C {
-		e.upstream = newH2CRelay(e, e.endpoint)
+	var err error
+	pool := e.router.getPool(e.endpoint)
+	// HTTP/2 has no Upgrade. Servers that offer WebSockets beside h2c accept HTTP/1.1 on the same port.
+	e.isProtocolOverridden = head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C
+	if e.isProtocolOverridden {
+		e.connection, err = dialApp(pool, ProtocolHTTP1)
 	} else {
-		connection, err := e.router.getPool(e.endpoint).takeConnection()
-		if err != nil {
-			e.rejectUnconnected(err)
-			return
-		}
-		connection.begin(e)
-		e.upstream = connection
+		e.connection, err = pool.takeConnection()
 	}
-	e.state = stateRelaying
-	e.upstream.sendHead(head)
-}
-
-func (e *exchange) relayEarlyRequest() {
-	if e.startRelay(&e.early.head); e.state != stateRelaying {
+	if err != nil {
+		e.rejectUnconnected(err)
 		return
 	}
-	e.upstream.sendData(e.early.body.Bytes())
+	e.connection.upstream.beginExchange(e)
+	if e.connection.wasKeptAlive || e.endpoint.protocol == ProtocolH2C || !e.endpoint.instance.ForksPerConnection() {
+		e.sendRequest(head)
+		return
+	}
+	// Until it has the request, the new worker cannot answer, crash and be reaped unobserved.
+	e.state = stateAwaitingWorker
+	e.holdHead(head)
+	e.watchWorker(true, func() { e.sendRequest(&e.early.head) })
+}
+
+// sendRequest sends head and whatever has arrived of the body.
+func (e *exchange) sendRequest(head *session.RequestHead) {
+	e.state = stateRelaying
+	if head.Framing != session.BodyNone {
+		e.connection.limitSendBuffer()
+	}
+	target := e.connection.upstream
+	if target.sendHead(head); e.early == nil {
+		return
+	}
+	target.sendData(e.early.body.Bytes())
 	if e.early.hasEnded {
-		e.upstream.sendEnd(e.early.trailers)
+		target.sendEnd(e.early.trailers)
 	}
 	e.early.body.Reset()
 	e.early = nil
 }
 
+func (e *exchange) relayEarlyRequest() { e.startRelay(&e.early.head) }
+
+func (e *exchange) holdHead(head *session.RequestHead) {
+	if e.early == nil {
+		e.early = &earlyRequest{head: *head}
+		e.early.head.Text = bytes.Clone(head.Text)
+	}
+}
+
 func (e *exchange) OnHead(head *session.RequestHead) {
+	e.hasRequestEnded = head.Framing == session.BodyNone || head.Framing == session.BodyUpgrade
 	if e.endpoint != nil && e.router.backlog.canStartNow() {
 		e.startRelay(head)
 		return
 	}
-	e.early = &earlyRequest{head: *head}
-	e.early.head.Text = bytes.Clone(head.Text)
+	e.holdHead(head)
 	if e.endpoint != nil {
 		e.router.backlog.pushExchange(e)
 	}
@@ -194,21 +215,22 @@ func (e *exchange) OnHead(head *session.RequestHead) {
 
 func (e *exchange) OnData(data []byte) {
 	if e.state == stateRelaying {
-		e.upstream.sendData(data)
+		e.connection.upstream.sendData(data)
 		return
 	}
 	e.early.body.Append(data)
 }
 
 func (e *exchange) OnEnd(trailers []byte) {
+	e.hasRequestEnded = true
 	if e.state == stateRelaying {
-		e.upstream.sendEnd(trailers)
+		e.connection.upstream.sendEnd(trailers)
 		return
 	}
 	e.early.trailers, e.early.hasEnded = bytes.Clone(trailers), true
 }
 
-func (e *exchange) OnWritable() { e.upstream.resumeResponse() }
+func (e *exchange) OnWritable() { e.connection.upstream.resumeResponse() }
 
 func (e *exchange) OnReset(code failure.Code) {
 	if code == failure.HostLost {
@@ -231,7 +253,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	// Heads are outside flow control, so their number must be bounded.
 	const maxHeadCount = 16
 	if e.headCount++; e.headCount > maxHeadCount {
-		return fmt.Errorf("app sent more than %d response heads", maxHeadCount)
+		return fmt.Errorf("the app sent more than %d response heads", maxHeadCount)
 	}
 	if !head.IsValid() {
 		return fmt.Errorf("response head with status %d and %d bytes is out of range", head.Status, len(head.Text))
@@ -243,6 +265,8 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 		}
 	}
 	if !head.IsInterim() {
+		e.hasResponse = true
+		e.endpoint.silence.recordResponse()
 		e.markAnswered(true)
 	}
 	e.sendDeferredLeased()
@@ -261,21 +285,35 @@ func (e *exchange) markAnswered(hasResponse bool) {
 // connection. The last body bytes must have been written in this same callback:
 // they are then still in memory, so the release precedes them.
 func (e *exchange) complete(trailers []byte) {
-	e.upstream = nil
+	e.connection = nil
 	e.release(OutcomeCompleted)
 	e.stream.End(trailers)
 }
 
-// fail ends an exchange whose request may have reached the app.
-func (e *exchange) fail(outcome Outcome, code failure.Code) {
+// fail ends an exchange whose request may have reached the app. The client is told cause, if it is not nil.
+func (e *exchange) fail(outcome Outcome, code failure.Code, cause error) {
 	e.release(outcome)
 	e.sendDeferredLeased()
+	if cause != nil {
+		e.stream.WriteCause(strings.ReplaceAll(cause.Error(), "\n", ": "))
+	}
 	e.stream.Reset(code)
+}
+
+// failRequest is failInstance for a failure that is no evidence against the instance.
+func (e *exchange) failRequest(cause error) { e.fail(OutcomeCanceled, failure.InstanceFailed, cause) }
+
+func (e *exchange) failResponse(cause error) {
+	e.failInstance(fmt.Errorf("the app's response is invalid: %w", cause))
 }
 
 func (e *exchange) failInstance(cause error) {
 	e.router.logger.Debug("instance failed a request", "instance", e.leased.Instance, "error", cause)
-	e.fail(OutcomeInstanceFailed, failure.InstanceFailed)
+	if e.isProtocolOverridden {
+		e.failRequest(fmt.Errorf("an upgrade needs an app that accepts HTTP/1.1 beside h2c: %w", cause))
+	} else {
+		e.fail(OutcomeInstanceFailed, failure.InstanceFailed, cause)
+	}
 }
 
 // failConnection ends an exchange whose app connection broke after request bytes
@@ -331,11 +369,17 @@ func (e *exchange) shedLeased() (isShed bool) {
 // release closes the app connection and then releases the lease, so that the
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
+	if e.isTimeout(outcome) {
+		e.endpoint.silence.recordTimeout(e.connection)
+	}
 	e.state = stateFinished
 	e.markAnswered(false)
 	e.router.loop.StopTimer(&e.timer)
-	if e.upstream != nil {
-		e.upstream.abort()
+	if e.connection != nil && !e.connection.isClosed {
+		e.connection.upstream.abort()
+	}
+	if e.crashQueries != nil {
+		close(e.crashQueries)
 	}
 	if e.early != nil {
 		e.early.body.Reset()
@@ -343,6 +387,13 @@ func (e *exchange) release(outcome Outcome) {
 	if e.lease != nil {
 		e.lease.Release(outcome)
 	}
-	e.upstream, e.early, e.lease = nil, nil, nil
+	e.connection, e.early, e.lease, e.crashQueries = nil, nil, nil, nil
 	e.router.outcomeCounts[outcome].Add(1)
+}
+
+// isTimeout reports whether outcome ends a whole request that the app had time to answer.
+func (e *exchange) isTimeout(outcome Outcome) bool {
+	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded) && e.state == stateRelaying &&
+		e.hasRequestEnded && !e.hasResponse && !e.isProtocolOverridden && !e.connection.isClosed &&
+		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= minTimeoutWait
 }

@@ -18,6 +18,7 @@ import (
 
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -41,12 +42,19 @@ type fakeInstance struct {
 	listener         net.Listener
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
+	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
 }
 
 func (i *fakeInstance) Restored() <-chan struct{} { return i.restored }
 func (i *fakeInstance) Exited() <-chan struct{}   { return i.exited }
 func (i *fakeInstance) IsCrashing() bool          { return i.isCrashing.Load() }
+
+func (i *fakeInstance) DetectServerModel() driver.ServerModel {
+	return driver.ServerModel(i.serverModel.Load())
+}
+func (*fakeInstance) ForksPerConnection() bool           { return false }
+func (*fakeInstance) FindWorker(int, bool) driver.Worker { return nil }
 
 func (i *fakeInstance) Connect() (int, error) {
 	i.connectCount.Add(1)
@@ -78,6 +86,7 @@ type fixture struct {
 	grant        Decision
 	// waiters receives the requests for the service "queued", which get no first decision.
 	waiters       chan Waiter
+	onRelease     func() // optional; publishGrant must follow a change
 	leaseCount    atomic.Int64
 	arrivalCount  atomic.Int64
 	outcomeCounts [OutcomeCount]atomic.Int64
@@ -111,6 +120,9 @@ func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
 }
 
 func (f *fixture) Release(outcome Outcome) {
+	if f.onRelease != nil {
+		f.onRelease()
+	}
 	f.outcomeCounts[outcome].Add(1)
 	f.leaseCount.Add(-1)
 }
@@ -126,6 +138,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
 	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol, &BaselineTracker{}), Deadline: time.Hour}
+	f.setServerModel(driver.ServerPreemptive)
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)
 	group, err := reactor.NewGroup(2)
@@ -143,6 +156,12 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f.clientConfig = session.ClientConfig{Address: listener.Addr().String(), TLS: issue(pki.RoleRouter, "router").ClientTLS(pki.RoleHost, "host")}
 	f.dialSession()
 	return f
+}
+
+// setServerModel also gives the endpoint the model at once.
+func (f *fixture) setServerModel(model driver.ServerModel) {
+	f.instance.serverModel.Store(uint32(model))
+	f.grant.Endpoint.reuse.serverModel.Store(uint32(model))
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -179,15 +198,17 @@ func (f *fixture) serveHTTP(handler http.HandlerFunc) {
 
 // serveRaw calls respond after each request head, until it returns false.
 func (f *fixture) serveRaw(respond func(conn net.Conn, requestIndex int) (keepsOpen bool)) {
-	go func() {
-		for {
-			conn, err := f.instance.listener.Accept()
-			if err != nil {
-				return
-			}
-			go serveRawConnection(conn, respond)
+	go f.acceptConnections(func(conn net.Conn) { go serveRawConnection(conn, respond) })
+}
+
+func (f *fixture) acceptConnections(serve func(net.Conn)) {
+	for {
+		conn, err := f.instance.listener.Accept()
+		if err != nil {
+			return
 		}
-	}()
+		serve(conn)
+	}
 }
 
 func serveRawConnection(conn net.Conn, respond func(net.Conn, int) bool) {

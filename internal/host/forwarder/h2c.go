@@ -2,259 +2,212 @@ package forwarder
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"errors"
-	"io"
-	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
-	"net/url"
-	"strconv"
-	"strings"
-	"sync"
+	"fmt"
+	"math"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
-	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// minH2CReadSize is the buffer that a quiet stream holds. It doubles while reads fill it.
-const minH2CReadSize = 2 << 10
+// Sizes that RFC 9113 gives as defaults. The window also bounds how far a
+// response can exceed the window of its session stream.
+const (
+	h2cFrameHeaderSize = 9
+	h2cMaxFrameSize    = 16 << 10
+	h2cHeaderTableSize = 4096
+	h2cDefaultWindow   = 65535
+	// h2cMinWindowUpdate keeps small responses from needing WINDOW_UPDATE frames.
+	h2cMinWindowUpdate = h2cDefaultWindow / 4
+	// h2cMaxOutput is above what flow control lets a request buffer, so only replies to control frames exceed it.
+	h2cMaxOutput = 8 << 20
+)
 
-// h2cRelay is the upstream of one request to an HTTP/2 app. The HTTP/2 client
-// blocks, so a goroutine makes the round trip and posts the results to the loop.
-type h2cRelay struct {
-	exchange *exchange
-	endpoint *Endpoint
-	ctx      context.Context
-	cancel   context.CancelFunc
-	writable chan struct{} // one signal for each forwarded piece of the response
-	body     h2cRequestBody
+var (
+	errFieldBlockTooLarge = fmt.Errorf("a field block exceeds the maximum of %d bytes", http1.MaxHeadSize)
+	errUnreadReplies      = errors.New("the app sends control frames and does not read the replies")
+)
+
+// h2cConn is an HTTP/2 upstream with at most one open stream.
+type h2cConn struct {
+	appConn
+	h2cStream
+	framer     *http2.Framer
+	input      bytes.Reader // complete frames, for framer
+	encoder    *hpack.Encoder
+	fieldBlock reactor.Buffer // the output of encoder
+
+	streamID             uint32 // of the latest stream; zero before the preface
+	initialSendWindow    int64
+	connectionSendWindow int64
+	// connectionCredit counts the received bytes that no WINDOW_UPDATE has returned.
+	connectionCredit uint32
+	hasGoAway        bool
 }
 
-func newH2CRelay(owner *exchange, endpoint *Endpoint) *h2cRelay {
-	relay := &h2cRelay{exchange: owner, endpoint: endpoint, writable: make(chan struct{}, 1)}
-	relay.ctx, relay.cancel = context.WithCancel(context.Background())
-	relay.body.exchange, relay.body.changed.L = owner, &relay.body.mutex
-	return relay
+type writerFunc func(data []byte)
+
+func (f writerFunc) Write(data []byte) (int, error) {
+	f(data)
+	return len(data), nil
 }
 
-func (r *h2cRelay) sendHead(head *session.RequestHead) {
-	text, hasBody := bytes.Clone(head.Text), head.Framing == session.BodySized || head.Framing == session.BodyChunked
-	go func() {
-		defer r.abort()
-		request, err := r.newRequest(text, hasBody)
-		if err == nil {
-			err = r.performRoundTrip(request)
+func newH2CConn() *appConn {
+	c := &h2cConn{initialSendWindow: h2cDefaultWindow, connectionSendWindow: h2cDefaultWindow}
+	c.upstream, c.encoder = c, hpack.NewEncoder(writerFunc(c.fieldBlock.Append))
+	c.framer = http2.NewFramer(writerFunc(func(data []byte) { c.conn.Write(data) }), &c.input)
+	c.framer.ReadMetaHeaders, c.framer.MaxHeaderListSize = hpack.NewDecoder(h2cHeaderTableSize, nil), http1.MaxHeadSize
+	c.framer.SetMaxReadFrameSize(h2cMaxFrameSize)
+	c.framer.SetReuseFrames()
+	return &c.appConn
+}
+
+func (c *h2cConn) beginExchange(owner *exchange) {
+	if c.streamID == 0 {
+		c.streamID = 1
+		c.conn.Write([]byte(http2.ClientPreface))
+		_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingEnablePush}) // writes to conn cannot fail
+	} else {
+		c.streamID += 2
+	}
+	c.exchange, c.sendWindow = owner, c.initialSendWindow
+	c.conn.ClearSent()
+}
+
+func (c *h2cConn) abort() {
+	if !c.conn.HasSent() {
+		c.reset()
+	}
+	c.cancelStream()
+	c.close()
+}
+
+func (c *h2cConn) cancelStream() {
+	c.requestBody.Reset()
+	_ = c.framer.WriteRSTStream(c.streamID, http2.ErrCodeCancel)
+}
+
+func (c *h2cConn) OnData(data []byte) (consumed int) {
+	consumed = measureFrames(data)
+	var err error
+	for c.input.Reset(data[:consumed]); err == nil && c.input.Len() > 0; {
+		var frame http2.Frame
+		if frame, err = c.framer.ReadFrame(); err == nil {
+			err = c.handleFrame(frame)
+		} else {
+			err = errors.Join(err, c.framer.ErrorDetail())
 		}
-		if err != nil {
-			r.exchange.postToLoop(func() { r.exchange.failConnection(err) })
+	}
+	c.input.Reset(nil)
+	switch {
+	case err != nil:
+		c.OnError(err)
+	case len(data)-consumed > 2*http1.MaxHeadSize:
+		c.OnError(errFieldBlockTooLarge)
+	case c.conn.Buffered() > h2cMaxOutput:
+		c.OnError(errUnreadReplies)
+	case c.exchange == nil && c.hasGoAway:
+		c.pool.discardConnection(&c.appConn)
+	case c.exchange != nil:
+		c.advanceStream()
+	}
+	return consumed
+}
+
+// measureFrames returns the length of the frames at the start of data that the framer
+// can read: complete ones, without a field block that awaits a CONTINUATION.
+func measureFrames(data []byte) (length int) {
+	for offset := 0; len(data)-offset >= h2cFrameHeaderSize; {
+		header := data[offset:]
+		payloadSize, kind, flags := int(header[0])<<16|int(header[1])<<8|int(header[2]), http2.FrameType(header[3]), http2.Flags(header[4])
+		if payloadSize > h2cMaxFrameSize {
+			return offset + h2cFrameHeaderSize // the framer reports the error
 		}
-	}()
-}
-
-func (r *h2cRelay) sendData(data []byte) { r.body.update(func() { r.body.buffer.Append(data) }) }
-
-func (r *h2cRelay) sendEnd(trailers []byte) {
-	r.body.update(func() { r.body.trailerText, r.body.hasEnded = bytes.Clone(trailers), true })
-}
-
-func (r *h2cRelay) resumeResponse() {
-	select {
-	case r.writable <- struct{}{}:
-	default:
-	}
-}
-
-func (r *h2cRelay) abort() {
-	r.cancel()
-	_ = r.body.Close()
-}
-
-func (r *h2cRelay) newRequest(text []byte, hasBody bool) (*http.Request, error) {
-	var parsed http1.Request
-	if _, err := parsed.Parse(text); err != nil {
-		return nil, err
-	}
-	// An opaque URL reaches the app byte for byte. With "//" it must repeat the
-	// host, which the HTTP/2 client then removes.
-	target := &url.URL{Scheme: "http", Host: string(parsed.Host), Opaque: string(parsed.Target)}
-	if strings.HasPrefix(target.Opaque, "//") {
-		target.Opaque = "//" + target.Host + target.Opaque
-	}
-	// A nil User-Agent suppresses the library's default.
-	request := &http.Request{Method: string(parsed.Method), URL: target, Header: http.Header{"User-Agent": nil}}
-	addFields(request.Header, parsed.Fields)
-	if parsed.AcceptsTrailers {
-		request.Header.Set("Te", "trailers")
-	}
-	if hasBody {
-		r.body.trailers = http.Header{}
-		request.Body, request.ContentLength, request.Trailer = &r.body, parsed.ContentLength, r.body.trailers
-	}
-	trace := &httptrace.ClientTrace{Got1xxResponse: func(status int, header textproto.MIMEHeader) error {
-		if status == http.StatusSwitchingProtocols {
-			return errUnrequestedUpgrade
+		if offset += h2cFrameHeaderSize + payloadSize; offset > len(data) {
+			break
 		}
-		r.forwardHead(&http.Response{StatusCode: status, Header: http.Header(header)}, false)
-		return r.ctx.Err()
-	}}
-	return request.WithContext(httptrace.WithClientTrace(r.ctx, trace)), nil
+		if kind != http2.FrameHeaders && kind != http2.FrameContinuation || flags.Has(http2.FlagHeadersEndHeaders) {
+			length = offset
+		}
+	}
+	return length
 }
 
-func (r *h2cRelay) performRoundTrip(request *http.Request) error {
-	connection, err := r.endpoint.h2c.reserve(r.endpoint)
-	if err != nil {
-		r.exchange.postToLoop(func() { r.exchange.rejectUnconnected(err) })
+func (c *h2cConn) handleFrame(frame http2.Frame) error {
+	switch frame := frame.(type) {
+	case *http2.SettingsFrame:
+		if !frame.IsAck() {
+			return errors.Join(frame.ForeachSetting(c.applySetting), c.framer.WriteSettingsAck())
+		}
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			return c.framer.WritePing(true, frame.Data)
+		}
+	case *http2.GoAwayFrame:
+		c.hasGoAway = true
+		if c.exchange != nil && frame.LastStreamID < c.streamID {
+			return fmt.Errorf("the app sent GOAWAY with %v before it processed the request", frame.ErrCode)
+		}
+	case *http2.PushPromiseFrame:
+		return errors.New("the app sent PUSH_PROMISE although push is disabled")
+	case *http2.WindowUpdateFrame:
+		if frame.StreamID == 0 {
+			c.connectionSendWindow += int64(frame.Increment)
+		}
+	case *http2.DataFrame:
+		c.connectionCredit += frame.Length
+		c.returnCredit(0, &c.connectionCredit)
+	}
+	if c.phase == phaseUnrequested || frame.Header().StreamID != c.streamID {
 		return nil
 	}
-	defer r.endpoint.h2c.release(connection)
-	response, err := connection.RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if hasBody := r.forwardHead(response, request.Method == http.MethodHead); !hasBody {
-		return nil
-	}
-	return r.forwardBody(response)
+	return c.handleStreamFrame(frame)
 }
 
-// forwardHead also completes the exchange if the head is the whole response, as a gRPC error is.
-func (r *h2cRelay) forwardHead(response *http.Response, isHeadMethod bool) (hasBody bool) {
-	for name := range response.Trailer {
-		response.Header.Add("Trailer", name)
-		response.ContentLength = session.UnknownLength // HTTP/1.1 has trailers only after a chunked body
+func (c *h2cConn) applySetting(setting http2.Setting) error {
+	switch setting.ID {
+	case http2.SettingInitialWindowSize:
+		c.sendWindow += int64(setting.Val) - c.initialSendWindow
+		c.initialSendWindow = int64(setting.Val)
+	case http2.SettingHeaderTableSize:
+		c.encoder.SetMaxDynamicTableSizeLimit(setting.Val)
 	}
-	response.Header.Del("Content-Length")
-	if response.ContentLength >= 0 {
-		response.Header.Set("Content-Length", strconv.FormatInt(response.ContentLength, 10))
-	}
-	head := formatResponseHead(nil, &http1.Response{
-		Head:   http1.Head{Fields: listFields(response.Header), ContentLength: response.ContentLength},
-		Status: response.StatusCode,
-		Reason: []byte(http.StatusText(response.StatusCode)),
-	}, isHeadMethod)
-	r.exchange.postToLoop(func() {
-		if err := r.exchange.forwardHead(&head); err != nil {
-			r.exchange.failInstance(err)
-		} else if head.BodyLength == 0 && !head.IsInterim() {
-			r.exchange.complete(nil)
-		}
-	})
-	return head.BodyLength != 0
+	return setting.Valid()
 }
 
-func (r *h2cRelay) forwardBody(response *http.Response) error {
-	buffer, remaining := make([]byte, minH2CReadSize), response.ContentLength
-	for {
-		byteCount, err := response.Body.Read(buffer)
-		data := buffer[:byteCount]
-		if remaining -= int64(byteCount); remaining == 0 && err == nil {
-			// The last bytes of a sized body wait for the end, so that the release precedes them.
-			_, err = response.Body.Read(make([]byte, 1))
-		}
-		r.exchange.postToLoop(func() {
-			if r.exchange.stream.Write(data) {
-				r.resumeResponse()
-			}
-			if errors.Is(err, io.EOF) {
-				r.exchange.complete(formatTrailers(response.Trailer))
-			}
-		})
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		select {
-		case <-r.writable:
-		case <-r.ctx.Done():
-			return nil
-		}
-		if byteCount == len(buffer) && len(buffer) < reactor.ReadSize {
-			buffer = make([]byte, 2*len(buffer))
-		}
+func (c *h2cConn) returnCredit(streamID uint32, credit *uint32) {
+	if *credit >= h2cMinWindowUpdate {
+		_ = c.framer.WriteWindowUpdate(streamID, *credit)
+		*credit = 0
 	}
 }
 
-func addFields(header http.Header, fields []http1.Field) {
-	for _, field := range fields {
-		if !field.Kind.IsHopByHop() {
-			header.Add(string(field.Name), string(field.Value))
-		}
+func (c *h2cConn) OnDrained() {
+	c.consumeSentBytes()
+	if c.phase == phaseUpload {
+		c.advanceStream()
 	}
 }
 
-func listFields(header http.Header) (fields []http1.Field) {
-	for name, values := range header {
-		for _, value := range values {
-			fields = append(fields, http1.Field{Name: []byte(name), Value: []byte(value), Kind: http1.ClassifyField(name)})
-		}
-	}
-	return fields
-}
+func (c *h2cConn) OnHangup() {}
 
-func formatTrailers(trailers http.Header) (text []byte) {
-	for _, field := range listFields(trailers) {
-		if field.Kind == http1.FieldOther {
-			text = http1.AppendField(text, field.Name, field.Value)
-		}
-	}
-	return text
-}
+func (c *h2cConn) OnEOF() { c.OnError(errClosedByApp) }
 
-// h2cRequestBody passes the request body from the loop to the HTTP/2 client.
-// The session's flow control bounds its buffer.
-type h2cRequestBody struct {
-	exchange *exchange
-	trailers http.Header // the request's Trailer, which Read fills at the end
-
-	mutex       sync.Mutex
-	changed     sync.Cond
-	buffer      reactor.Buffer
-	trailerText []byte
-	hasEnded    bool
-	isClosed    bool
-}
-
-func (b *h2cRequestBody) update(change func()) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if !b.isClosed {
-		change()
-		b.changed.Signal()
+func (c *h2cConn) OnError(err error) {
+	if c.phase == phaseUpload {
+		c.hasGoAway = true
+		c.finishExchange()
+	} else {
+		c.handleFailure(err)
 	}
 }
 
-func (b *h2cRequestBody) Read(output []byte) (int, error) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for b.buffer.Len() == 0 {
-		if b.isClosed {
-			return 0, io.ErrClosedPipe
-		}
-		if b.hasEnded {
-			fields, err := http1.ParseFields(nil, b.trailerText)
-			b.trailerText = nil
-			addFields(b.trailers, fields)
-			return 0, cmp.Or(err, io.EOF)
-		}
-		b.changed.Wait()
-	}
-	byteCount := copy(output, b.buffer.Bytes())
-	b.buffer.Discard(byteCount)
-	if !b.hasEnded {
-		b.exchange.postToLoop(func() { b.exchange.stream.Consume(byteCount) })
-	}
-	return byteCount, nil
-}
-
-func (b *h2cRequestBody) Close() error {
-	b.update(func() {
-		b.buffer.Reset()
-		b.isClosed = true
-	})
-	return nil
+func (c *h2cConn) finishExchange() {
+	trailers := c.responseTrailers
+	c.requestBody.Reset()
+	c.h2cStream = h2cStream{}
+	c.completeExchange(trailers, !c.hasGoAway && c.streamID < math.MaxInt32 && !c.conn.HasPendingInput() && c.unconsumedBytes == 0)
 }

@@ -139,18 +139,8 @@ func TestIdleConnectionDoesNotBlockASingleThreadedApp(t *testing.T) {
 	}
 }
 
-func TestReusePolicyLearnsTheKeepAliveTimeout(t *testing.T) {
-	var policy reusePolicy
-	require.True(t, policy.allowReuse(5*time.Millisecond, 0))
-	require.False(t, policy.allowReuse(4*time.Second, 0), "nothing has survived this long before")
-	require.True(t, policy.allowReuse(1900*time.Millisecond, 0))
-	require.False(t, policy.allowReuse(3*time.Second, 0))
-
-	policy.recordClose(9*time.Millisecond, 0)
-	require.False(t, policy.allowReuse(5*time.Millisecond, 0))
-	require.True(t, policy.allowReuse(time.Millisecond, 0))
-	require.True(t, policy.allowReuse(5*time.Millisecond, closeObservationLifetime))
-
-	policy.recordClose(100*time.Microsecond, 0)
-	require.False(t, policy.allowReuse(0, 0))
+func TestInvalidResponseHeadNamesItsCause(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", true))
+	require.Contains(t, f.performCall(getHead).cause, "the app's response is invalid: Transfer-Encoding is repeated")
 }

@@ -8,7 +8,7 @@ import (
 
 var (
 	sessionsMetric = prometheus.NewDesc("cirrus_host_sessions", "Open sessions from routers.", nil, nil)
-	dialsMetric    = prometheus.NewDesc("cirrus_host_app_connections_opened_total", "HTTP/1.1 connections opened to instances.", nil, nil)
+	dialsMetric    = prometheus.NewDesc("cirrus_host_app_connections_opened_total", "Connections opened to instances.", nil, nil)
 	streamsMetric  = prometheus.NewDesc("cirrus_host_forwarded_streams_total", "Finished session streams.", []string{"outcome"}, nil)
 )
 

@@ -1,7 +1,9 @@
 package forwarder
 
 import (
+	"errors"
 	"slices"
+	"syscall"
 
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
@@ -9,7 +11,7 @@ import (
 // maxIdleConnections bounds the descriptors that the idle pools of a Server hold.
 const maxIdleConnections = 4096
 
-// idlePool holds one loop's idle HTTP/1.1 connections to one endpoint, oldest first.
+// idlePool holds one loop's idle connections to one endpoint, oldest first.
 type idlePool struct {
 	worker      *worker
 	endpoint    *Endpoint
@@ -34,7 +36,7 @@ func (p *idlePool) takeConnection() (*appConn, error) {
 	if count := len(p.connections); count > 0 {
 		newest, now := p.connections[count-1], p.worker.loop.Now()
 		p.endpoint.reuse.recordSurvival(now - p.connections[0].idleSince)
-		if !newest.conn.HasPendingInput() && p.endpoint.reuse.allowReuse(now-newest.idleSince, now) {
+		if now-newest.idleSince < p.endpoint.reuse.computeWindow(now) && !p.hasInput(newest) {
 			p.removeAt(count - 1)
 			return newest, nil
 		}
@@ -44,12 +46,24 @@ func (p *idlePool) takeConnection() (*appConn, error) {
 			newest.close()
 		}
 	}
-	return dialApp(p)
+	return dialApp(p, p.endpoint.protocol)
+}
+
+// hasInput asks the kernel in the case of HTTP/2, where a GOAWAY can arrive at any idle time.
+func (p *idlePool) hasInput(idle *appConn) bool {
+	if idle.conn.HasPendingInput() || p.endpoint.protocol != ProtocolH2C {
+		return idle.conn.HasPendingInput()
+	}
+	var buffer [1]byte
+	_, _, err := syscall.Recvfrom(idle.conn.FD(), buffer[:], syscall.MSG_PEEK)
+	return !errors.Is(err, syscall.EAGAIN)
 }
 
 // putConnection keeps a connection whose exchange is complete, or closes it.
 func (p *idlePool) putConnection(idle *appConn) {
-	if p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
+	reuse := &p.endpoint.reuse
+	isUseful := reuse.computeWindow(p.worker.loop.Now()) > 0 || reuse.recordUnreused(p.endpoint.instance)
+	if !isUseful || p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
 		idle.close()
 		return
 	}
@@ -87,6 +101,7 @@ func (p *idlePool) OnTimer() {
 			p.worker.loop.StartTimer(&p.timer, remaining, p)
 			return
 		}
+		p.endpoint.reuse.recordSurvival(maxIdleTime)
 		p.closeOldest()
 	}
 }

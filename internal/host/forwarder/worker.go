@@ -26,7 +26,9 @@ type worker struct {
 
 	// Every exchange on the loop reuses these within one callback.
 	response http1.Response
+	request  http1.Request
 	scratch  []byte
+	h2cHead  []byte
 
 	sessionCount  atomic.Int64
 	dialCount     atomic.Int64

@@ -81,11 +81,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceKey, restoreDuration)
 
-	select {
-	case <-ctx.Done():
-	case <-i.process.Exited():
-		s.metrics.crashes.Inc()
-	}
+	s.monitorHealth(ctx, i)
 	s.endProcess(i, driver.DefaultGracePeriod)
 	if err := i.process.ExitError(); err != nil {
 		s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))

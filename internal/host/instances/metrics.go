@@ -19,7 +19,7 @@ type metrics struct {
 	rejections      *prometheus.CounterVec
 	restores        *prometheus.CounterVec
 	restoreDuration prometheus.Histogram
-	crashes         prometheus.Counter
+	crashes, hangs  prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) metrics {
@@ -42,6 +42,9 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 			Name:    "cirrus_host_restore_duration_seconds",
 			Help:    "Time from the start of a restore until the instance is ready.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}),
+		hangs: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cirrus_host_instance_hangs_total", Help: "Instances that were retired because they did not respond.",
 		}),
 		crashes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cirrus_host_instance_crashes_total", Help: "Instances that exited without being stopped.",

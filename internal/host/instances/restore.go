@@ -58,10 +58,13 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 // the app's socket when the app resumes (journal/072). The gate takes that
 // restore for finished, and neither counts it nor times it out. So there are
 // only a few at once, each has a short timeout, and the router's retry after a
-// failure takes the ordinary order.
+// failure takes the ordinary order, in which the app must also accept a connection first.
 func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
-	if i.files.Snapshot.HasLastRestoreFailed.Load() || !s.overlapSlots.TryAcquire(1) {
+	if followsFailure := i.files.Snapshot.HasLastRestoreFailed.Load(); followsFailure || !s.overlapSlots.TryAcquire(1) {
 		err := waitUntilRestored(ctx, i.process)
+		if err == nil && followsFailure {
+			err = s.waitUntilAccepting(ctx, i.process)
+		}
 		if err == nil {
 			s.markLeasable(i)
 		}

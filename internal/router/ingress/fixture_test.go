@@ -23,6 +23,7 @@ import (
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -82,6 +83,10 @@ func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 func (h *scriptedHost) Release(forwarder.Outcome) { h.leaseCount.Add(-1) }
 func (h *scriptedHost) Exited() <-chan struct{}   { return nil }
 func (h *scriptedHost) IsCrashing() bool          { return false }
+
+func (*scriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
+func (*scriptedHost) ForksPerConnection() bool              { return false }
+func (*scriptedHost) FindWorker(int, bool) driver.Worker    { return nil }
 
 func (h *scriptedHost) Restored() <-chan struct{} {
 	restored := make(chan struct{})

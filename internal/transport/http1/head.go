@@ -134,7 +134,7 @@ func (h *Head) interpretFraming() error {
 			hasTransferEncoding = true
 			for list := field.Value; list != nil; {
 				if h.Chunked {
-					return errAmbiguousFraming
+					return errCodingAfterChunked
 				}
 				var coding []byte
 				coding, list = cutListElement(list)

@@ -8,6 +8,9 @@ const (
 	supersededIdleTimeout = time.Second
 	// maxConsecutiveFailures is the number of failed requests in a row that retires an instance.
 	maxConsecutiveFailures = 5
+	// hangRetirementInterval separates the retirements of a pool's hung instances. A
+	// dependency that stalls all of them must not cause as many restores at once.
+	hangRetirementInterval = 10 * time.Second
 )
 
 type instance struct {
@@ -23,6 +26,8 @@ type instance struct {
 	isSlow bool
 	// isVerified means that the restore has been counted as a success or a failure.
 	isVerified bool
+	// hasCrashed means that the instance exited without being stopped.
+	hasCrashed bool
 	// isPreviewed means that the latest lease came through a preview host name.
 	isPreviewed bool
 }
@@ -36,7 +41,8 @@ func (g *Gate) RemoveInstance(id InstanceID, now time.Duration) {
 	}
 	delete(g.instances, id)
 	if instance.state != Stopping {
-		if instance.requestCount == 0 {
+		instance.hasCrashed = true
+		if instance.leases.length == 0 { // otherwise a lease may yet report a response
 			instance.recordRestoreFailure(now)
 		}
 		g.setInstanceState(instance, Stopping)
@@ -44,23 +50,49 @@ func (g *Gate) RemoveInstance(id InstanceID, now time.Duration) {
 	}
 }
 
-// recordOutcome retires broken instances. A restore counts as a success only when
-// a request reaches the instance, so that instances that exit at once back off too.
+// RetireHungInstance gives an instance no further lease, and stops it after its last
+// one. It reports whether it did: a pool retires one instance per hangRetirementInterval.
+func (g *Gate) RetireHungInstance(id InstanceID, now time.Duration) bool {
+	instance := g.instances[id]
+	if instance == nil || instance.state != Ready || now < instance.pool.nextHangRetirementAt {
+		return false
+	}
+	instance.pool.nextHangRetirementAt = now + hangRetirementInterval
+	g.setInstanceState(instance, Retiring)
+	g.updateService(instance.pool.service, now)
+	return true
+}
+
+// FailHungRestore stops a Ready instance that has accepted no connection within WakeTimeout.
+// That has used up the time for an immediate retry, so the pool backs off at once.
+func (g *Gate) FailHungRestore(id InstanceID, now time.Duration) {
+	instance := g.instances[id]
+	if instance == nil || instance.state == Stopping {
+		return
+	}
+	instance.pool.failureCount = max(instance.pool.failureCount, 1)
+	instance.recordRestoreFailure(now)
+	g.stopInstance(instance)
+	g.updateService(instance.pool.service, now)
+}
+
+// recordOutcome retires broken instances. A restore counts as a success only at the
+// instance's first response, so that an app that exits after each restore backs off too.
 func (g *Gate) recordOutcome(instance *instance, outcome Outcome, now time.Duration) {
 	switch outcome {
 	case Aborted:
-		return
 	case Completed:
 		instance.consecutiveFailures = 0
+		instance.recordRestoreSuccess()
 	case Failed:
 		instance.consecutiveFailures++
+		instance.recordRestoreSuccess()
 	case Unreachable:
 		instance.consecutiveFailures = maxConsecutiveFailures
 		instance.recordRestoreFailure(now)
 	}
-	if !instance.isVerified {
-		instance.isVerified = true
-		instance.pool.failureCount = 0
+	if instance.hasCrashed && instance.leases.length == 0 {
+		instance.recordRestoreFailure(now)
 	}
 	if instance.consecutiveFailures >= maxConsecutiveFailures && instance.state == Ready {
 		g.setInstanceState(instance, Retiring)

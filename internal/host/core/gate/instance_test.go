@@ -101,3 +101,18 @@ func TestDrainStopsIdleInstancesAndServesAdmittedRequests(t *testing.T) {
 	require.Len(t, f.output.Stops, 2)
 	f.requireDormant()
 }
+
+func TestHungInstancesRetireOneAtATimeWithoutCuttingStreams(t *testing.T) {
+	f := newFixture(t, 10, 1)
+	first, second := f.acquireLease(Request{}), f.acquireLease(Request{})
+	require.True(t, f.RetireHungInstance(first.Instance, f.now))
+	f.advanceClock(hangRetirementInterval - 1)
+	require.False(t, f.RetireHungInstance(second.Instance, f.now))
+	f.advanceClock(1)
+	require.True(t, f.RetireHungInstance(second.Instance, f.now))
+	require.Empty(t, f.output.Stops)
+	f.Release(first.Lease, Completed, f.now)
+	f.Release(second.Lease, Aborted, f.now)
+	require.Len(t, f.output.Stops, 2)
+	f.requireDormant()
+}

@@ -27,6 +27,8 @@ type pool struct {
 	// No restore starts before retryAt, for the reason retryCode.
 	retryAt   time.Duration
 	retryCode failure.Code
+
+	nextHangRetirementAt time.Duration
 }
 
 func (s *Service) getOrCreatePool(revision *Revision) *pool {

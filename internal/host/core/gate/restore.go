@@ -77,6 +77,12 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 	g.updateService(pool.service, now)
 }
 
+func (i *instance) recordRestoreSuccess() {
+	if !i.isVerified {
+		i.isVerified, i.pool.failureCount = true, 0
+	}
+}
+
 func (i *instance) recordRestoreFailure(now time.Duration) {
 	if i.isVerified {
 		return

@@ -119,3 +119,14 @@ func TestFullHostRedirectsOnlyWhatItsInstancesCannotTake(t *testing.T) {
 	require.Equal(t, f.otherHosts, decision.Hosts)
 	require.Empty(t, f.output.Restores)
 }
+
+func TestInstanceThatNeverAcceptsBacksOffAtOnce(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	lease := f.acquireLease(Request{})
+	f.advanceClock(f.config.WakeTimeout)
+	f.FailHungRestore(lease.Instance, f.now)
+	require.Len(t, f.output.Stops, 1)
+	require.Equal(t, failure.RestoreFailed, f.acquireOne().Code)
+	f.Release(lease.Lease, Failed, f.now)
+	f.requireDormant()
+}

@@ -1,0 +1,141 @@
+//go:build linux
+
+package process
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	prometheusprocfs "github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// Field numbers of proc_pid_stat(5).
+const (
+	flagsField          = 9
+	threadCountField    = 20
+	ignoredSignalsField = 33
+	caughtSignalsField  = 34
+	exitCodeField       = 52
+)
+
+// appProcess is one process of an app, with its pid in the host's namespace.
+type appProcess struct {
+	pid, parentPID int
+	hasChildren    bool
+}
+
+// visitProcesses calls visit for the app's processes, children before their parents
+// and newer ones first, until it returns false.
+func visitProcesses(box *sandbox.Sandbox, visit func(appProcess) bool) {
+	var visitChildren func(parentPID int) (hasChildren, mayContinue bool)
+	visitChildren = func(parentPID int) (bool, bool) {
+		children, _ := procfs.ListChildren(parentPID) // fails if the process has ended
+		for _, pid := range slices.Backward(children) {
+			hasChildren, mayContinue := visitChildren(pid)
+			if !mayContinue || !visit(appProcess{pid, parentPID, hasChildren}) {
+				return true, false
+			}
+		}
+		return len(children) > 0, true
+	}
+	if initPID, err := box.ReadInitPID(); err == nil {
+		visitChildren(initPID)
+	}
+}
+
+// isPoolWorker reports whether the process runs the same executable as its parent.
+func (p appProcess) isPoolWorker() bool {
+	own, ownError := os.Stat(procfs.FormatPath(p.pid, "exe"))
+	parent, parentError := os.Stat(procfs.FormatPath(p.parentPID, "exe"))
+	return ownError == nil && parentError == nil && os.SameFile(own, parent)
+}
+
+// isGoProgram looks for the header of the ELF note with Go's build ID, which linkers put in the first page.
+func (p appProcess) isGoProgram() bool {
+	const noteTypeAndName = "\x04\x00\x00\x00Go\x00\x00"
+	executable, err := os.Open(procfs.FormatPath(p.pid, "exe"))
+	if err != nil {
+		return false
+	}
+	defer executable.Close()
+	firstPage, _ := io.ReadAll(io.LimitReader(executable, 4096)) // a short read lacks the note
+	return bytes.Contains(firstPage, []byte(noteTypeAndName))
+}
+
+// DetectServerModel implements driver.Inspector.
+func (i *instance) DetectServerModel() (model driver.ServerModel) {
+	visitProcesses(i.sandbox, func(process appProcess) bool {
+		switch {
+		case !process.hasChildren && process.isPoolWorker():
+			model = driver.ServerWorkerPool
+		case !process.hasSocket():
+		case !process.isGoProgram():
+			model = driver.ServerEventLoop
+		case model == driver.ServerUnknown:
+			model = driver.ServerPreemptive
+		}
+		return model != driver.ServerWorkerPool
+	})
+	return model
+}
+
+func (p appProcess) hasSocket() bool {
+	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
+	return slices.ContainsFunc(descriptors, p.isSocket)
+}
+
+func (p appProcess) isSocket(descriptor int) bool {
+	target, _ := os.Readlink(procfs.FormatPath(p.pid, "fd/"+strconv.Itoa(descriptor))) // fails if it has been closed
+	return strings.HasPrefix(target, "socket:")
+}
+
+// IsBusy implements driver.Inspector.
+func (i *instance) IsBusy() bool {
+	for _, thread := range i.sandbox.ListThreads() {
+		if thread.IsRunnable {
+			return true
+		}
+	}
+	return false
+}
+
+// CountConnections implements driver.Inspector.
+func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error) {
+	initPID, err := i.sandbox.ReadInitPID()
+	if err != nil {
+		return counts, driver.ErrInstanceExited
+	}
+	fileSystem, err := prometheusprocfs.NewFS(procfs.FormatPath(initPID, ""))
+	if err != nil {
+		return counts, err
+	}
+	sockets, err := fileSystem.NetTCP()
+	if err != nil {
+		return counts, err
+	}
+	ipv6Sockets, err := fileSystem.NetTCP6()
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return counts, err
+	}
+	for _, socket := range append(sockets, ipv6Sockets...) {
+		switch {
+		case socket.LocalPort != uint64(i.address.Port()):
+		case socket.St == unix.BPF_TCP_LISTEN:
+			counts.ListenerCount++
+			counts.QueuedCount += int(socket.RxQueue)
+		case socket.Inode != 0:
+			counts.AcceptedCount++
+		}
+	}
+	return counts, nil
+}

@@ -1,0 +1,154 @@
+//go:build linux
+
+package process
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+const (
+	// forkTimeout bounds the delay of a request for which FindWorker waits.
+	forkTimeout         = time.Second
+	minForkPollInterval = 100 * time.Microsecond
+	// A worker that was forked for a connection is among the newest processes, and has few descriptors.
+	maxSearchedProcesses   = 64
+	maxSearchedDescriptors = 64
+)
+
+// detectForkingServer reports whether a process is prepared to reap children at once:
+// it ignores SIGCHLD, or it has a handler for that signal, but no child and no other thread.
+func detectForkingServer(box *sandbox.Sandbox) (isFound bool) {
+	const childSignalBit = 1 << (unix.SIGCHLD - 1)
+	visitProcesses(box, func(process appProcess) bool {
+		if stat, err := procfs.ReadStat(process.pid); err == nil {
+			isAlone := !process.hasChildren && stat.Numbers[threadCountField] == 1 && !process.isPoolWorker()
+			isFound = stat.Numbers[ignoredSignalsField]&childSignalBit != 0 || isAlone && stat.Numbers[caughtSignalsField]&childSignalBit != 0
+		}
+		return !isFound
+	})
+	return isFound
+}
+
+// workerHistory corrects detectForkingServer for one instance.
+type workerHistory struct {
+	lastPID atomic.Int64
+	// hasLongLivedWorker means that one process has held two connections in a row.
+	hasLongLivedWorker atomic.Bool
+}
+
+// ForksPerConnection implements driver.Inspector.
+func (i *instance) ForksPerConnection() bool {
+	return i.snapshot.manifest.IsForkingServer && !i.workers.hasLongLivedWorker.Load()
+}
+
+// FindWorker implements driver.Inspector.
+func (i *instance) FindWorker(clientPort int, waitsForFork bool) driver.Worker {
+	deadline := time.Now().Add(forkTimeout)
+	for interval := minForkPollInterval; waitsForFork && !i.isWaitingForRequest(clientPort) && time.Now().Before(deadline); interval += interval / 2 {
+		time.Sleep(interval)
+	}
+	holder := i.findHolder(clientPort)
+	if holder == nil {
+		return nil
+	}
+	if i.workers.lastPID.Swap(int64(holder.pid)) == int64(holder.pid) {
+		i.workers.hasLongLivedWorker.Store(true)
+	}
+	return holder
+}
+
+// isWaitingForRequest reports whether the app can make no further progress with the connection from clientPort.
+func (i *instance) isWaitingForRequest(clientPort int) bool {
+	holder := i.findHolder(clientPort)
+	if holder == nil {
+		return isClosed(i.restored) && !i.IsBusy() || isClosed(i.exited)
+	}
+	defer holder.Close()
+	return holder.wasSleeping
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// findHolder returns the newest process that holds the connection from clientPort, or nil.
+func (i *instance) findHolder(clientPort int) (holder *worker) {
+	searchedCount := 0
+	visitProcesses(i.sandbox, func(process appProcess) bool {
+		if candidate := openWorker(process); candidate != nil && candidate.holdsConnection(clientPort) {
+			holder = candidate
+		} else if candidate != nil {
+			candidate.Close()
+		}
+		searchedCount++
+		return holder == nil && searchedCount < maxSearchedProcesses
+	})
+	return holder
+}
+
+// worker implements driver.Worker.
+type worker struct {
+	appProcess
+	pidfd       int
+	wasSleeping bool // before its descriptors were read
+}
+
+func openWorker(process appProcess) *worker {
+	pidfd, err := unix.PidfdOpen(process.pid, 0)
+	if err != nil {
+		return nil
+	}
+	stat, err := procfs.ReadStat(process.pid)
+	return &worker{appProcess: process, pidfd: pidfd, wasSleeping: err == nil && stat.State == 'S'}
+}
+
+func (w *worker) holdsConnection(clientPort int) bool {
+	descriptors, _ := procfs.ListNumbers(w.pid, "fd") // fails if the process has ended
+	return len(descriptors) <= maxSearchedDescriptors && slices.ContainsFunc(descriptors, func(descriptor int) bool {
+		return w.isSocket(descriptor) && w.readPeerPort(descriptor) == clientPort
+	})
+}
+
+// readPeerPort returns -1 unless descriptor is a connected IP socket.
+func (w *worker) readPeerPort(descriptor int) int {
+	socket, err := unix.PidfdGetfd(w.pidfd, descriptor, 0)
+	if err != nil {
+		return -1
+	}
+	defer unix.Close(socket)
+	peer, _ := unix.Getpeername(socket)
+	switch peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		return peer.Port
+	case *unix.SockaddrInet6:
+		return peer.Port
+	}
+	return -1
+}
+
+// HasCrashed reads /proc first, since the pidfd has the status only after the process
+// is reaped. Before Linux 6.15 it has none, and a reaped process counts as successful.
+func (w *worker) HasCrashed() bool {
+	const exitingFlag = 0x4 // PF_EXITING
+	stat, err := procfs.ReadStat(w.pid)
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if unix.IoctlPidfdInfo(w.pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
+		return info.Exit_code != 0
+	}
+	return err == nil && stat.Numbers[flagsField]&exitingFlag != 0 && stat.Numbers[exitCodeField] != 0
+}
+
+func (w *worker) Close() { unix.Close(w.pidfd) }

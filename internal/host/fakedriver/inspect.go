@@ -1,0 +1,17 @@
+package fakedriver
+
+import (
+	"syscall"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+// Connect returns a socket without a peer.
+func (*Instance) Connect() (int, error) {
+	return syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+}
+
+// CountConnections reports a listener with an empty queue.
+func (*Instance) CountConnections() (driver.ConnectionCounts, error) {
+	return driver.ConnectionCounts{ListenerCount: 1}, nil
+}

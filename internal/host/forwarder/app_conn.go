@@ -1,0 +1,178 @@
+package forwarder
+
+import (
+	"syscall"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+// An app with one thread for each connection cannot serve a new connection while
+// idle ones occupy its threads. So while a connection beyond the endpoint's
+// provenCapacity has no response, idle connections are evicted at these intervals.
+const (
+	minEvictionInterval = 10 * time.Millisecond
+	maxEvictionInterval = 250 * time.Millisecond
+	maxEvictionDelay    = time.Second
+)
+
+// upstream is a connection to an app, in the app's protocol. It carries one
+// exchange at a time, so that no client shares a window or a limit with another.
+type upstream interface {
+	reactor.Handler
+	beginExchange(owner *exchange)
+	sendHead(head *session.RequestHead)
+	sendData(data []byte)
+	sendEnd(trailers []byte)
+	resumeResponse()
+	// abort makes the app see a failure before it returns. No report to the exchange follows.
+	abort()
+}
+
+// appConn is the part of an upstream that is the same in both protocols.
+type appConn struct {
+	pool          *idlePool
+	conn          *reactor.Conn
+	upstream      upstream  // embeds this appConn
+	exchange      *exchange // nil while the connection is idle
+	evictionTimer reactor.Timer
+	idleSince     time.Duration // the time of the dial, until the first exchange completes
+	// unconsumedBytes counts the request body bytes in the output buffer of conn.
+	unconsumedBytes int32
+	wasKeptAlive    bool
+	isBufferLimited bool
+	isClosed        bool
+}
+
+func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
+	loop, endpoint := pool.worker.loop, pool.endpoint
+	fd, err := endpoint.instance.Connect()
+	if err != nil {
+		return nil, err
+	}
+	var connection *appConn
+	if protocol == ProtocolH2C {
+		connection = newH2CConn()
+	} else {
+		connection = newHTTP1Conn()
+	}
+	connection.pool, connection.idleSince = pool, loop.Now()
+	if connection.conn, err = loop.Adopt(fd, connection.upstream); err != nil {
+		return nil, err
+	}
+	connection.conn.DeferErrorUntilRead()
+	pool.worker.dialCount.Add(1)
+	switch capacity := endpoint.provenCapacity.Load(); {
+	case endpoint.openCount.Add(1) <= max(capacity, 1) || protocol == ProtocolH2C:
+	case capacity > 1: // an app that is not single-threaded is more likely just slow
+		loop.StartTimer(&connection.evictionTimer, maxEvictionInterval, connection)
+	default:
+		loop.StartTimer(&connection.evictionTimer, minEvictionInterval, connection)
+	}
+	return connection, nil
+}
+
+func (c *appConn) OnTimer() {
+	loop, endpoint := c.pool.worker.loop, c.pool.endpoint
+	capacity, waitTime := endpoint.provenCapacity.Load(), loop.Now()-c.idleSince
+	// Without reuse, the only idle connection measures the keep-alive timeout. It can block only a single thread.
+	if endpoint.openCount.Load() <= max(capacity, 1) || capacity > 1 && endpoint.reuse.computeWindow(loop.Now()) <= 0 {
+		return
+	}
+	// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
+	isUnusuallySlow := waitTime >= min(2*time.Duration(endpoint.slowResponseTime.Load()), maxEvictionDelay)
+	if endpoint.keptAliveCount.Load() > 0 && (capacity <= 1 || isUnusuallySlow) {
+		endpoint.evictIdleConnections()
+	}
+	loop.StartTimer(&c.evictionTimer, min(waitTime, maxEvictionInterval), c)
+}
+
+// limitSendBuffer precedes a request body. The kernel would give each upload
+// that the app does not read 4 MiB, which a loopback connection does not need.
+func (c *appConn) limitSendBuffer() {
+	const sendBufferSize = 128 << 10
+	if !c.isBufferLimited {
+		c.isBufferLimited = true
+		_ = syscall.SetsockoptInt(c.conn.FD(), syscall.SOL_SOCKET, syscall.SO_SNDBUF, sendBufferSize) // fails only for a closed socket
+	}
+}
+
+// consumeSentBytes credits the router with the body bytes that have reached the kernel.
+func (c *appConn) consumeSentBytes() {
+	if c.unconsumedBytes > 0 {
+		c.exchange.stream.Consume(int(c.unconsumedBytes))
+		c.unconsumedBytes = 0
+	}
+}
+
+// completeExchange pools or closes the connection, and then ends the exchange with a whole response.
+func (c *appConn) completeExchange(trailers []byte, isReusable bool) {
+	finished := c.exchange
+	c.exchange, c.unconsumedBytes = nil, 0
+	if isReusable {
+		c.markKeptAlive()
+		c.conn.ResumeRead()
+		c.pool.putConnection(c)
+	} else {
+		c.close()
+	}
+	finished.complete(trailers)
+}
+
+func (c *appConn) markKeptAlive() {
+	if c.wasKeptAlive {
+		return
+	}
+	c.wasKeptAlive = true
+	endpoint := c.pool.endpoint
+	if count := endpoint.keptAliveCount.Add(1); count > endpoint.provenCapacity.Load() {
+		endpoint.provenCapacity.Store(count)
+	}
+}
+
+// handleFailure ends a broken connection. Its request may be retried only if none of it was written.
+func (c *appConn) handleFailure(err error) {
+	switch {
+	case c.exchange == nil:
+		c.pool.discardConnection(c)
+	case c.conn.HasSent():
+		c.reset()
+		c.exchange.failConnection(err)
+	case c.wasKeptAlive:
+		c.reset()
+		c.exchange.reject(OutcomeCanceled, failure.Unavailable, session.RetryHere)
+	default:
+		c.reset()
+		c.exchange.rejectUnconnected(err)
+	}
+}
+
+// reset discards the output and closes the connection with a TCP reset.
+func (c *appConn) reset() {
+	c.conn.Abort()
+	c.close()
+}
+
+// close closes the connection at once, with a TCP reset if the app does not take the remaining output.
+func (c *appConn) close() {
+	if c.isClosed {
+		return
+	}
+	if c.conn.Flush(); c.conn.Buffered() > 0 {
+		c.conn.Abort()
+	}
+	c.detachSocket().Close()
+}
+
+// detachSocket ends the appConn and passes its socket to the caller.
+func (c *appConn) detachSocket() *reactor.Conn {
+	c.isClosed = true
+	c.pool.worker.loop.StopTimer(&c.evictionTimer)
+	c.pool.endpoint.openCount.Add(-1)
+	if c.wasKeptAlive {
+		c.pool.endpoint.keptAliveCount.Add(-1)
+	}
+	return c.conn
+}
