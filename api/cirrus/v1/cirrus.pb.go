@@ -340,6 +340,8 @@ type Settings struct {
 	BootTimeout *durationpb.Duration `protobuf:"bytes,11,opt,name=boot_timeout,json=bootTimeout,proto3" json:"boot_timeout,omitempty"`
 	// CPU limit per instance; 1000 is one core.
 	CpuMillicores *int32 `protobuf:"varint,12,opt,name=cpu_millicores,json=cpuMillicores,proto3,oneof" json:"cpu_millicores,omitempty"`
+	// Time between SIGTERM and SIGKILL when an instance is stopped.
+	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,40,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
 	// "clone" restores every instance from one snapshot, and "boot" runs the command
 	// for each. "auto" clones only where the app behaves as it would after a boot.
 	StartMode *string `protobuf:"bytes,20,opt,name=start_mode,json=startMode,proto3,oneof" json:"start_mode,omitempty"`
@@ -462,6 +464,13 @@ func (x *Settings) GetCpuMillicores() int32 {
 		return *x.CpuMillicores
 	}
 	return 0
+}
+
+func (x *Settings) GetShutdownTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ShutdownTimeout
+	}
+	return nil
 }
 
 func (x *Settings) GetStartMode() string {
@@ -2965,7 +2974,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\xdc\x06\n" +
+	"\x12UploadBlobResponse\"\xa2\a\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -2979,7 +2988,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\bprotocol\x18\n" +
 	" \x01(\tH\x05R\bprotocol\x88\x01\x01\x12<\n" +
 	"\fboot_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\vbootTimeout\x12*\n" +
-	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01\x12\"\n" +
+	"\x0ecpu_millicores\x18\f \x01(\x05H\x06R\rcpuMillicores\x88\x01\x01\x12D\n" +
+	"\x10shutdown_timeout\x18( \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\"\n" +
 	"\n" +
 	"start_mode\x18\x14 \x01(\tH\aR\tstartMode\x88\x01\x01\x12*\n" +
 	"\x0eshare_snapshot\x18\x15 \x01(\bH\bR\rshareSnapshot\x88\x01\x01B\x12\n" +
@@ -3291,77 +3301,78 @@ var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
 	47, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
 	7,  // 3: cirrus.v1.Settings.warmup:type_name -> cirrus.v1.Warmup
 	47, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
-	8,  // 5: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
-	6,  // 6: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
-	44, // 7: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
-	45, // 8: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
-	10, // 9: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	11, // 10: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
-	14, // 11: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
-	14, // 12: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
-	14, // 13: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
-	48, // 14: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
-	20, // 15: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
-	20, // 16: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
-	26, // 17: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
-	25, // 18: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
-	48, // 19: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	48, // 20: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
-	6,  // 21: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
-	46, // 22: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
-	26, // 23: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
-	48, // 24: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	48, // 25: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	29, // 26: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
-	48, // 27: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	32, // 28: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	37, // 29: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	48, // 30: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	48, // 31: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	38, // 32: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 33: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 34: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 35: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 36: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 37: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 38: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 39: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 40: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 41: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 42: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 43: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	27, // 44: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	30, // 45: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	33, // 46: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	33, // 47: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	35, // 48: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	39, // 49: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	40, // 50: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	42, // 51: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 52: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 53: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 54: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	11, // 55: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 56: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 57: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 58: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	26, // 59: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 60: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 61: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 62: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	28, // 63: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	31, // 64: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	34, // 65: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	34, // 66: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	36, // 67: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	38, // 68: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	41, // 69: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	43, // 70: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	52, // [52:71] is the sub-list for method output_type
-	33, // [33:52] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	47, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
+	8,  // 6: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
+	6,  // 7: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
+	44, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
+	45, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
+	10, // 10: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	11, // 11: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
+	14, // 12: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 13: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 14: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
+	48, // 15: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
+	20, // 16: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
+	20, // 17: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
+	26, // 18: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
+	25, // 19: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
+	48, // 20: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	48, // 21: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
+	6,  // 22: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
+	46, // 23: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
+	26, // 24: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
+	48, // 25: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	48, // 26: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	29, // 27: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
+	48, // 28: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	32, // 29: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
+	37, // 30: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	48, // 31: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	48, // 32: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	38, // 33: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 34: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 35: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 36: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	9,  // 37: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 38: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 39: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 40: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 41: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 42: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 43: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 44: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	27, // 45: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	30, // 46: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	33, // 47: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	33, // 48: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	35, // 49: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	39, // 50: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	40, // 51: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	42, // 52: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 53: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 54: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 55: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	11, // 56: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 57: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 58: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 59: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	26, // 60: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 61: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 62: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 63: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	28, // 64: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	31, // 65: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	34, // 66: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	34, // 67: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	36, // 68: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	38, // 69: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	41, // 70: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	43, // 71: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	53, // [53:72] is the sub-list for method output_type
+	34, // [34:53] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }

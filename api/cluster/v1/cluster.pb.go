@@ -93,11 +93,13 @@ type FeedUpdate struct {
 	StoreRevision int64          `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	Cluster       *ClusterRecord `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The cluster addresses of all controllers, or empty if they are unchanged.
-	Controllers   []string         `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
-	Nodes         []*NodeRecord    `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Shards        []*ShardRecord   `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	Services      []*ServiceRecord `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
-	Domains       []*DomainRecord  `protobuf:"bytes,7,rep,name=domains,proto3" json:"domains,omitempty"`
+	Controllers []string         `protobuf:"bytes,3,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Nodes       []*NodeRecord    `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Shards      []*ShardRecord   `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	Services    []*ServiceRecord `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`
+	Domains     []*DomainRecord  `protobuf:"bytes,7,rep,name=domains,proto3" json:"domains,omitempty"`
+	// Hosts only: those of all hosts and routers at first, and then the changes.
+	NodeAddresses []*NodeAddresses `protobuf:"bytes,40,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,6 +183,75 @@ func (x *FeedUpdate) GetDomains() []*DomainRecord {
 	return nil
 }
 
+func (x *FeedUpdate) GetNodeAddresses() []*NodeAddresses {
+	if x != nil {
+		return x.NodeAddresses
+	}
+	return nil
+}
+
+// NodeAddresses lists a node's listeners as HOST:PORT. A removed node has none.
+type NodeAddresses struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PrivateListeners []string               `protobuf:"bytes,2,rep,name=private_listeners,json=privateListeners,proto3" json:"private_listeners,omitempty"`
+	// Instances may connect to these.
+	PublicListeners []string `protobuf:"bytes,3,rep,name=public_listeners,json=publicListeners,proto3" json:"public_listeners,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NodeAddresses) Reset() {
+	*x = NodeAddresses{}
+	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeAddresses) ProtoMessage() {}
+
+func (x *NodeAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeAddresses.ProtoReflect.Descriptor instead.
+func (*NodeAddresses) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeAddresses) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NodeAddresses) GetPrivateListeners() []string {
+	if x != nil {
+		return x.PrivateListeners
+	}
+	return nil
+}
+
+func (x *NodeAddresses) GetPublicListeners() []string {
+	if x != nil {
+		return x.PublicListeners
+	}
+	return nil
+}
+
 type GetStoreRevisionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -189,7 +260,7 @@ type GetStoreRevisionRequest struct {
 
 func (x *GetStoreRevisionRequest) Reset() {
 	*x = GetStoreRevisionRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +272,7 @@ func (x *GetStoreRevisionRequest) String() string {
 func (*GetStoreRevisionRequest) ProtoMessage() {}
 
 func (x *GetStoreRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[2]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +285,7 @@ func (x *GetStoreRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetStoreRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 type GetStoreRevisionResponse struct {
@@ -226,7 +297,7 @@ type GetStoreRevisionResponse struct {
 
 func (x *GetStoreRevisionResponse) Reset() {
 	*x = GetStoreRevisionResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +309,7 @@ func (x *GetStoreRevisionResponse) String() string {
 func (*GetStoreRevisionResponse) ProtoMessage() {}
 
 func (x *GetStoreRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[3]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +322,7 @@ func (x *GetStoreRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStoreRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetStoreRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetStoreRevisionResponse) GetStoreRevision() int64 {
@@ -271,7 +342,7 @@ type RenewCertificateRequest struct {
 
 func (x *RenewCertificateRequest) Reset() {
 	*x = RenewCertificateRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +354,7 @@ func (x *RenewCertificateRequest) String() string {
 func (*RenewCertificateRequest) ProtoMessage() {}
 
 func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[4]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +367,7 @@ func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RenewCertificateRequest) GetPublicKey() []byte {
@@ -315,7 +386,7 @@ type RenewCertificateResponse struct {
 
 func (x *RenewCertificateResponse) Reset() {
 	*x = RenewCertificateResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *RenewCertificateResponse) String() string {
 func (*RenewCertificateResponse) ProtoMessage() {}
 
 func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateResponse.ProtoReflect.Descriptor instead.
 func (*RenewCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenewCertificateResponse) GetCertificatePem() []byte {
@@ -360,7 +431,7 @@ type UpdateHoldersRequest struct {
 
 func (x *UpdateHoldersRequest) Reset() {
 	*x = UpdateHoldersRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +443,7 @@ func (x *UpdateHoldersRequest) String() string {
 func (*UpdateHoldersRequest) ProtoMessage() {}
 
 func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +456,7 @@ func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateHoldersRequest) GetChanges() []*HolderChange {
@@ -410,7 +481,7 @@ type HolderChange struct {
 
 func (x *HolderChange) Reset() {
 	*x = HolderChange{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +493,7 @@ func (x *HolderChange) String() string {
 func (*HolderChange) ProtoMessage() {}
 
 func (x *HolderChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +506,7 @@ func (x *HolderChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
 func (*HolderChange) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HolderChange) GetShard() uint32 {
@@ -488,7 +559,7 @@ type UpdateHoldersResponse struct {
 
 func (x *UpdateHoldersResponse) Reset() {
 	*x = UpdateHoldersResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +571,7 @@ func (x *UpdateHoldersResponse) String() string {
 func (*UpdateHoldersResponse) ProtoMessage() {}
 
 func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +584,7 @@ func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 type GetBootSpecRequest struct {
@@ -526,7 +597,7 @@ type GetBootSpecRequest struct {
 
 func (x *GetBootSpecRequest) Reset() {
 	*x = GetBootSpecRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +609,7 @@ func (x *GetBootSpecRequest) String() string {
 func (*GetBootSpecRequest) ProtoMessage() {}
 
 func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +622,7 @@ func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBootSpecRequest.ProtoReflect.Descriptor instead.
 func (*GetBootSpecRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBootSpecRequest) GetServiceKey() string {
@@ -576,7 +647,7 @@ type GetDataKeyRequest struct {
 
 func (x *GetDataKeyRequest) Reset() {
 	*x = GetDataKeyRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +659,7 @@ func (x *GetDataKeyRequest) String() string {
 func (*GetDataKeyRequest) ProtoMessage() {}
 
 func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +672,7 @@ func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetDataKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type GetDataKeyResponse struct {
@@ -613,7 +684,7 @@ type GetDataKeyResponse struct {
 
 func (x *GetDataKeyResponse) Reset() {
 	*x = GetDataKeyResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +696,7 @@ func (x *GetDataKeyResponse) String() string {
 func (*GetDataKeyResponse) ProtoMessage() {}
 
 func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +709,7 @@ func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetDataKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetDataKeyResponse) GetMaterial() []byte {
@@ -658,7 +729,7 @@ type GetBlobRequest struct {
 
 func (x *GetBlobRequest) Reset() {
 	*x = GetBlobRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +741,7 @@ func (x *GetBlobRequest) String() string {
 func (*GetBlobRequest) ProtoMessage() {}
 
 func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +754,7 @@ func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetBlobRequest) GetProject() string {
@@ -710,7 +781,7 @@ type GetBlobResponse struct {
 
 func (x *GetBlobResponse) Reset() {
 	*x = GetBlobResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +793,7 @@ func (x *GetBlobResponse) String() string {
 func (*GetBlobResponse) ProtoMessage() {}
 
 func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +806,7 @@ func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetBlobResponse) GetData() []byte {
@@ -761,7 +832,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +844,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +857,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportUsageRequest) GetReporterId() string {
@@ -824,7 +895,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +907,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +920,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServiceUsage) GetServiceKey() string {
@@ -897,7 +968,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +980,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +993,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WakeSample) GetTimeUnixMillis() int64 {
@@ -947,7 +1018,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1030,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1043,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 type GetAcmeValueRequest struct {
@@ -984,7 +1055,7 @@ type GetAcmeValueRequest struct {
 
 func (x *GetAcmeValueRequest) Reset() {
 	*x = GetAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1067,7 @@ func (x *GetAcmeValueRequest) String() string {
 func (*GetAcmeValueRequest) ProtoMessage() {}
 
 func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1080,7 @@ func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*GetAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetAcmeValueRequest) GetKey() string {
@@ -1029,7 +1100,7 @@ type AcmeValue struct {
 
 func (x *AcmeValue) Reset() {
 	*x = AcmeValue{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1112,7 @@ func (x *AcmeValue) String() string {
 func (*AcmeValue) ProtoMessage() {}
 
 func (x *AcmeValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1125,7 @@ func (x *AcmeValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeValue.ProtoReflect.Descriptor instead.
 func (*AcmeValue) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AcmeValue) GetValue() []byte {
@@ -1081,7 +1152,7 @@ type PutAcmeValueRequest struct {
 
 func (x *PutAcmeValueRequest) Reset() {
 	*x = PutAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1164,7 @@ func (x *PutAcmeValueRequest) String() string {
 func (*PutAcmeValueRequest) ProtoMessage() {}
 
 func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1177,7 @@ func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PutAcmeValueRequest) GetKey() string {
@@ -1131,7 +1202,7 @@ type PutAcmeValueResponse struct {
 
 func (x *PutAcmeValueResponse) Reset() {
 	*x = PutAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1214,7 @@ func (x *PutAcmeValueResponse) String() string {
 func (*PutAcmeValueResponse) ProtoMessage() {}
 
 func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1227,7 @@ func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 type DeleteAcmeValueRequest struct {
@@ -1169,7 +1240,7 @@ type DeleteAcmeValueRequest struct {
 
 func (x *DeleteAcmeValueRequest) Reset() {
 	*x = DeleteAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1252,7 @@ func (x *DeleteAcmeValueRequest) String() string {
 func (*DeleteAcmeValueRequest) ProtoMessage() {}
 
 func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1265,7 @@ func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteAcmeValueRequest) GetKey() string {
@@ -1212,7 +1283,7 @@ type DeleteAcmeValueResponse struct {
 
 func (x *DeleteAcmeValueResponse) Reset() {
 	*x = DeleteAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1295,7 @@ func (x *DeleteAcmeValueResponse) String() string {
 func (*DeleteAcmeValueResponse) ProtoMessage() {}
 
 func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1308,7 @@ func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type ListAcmeKeysRequest struct {
@@ -1249,7 +1320,7 @@ type ListAcmeKeysRequest struct {
 
 func (x *ListAcmeKeysRequest) Reset() {
 	*x = ListAcmeKeysRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1332,7 @@ func (x *ListAcmeKeysRequest) String() string {
 func (*ListAcmeKeysRequest) ProtoMessage() {}
 
 func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1345,7 @@ func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAcmeKeysRequest) GetPrefix() string {
@@ -1294,7 +1365,7 @@ type ListAcmeKeysResponse struct {
 
 func (x *ListAcmeKeysResponse) Reset() {
 	*x = ListAcmeKeysResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1377,7 @@ func (x *ListAcmeKeysResponse) String() string {
 func (*ListAcmeKeysResponse) ProtoMessage() {}
 
 func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1390,7 @@ func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAcmeKeysResponse) GetKeys() []string {
@@ -1341,7 +1412,7 @@ type SetAcmeLockRequest struct {
 
 func (x *SetAcmeLockRequest) Reset() {
 	*x = SetAcmeLockRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1424,7 @@ func (x *SetAcmeLockRequest) String() string {
 func (*SetAcmeLockRequest) ProtoMessage() {}
 
 func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1437,7 @@ func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockRequest.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetAcmeLockRequest) GetName() string {
@@ -1400,7 +1471,7 @@ type SetAcmeLockResponse struct {
 
 func (x *SetAcmeLockResponse) Reset() {
 	*x = SetAcmeLockResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1483,7 @@ func (x *SetAcmeLockResponse) String() string {
 func (*SetAcmeLockResponse) ProtoMessage() {}
 
 func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1496,7 @@ func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockResponse.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetAcmeLockResponse) GetSucceeded() bool {
@@ -1445,7 +1516,7 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vknown_nodes\x18\x03 \x03(\tR\n" +
-	"knownNodes\"\xf7\x02\n" +
+	"knownNodes\"\xc0\x03\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
@@ -1454,7 +1525,12 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x1d.cirrus.cluster.v1.NodeRecordR\x05nodes\x126\n" +
 	"\x06shards\x18\x05 \x03(\v2\x1e.cirrus.cluster.v1.ShardRecordR\x06shards\x12<\n" +
 	"\bservices\x18\x06 \x03(\v2 .cirrus.cluster.v1.ServiceRecordR\bservices\x129\n" +
-	"\adomains\x18\a \x03(\v2\x1f.cirrus.cluster.v1.DomainRecordR\adomains\"\x19\n" +
+	"\adomains\x18\a \x03(\v2\x1f.cirrus.cluster.v1.DomainRecordR\adomains\x12G\n" +
+	"\x0enode_addresses\x18( \x03(\v2 .cirrus.cluster.v1.NodeAddressesR\rnodeAddresses\"{\n" +
+	"\rNodeAddresses\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
+	"\x11private_listeners\x18\x02 \x03(\tR\x10privateListeners\x12)\n" +
+	"\x10public_listeners\x18\x03 \x03(\tR\x0fpublicListeners\"\x19\n" +
 	"\x17GetStoreRevisionRequest\"A\n" +
 	"\x18GetStoreRevisionResponse\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"8\n" +
@@ -1553,83 +1629,85 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*WatchFeedRequest)(nil),         // 0: cirrus.cluster.v1.WatchFeedRequest
 	(*FeedUpdate)(nil),               // 1: cirrus.cluster.v1.FeedUpdate
-	(*GetStoreRevisionRequest)(nil),  // 2: cirrus.cluster.v1.GetStoreRevisionRequest
-	(*GetStoreRevisionResponse)(nil), // 3: cirrus.cluster.v1.GetStoreRevisionResponse
-	(*RenewCertificateRequest)(nil),  // 4: cirrus.cluster.v1.RenewCertificateRequest
-	(*RenewCertificateResponse)(nil), // 5: cirrus.cluster.v1.RenewCertificateResponse
-	(*UpdateHoldersRequest)(nil),     // 6: cirrus.cluster.v1.UpdateHoldersRequest
-	(*HolderChange)(nil),             // 7: cirrus.cluster.v1.HolderChange
-	(*UpdateHoldersResponse)(nil),    // 8: cirrus.cluster.v1.UpdateHoldersResponse
-	(*GetBootSpecRequest)(nil),       // 9: cirrus.cluster.v1.GetBootSpecRequest
-	(*GetDataKeyRequest)(nil),        // 10: cirrus.cluster.v1.GetDataKeyRequest
-	(*GetDataKeyResponse)(nil),       // 11: cirrus.cluster.v1.GetDataKeyResponse
-	(*GetBlobRequest)(nil),           // 12: cirrus.cluster.v1.GetBlobRequest
-	(*GetBlobResponse)(nil),          // 13: cirrus.cluster.v1.GetBlobResponse
-	(*ReportUsageRequest)(nil),       // 14: cirrus.cluster.v1.ReportUsageRequest
-	(*ServiceUsage)(nil),             // 15: cirrus.cluster.v1.ServiceUsage
-	(*WakeSample)(nil),               // 16: cirrus.cluster.v1.WakeSample
-	(*ReportUsageResponse)(nil),      // 17: cirrus.cluster.v1.ReportUsageResponse
-	(*GetAcmeValueRequest)(nil),      // 18: cirrus.cluster.v1.GetAcmeValueRequest
-	(*AcmeValue)(nil),                // 19: cirrus.cluster.v1.AcmeValue
-	(*PutAcmeValueRequest)(nil),      // 20: cirrus.cluster.v1.PutAcmeValueRequest
-	(*PutAcmeValueResponse)(nil),     // 21: cirrus.cluster.v1.PutAcmeValueResponse
-	(*DeleteAcmeValueRequest)(nil),   // 22: cirrus.cluster.v1.DeleteAcmeValueRequest
-	(*DeleteAcmeValueResponse)(nil),  // 23: cirrus.cluster.v1.DeleteAcmeValueResponse
-	(*ListAcmeKeysRequest)(nil),      // 24: cirrus.cluster.v1.ListAcmeKeysRequest
-	(*ListAcmeKeysResponse)(nil),     // 25: cirrus.cluster.v1.ListAcmeKeysResponse
-	(*SetAcmeLockRequest)(nil),       // 26: cirrus.cluster.v1.SetAcmeLockRequest
-	(*SetAcmeLockResponse)(nil),      // 27: cirrus.cluster.v1.SetAcmeLockResponse
-	(*ClusterRecord)(nil),            // 28: cirrus.cluster.v1.ClusterRecord
-	(*NodeRecord)(nil),               // 29: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),              // 30: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),            // 31: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),             // 32: cirrus.cluster.v1.DomainRecord
-	(*v1.BootSpec)(nil),              // 33: cirrus.host.v1.BootSpec
+	(*NodeAddresses)(nil),            // 2: cirrus.cluster.v1.NodeAddresses
+	(*GetStoreRevisionRequest)(nil),  // 3: cirrus.cluster.v1.GetStoreRevisionRequest
+	(*GetStoreRevisionResponse)(nil), // 4: cirrus.cluster.v1.GetStoreRevisionResponse
+	(*RenewCertificateRequest)(nil),  // 5: cirrus.cluster.v1.RenewCertificateRequest
+	(*RenewCertificateResponse)(nil), // 6: cirrus.cluster.v1.RenewCertificateResponse
+	(*UpdateHoldersRequest)(nil),     // 7: cirrus.cluster.v1.UpdateHoldersRequest
+	(*HolderChange)(nil),             // 8: cirrus.cluster.v1.HolderChange
+	(*UpdateHoldersResponse)(nil),    // 9: cirrus.cluster.v1.UpdateHoldersResponse
+	(*GetBootSpecRequest)(nil),       // 10: cirrus.cluster.v1.GetBootSpecRequest
+	(*GetDataKeyRequest)(nil),        // 11: cirrus.cluster.v1.GetDataKeyRequest
+	(*GetDataKeyResponse)(nil),       // 12: cirrus.cluster.v1.GetDataKeyResponse
+	(*GetBlobRequest)(nil),           // 13: cirrus.cluster.v1.GetBlobRequest
+	(*GetBlobResponse)(nil),          // 14: cirrus.cluster.v1.GetBlobResponse
+	(*ReportUsageRequest)(nil),       // 15: cirrus.cluster.v1.ReportUsageRequest
+	(*ServiceUsage)(nil),             // 16: cirrus.cluster.v1.ServiceUsage
+	(*WakeSample)(nil),               // 17: cirrus.cluster.v1.WakeSample
+	(*ReportUsageResponse)(nil),      // 18: cirrus.cluster.v1.ReportUsageResponse
+	(*GetAcmeValueRequest)(nil),      // 19: cirrus.cluster.v1.GetAcmeValueRequest
+	(*AcmeValue)(nil),                // 20: cirrus.cluster.v1.AcmeValue
+	(*PutAcmeValueRequest)(nil),      // 21: cirrus.cluster.v1.PutAcmeValueRequest
+	(*PutAcmeValueResponse)(nil),     // 22: cirrus.cluster.v1.PutAcmeValueResponse
+	(*DeleteAcmeValueRequest)(nil),   // 23: cirrus.cluster.v1.DeleteAcmeValueRequest
+	(*DeleteAcmeValueResponse)(nil),  // 24: cirrus.cluster.v1.DeleteAcmeValueResponse
+	(*ListAcmeKeysRequest)(nil),      // 25: cirrus.cluster.v1.ListAcmeKeysRequest
+	(*ListAcmeKeysResponse)(nil),     // 26: cirrus.cluster.v1.ListAcmeKeysResponse
+	(*SetAcmeLockRequest)(nil),       // 27: cirrus.cluster.v1.SetAcmeLockRequest
+	(*SetAcmeLockResponse)(nil),      // 28: cirrus.cluster.v1.SetAcmeLockResponse
+	(*ClusterRecord)(nil),            // 29: cirrus.cluster.v1.ClusterRecord
+	(*NodeRecord)(nil),               // 30: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),              // 31: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),            // 32: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),             // 33: cirrus.cluster.v1.DomainRecord
+	(*v1.BootSpec)(nil),              // 34: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	28, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	29, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	30, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	31, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	32, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
-	7,  // 5: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
-	15, // 6: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	16, // 7: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 8: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	2,  // 9: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	4,  // 10: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	6,  // 11: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	9,  // 12: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	10, // 13: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	12, // 14: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	14, // 15: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	18, // 16: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	20, // 17: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	22, // 18: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	24, // 19: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	26, // 20: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 21: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	3,  // 22: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	5,  // 23: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	8,  // 24: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	33, // 25: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	11, // 26: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	13, // 27: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	17, // 28: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	19, // 29: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	21, // 30: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	23, // 31: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	25, // 32: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	27, // 33: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	21, // [21:34] is the sub-list for method output_type
-	8,  // [8:21] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	29, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	30, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	31, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	32, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	33, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	2,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
+	8,  // 6: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
+	16, // 7: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	17, // 8: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 9: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	3,  // 10: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	5,  // 11: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	7,  // 12: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	10, // 13: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	11, // 14: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	13, // 15: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	15, // 16: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	19, // 17: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	21, // 18: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	23, // 19: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	25, // 20: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	27, // 21: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 22: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	4,  // 23: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	6,  // 24: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	9,  // 25: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	34, // 26: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	12, // 27: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	14, // 28: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	18, // 29: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	20, // 30: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	22, // 31: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	24, // 32: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	26, // 33: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	28, // 34: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	22, // [22:35] is the sub-list for method output_type
+	9,  // [9:22] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }
@@ -1645,7 +1723,7 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -324,6 +324,8 @@ type RevisionRecord struct {
 	AfterRestorePath     string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3" json:"after_restore_path,omitempty"`
 	CreateTimeUnixMillis int64  `protobuf:"varint,10,opt,name=create_time_unix_millis,json=createTimeUnixMillis,proto3" json:"create_time_unix_millis,omitempty"`
 	CpuMillicores        uint32 `protobuf:"varint,11,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
+	// Zero, as in the first release, selects the default.
+	ShutdownTimeoutNanos int64 `protobuf:"varint,40,opt,name=shutdown_timeout_nanos,json=shutdownTimeoutNanos,proto3" json:"shutdown_timeout_nanos,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -431,6 +433,13 @@ func (x *RevisionRecord) GetCreateTimeUnixMillis() int64 {
 func (x *RevisionRecord) GetCpuMillicores() uint32 {
 	if x != nil {
 		return x.CpuMillicores
+	}
+	return 0
+}
+
+func (x *RevisionRecord) GetShutdownTimeoutNanos() int64 {
+	if x != nil {
+		return x.ShutdownTimeoutNanos
 	}
 	return 0
 }
@@ -563,7 +572,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\"\xeb\x03\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\"\xa1\x04\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -576,7 +585,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x12after_restore_path\x18\t \x01(\tR\x10afterRestorePath\x125\n" +
 	"\x17create_time_unix_millis\x18\n" +
 	" \x01(\x03R\x14createTimeUnixMillis\x12%\n" +
-	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\"\x89\x02\n" +
+	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\x124\n" +
+	"\x16shutdown_timeout_nanos\x18( \x01(\x03R\x14shutdownTimeoutNanos\"\x89\x02\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

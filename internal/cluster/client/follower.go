@@ -49,6 +49,8 @@ type FollowerConfig struct {
 	// Apply receives each non-empty update. Calls do not overlap. It may call the
 	// Follower's getters, but no method that takes a context.
 	Apply func(*Update)
+	// ObserveMessage, if set, receives each complete message before Apply. It must not block.
+	ObserveMessage func(*clusterv1.FeedUpdate)
 }
 
 // Follower maintains a node's copy of its feed.
@@ -162,6 +164,9 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 			f.client.learnControllers(message.Controllers)
 		}
 		if message.StoreRevision != 0 {
+			if f.config.ObserveMessage != nil {
+				f.config.ObserveMessage(message)
+			}
 			f.applyMessage(message, !hasApplied)
 			f.publishRevision(message.StoreRevision)
 			message, hasApplied, timeout = nil, true, silenceTimeout

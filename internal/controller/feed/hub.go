@@ -3,6 +3,7 @@
 package feed
 
 import (
+	"maps"
 	"slices"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -23,6 +24,7 @@ type Hub struct {
 	// The remaining fields are accessed only by observers and inside store.View.
 	controllers []string
 	directory   *directory
+	addresses   map[string]*clusterv1.NodeAddresses
 	hosts       map[string]*subscriber
 	routers     map[string]*subscriber
 	// shards advances with each observed change, whereas the store's table advances by batches.
@@ -42,6 +44,7 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 		listControllers:    listControllers,
 		controllers:        listControllers(),
 		directory:          newDirectory(shardCount),
+		addresses:          map[string]*clusterv1.NodeAddresses{},
 		hosts:              map[string]*subscriber{},
 		routers:            map[string]*subscriber{},
 		shards:             map[uint32]*clusterv1.ShardRecord{},
@@ -55,6 +58,7 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 	s.Controllers.Observe(func(string, *controllerv1.ControllerRecord, *controllerv1.ControllerRecord) { h.announceControllers() })
 	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
 		h.directory.publishRecord(record, h.hosts)
+		h.publishAddresses(record)
 		for _, target := range h.routers {
 			enqueue(target, &target.pending.Nodes, record)
 		}
@@ -135,6 +139,7 @@ func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clus
 	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
 	target.pending = update
 	if caller.Role == pki.RoleHost {
+		update.NodeAddresses = slices.Collect(maps.Values(h.addresses))
 		h.directory.followNodes(target, slices.Concat(request.KnownNodes, h.directory.groups[h.directory.computeGroup(caller.Name)])...)
 		for index := range h.shardsByHost[caller.Name] {
 			h.sendWholeShard(target, index)
