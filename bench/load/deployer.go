@@ -69,6 +69,7 @@ func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, ind
 		ArtifactDigest: d.ArtifactDigest,
 		Command:        []string{"./testapp"},
 		Env:            map[string]string{"VERSION": version, "HEAP_MB": strconv.Itoa(group.HeapMegabytes)},
+		Settings:       &cirrusv1.Settings{ShareSnapshot: new(true)},
 	}
 	for flag, value := range group.Settings {
 		optionIndex := slices.IndexFunc(appconfig.Options, func(option appconfig.Option) bool { return option.Flag == flag })

@@ -43,6 +43,7 @@ func newDeployCommand() *cobra.Command {
 			return flags.printResult(call, result)
 		})
 	command.Long = "Upload DIR (default: the current directory), run COMMAND in a copy of it until it listens on $PORT, and snapshot it.\n" +
+		"An app that cannot be cloned from its snapshot, such as one with a database connection, boots at each wake instead.\n" +
 		"Flags override DIR/cirrus.toml. What neither sets keeps its value from the previous revision."
 	command.Example = "  cirrus deploy hello . --idle-timeout 5s -- node server.js"
 	flags.register(command)
@@ -61,6 +62,7 @@ func (f *revisionFlags) register(command *cobra.Command) {
 	f.values = make([][]string, len(appconfig.Options))
 	for index, option := range appconfig.Options {
 		command.Flags().StringArrayVar(&f.values[index], option.Flag, nil, option.Usage)
+		command.Flags().Lookup(option.Flag).NoOptDefVal = option.ImplicitValue
 	}
 	command.Flags().BoolVar(&f.noTraffic, "no-traffic", false, "keep traffic where it is; the new revision answers at its preview URL")
 }
@@ -94,7 +96,19 @@ func (f *revisionFlags) printResult(call *invocation, result *cirrusv1.DeployRes
 	if f.noTraffic {
 		url = result.GetPreviewUrl()
 	}
-	return call.printLine(result, "deployed %s %s at %s", result.GetService(), result.GetRevision(), url)
+	return call.printNewRevision(result, "deployed", url)
+}
+
+func (p printer) printNewRevision(result *cirrusv1.DeployResponse, verb, url string) error {
+	p.printProgress("start mode: " + formatStartMode(result.GetStartMode(), result.GetStartModeReason()))
+	return p.printLine(result, "%s %s %s at %s", verb, result.GetService(), result.GetRevision(), url)
+}
+
+func formatStartMode(mode, reason string) string {
+	if mode == "" {
+		return "unknown until a host has built the snapshot"
+	}
+	return mode + " (" + reason + ")"
 }
 
 func splitAtDash(command *cobra.Command, arguments []string) (before, after []string) {

@@ -34,6 +34,7 @@ func newStatusCommand() *cobra.Command {
 			{"Traffic", formatTraffic(service.GetTraffic())},
 			{"Deployed", formatTime(service.GetDeployTime())},
 			{"Command", fmt.Sprintf("%q", revision.GetCommand())},
+			{"Start mode", formatStartMode(revision.GetStartMode(), revision.GetStartModeReason())},
 			{"Idle timeout", settings.GetIdleTimeout().AsDuration()},
 			{"Max concurrency", settings.GetMaxConcurrency()},
 			{"Instance concurrency", settings.GetInstanceConcurrency()},
@@ -45,6 +46,9 @@ func newStatusCommand() *cobra.Command {
 			{"Boot timeout", settings.GetBootTimeout().AsDuration()},
 			{"Home", result.GetHome()},
 			{"Replicas", strings.Join(result.GetReplicas(), " ")},
+		}
+		if settings.GetShareSnapshot() {
+			rows = append(rows, row{"Share snapshot", true})
 		}
 		if path := settings.GetReadinessPath(); path != "" {
 			rows = append(rows, row{"Readiness path", path})

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -19,13 +20,16 @@ import (
 // Deploy creates a revision of the service with the given key, and returns its number.
 func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.DeployRequest, progress ProgressFunc) (uint64, error) {
 	project, _ := naming.SplitKey(key)
-	var preparedSnapshotKey string
+	// These outlive an attempt, so that a conflict does not repeat the build.
+	var newScope, preparedSnapshotKey string
+	var start *hostv1.StartDecision
 	return d.applyChange(ctx, key, request, progress, func(a *attempt) (uint64, error) {
 		spec, err := d.planSpec(ctx, a, project, request)
 		if err != nil {
 			return 0, err
 		}
-		boot, err := d.buildBootSpec(project, spec)
+		newScope = cmp.Or(newScope, store.FormatSpecKey(key, a.record.LastRevision+1))
+		boot, err := d.planBoot(a.record, spec, request, newScope)
 		if err != nil {
 			return 0, err
 		}
@@ -35,11 +39,13 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		}
 		revision := appendRevision(a.record, spec, boot.SnapshotKey)
 		if boot.SnapshotKey != preparedSnapshotKey {
-			if err := d.prepareSnapshot(ctx, a, revision, boot); err != nil {
+			start, err = d.prepareSnapshot(ctx, a, revision, boot)
+			if err != nil {
 				return 0, err
 			}
 			preparedSnapshotKey = boot.SnapshotKey
 		}
+		spec.StartMode, spec.StartModeReason = start.GetMode(), start.GetReason()
 		if request.NoTraffic {
 			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
 		} else {
@@ -123,7 +129,7 @@ func (d *Deployer) planTraffic(ctx context.Context, a *attempt, traffic []*clust
 		}
 		boot, err := d.ReadBootSpec(ctx, a.record, target.Revision)
 		if err == nil {
-			err = d.prepareSnapshot(ctx, a, target.Revision, boot)
+			_, err = d.prepareSnapshot(ctx, a, target.Revision, boot)
 		}
 		if err != nil {
 			return err
@@ -167,7 +173,14 @@ func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord
 	if err == nil && spec == nil {
 		err = connect.NewError(connect.CodeUnavailable, store.ErrConflict)
 	}
-	return spec, err
+	if err != nil {
+		return nil, err
+	}
+	// An earlier release stored no value for the settings that were added since.
+	settings := newDefaultSettings()
+	overrideSettings(settings, spec.Settings)
+	spec.Settings = settings
+	return spec, nil
 }
 
 // ReadBootSpec returns what a host needs to build the snapshot of a revision.
@@ -187,5 +200,9 @@ func (d *Deployer) ReadBootSpec(ctx context.Context, record *clusterv1.ServiceRe
 	}
 	// The encoding that the key hashes may differ between versions of this program.
 	boot.SnapshotKey = retained.SnapshotKey
+	if spec.StartMode == startModeBoot {
+		// A rebuild can miss the hazard, for example a connection while the database is down.
+		boot.StartMode, boot.BootReason = startModeBoot, spec.StartModeReason
+	}
 	return boot, nil
 }

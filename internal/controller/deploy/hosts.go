@@ -24,6 +24,8 @@ import (
 const (
 	// hostWaitTimeout is how long a deploy waits for a replica that can build, such as one that is restarting.
 	hostWaitTimeout = 15 * time.Second
+	// maxBootTimeoutCount is how often boot_timeout can apply in one build: twice to each of a boot, its warm-up and a trial boot.
+	maxBootTimeoutCount = 6
 	// transferTimeout is the time that a host gets, beyond boot_timeout, to queue, download and copy.
 	transferTimeout = 10 * time.Minute
 	// pushTimeout is far longer than it takes to fence a silent host.
@@ -33,23 +35,30 @@ const (
 
 var errNoReplica = errors.New("none of the service's hosts is active")
 
+type buildResult struct {
+	builder *hostv1.Peer
+	start   *hostv1.StartDecision
+}
+
 // prepareSnapshot builds the snapshot on one replica and copies it to the others.
-func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) error {
-	return d.runStep(a.progress, StepSnapshot, "booting the app and taking its snapshot", func() error {
-		ctx, cancel := context.WithTimeout(ctx, boot.BootTimeout.AsDuration()+transferTimeout)
+func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) (start *hostv1.StartDecision, err error) {
+	err = d.runStep(a.progress, StepSnapshot, "booting the app and taking its snapshot", func() error {
+		ctx, cancel := context.WithTimeout(ctx, maxBootTimeoutCount*boot.BootTimeout.AsDuration()+transferTimeout)
 		defer cancel()
 		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}
 		if d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == "" {
 			d.startArtifactPrefetch(ctx, &hostv1.PrefetchArtifactRequest{ServiceKey: a.record.Key, ArtifactDigest: boot.ArtifactDigest})
 		}
-		builder, err := d.waitForBuild(ctx, request, a.progress)
+		result, err := d.waitForBuild(ctx, request, a.progress)
 		if err == nil {
-			d.replicateSnapshot(ctx, request, builder)
+			start = result.start
+			d.replicateSnapshot(ctx, request, result.builder)
 		} else if errors.Is(err, errNoReplica) && !slices.ContainsFunc(d.config.Store.Nodes.List(), isEligibleHost) {
 			return rpcerror.NewFailedPrecondition("the cluster has no host in service; an operator must start or join one, or cancel a drain (see cirrus nodes)")
 		}
 		return err
 	})
+	return start, err
 }
 
 func isEligibleHost(record *clusterv1.NodeRecord) bool {
@@ -57,11 +66,11 @@ func isEligibleHost(record *clusterv1.NodeRecord) bool {
 }
 
 // waitForBuild repeats buildOnAnyReplica for up to hostWaitTimeout while no replica is available.
-func (d *Deployer) waitForBuild(ctx context.Context, request *hostv1.BuildSnapshotRequest, progress ProgressFunc) (builder *hostv1.Peer, err error) {
+func (d *Deployer) waitForBuild(ctx context.Context, request *hostv1.BuildSnapshotRequest, progress ProgressFunc) (result *buildResult, err error) {
 	for startTime, attemptIndex := time.Now(), 0; ; attemptIndex++ {
-		builder, err = d.buildOnAnyReplica(ctx, request)
+		result, err = d.buildOnAnyReplica(ctx, request)
 		if connect.CodeOf(err) != connect.CodeUnavailable || time.Since(startTime) > hostWaitTimeout {
-			return builder, err
+			return result, err
 		}
 		if attemptIndex == 0 && progress != nil {
 			progress(StepSnapshot, fmt.Sprintf("waiting up to %s for one of the service's hosts to become available", hostWaitTimeout))
@@ -97,7 +106,7 @@ func excludePeer(peers []*hostv1.Peer, name string) []*hostv1.Peer {
 	return slices.DeleteFunc(peers, func(peer *hostv1.Peer) bool { return peer.Name == name })
 }
 
-func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildSnapshotRequest) (builder *hostv1.Peer, err error) {
+func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildSnapshotRequest) (*buildResult, error) {
 	var failures error
 	code := connect.CodeUnavailable
 	for _, replica := range d.listActiveReplicas(request.ServiceKey) {
@@ -110,7 +119,7 @@ func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildS
 			return err
 		})
 		if err == nil {
-			return replica, convertBuildFailure(response.Msg.Failure)
+			return &buildResult{replica, response.Msg.Start}, convertBuildFailure(response.Msg.Failure)
 		}
 		if failures = errors.Join(failures, err); connect.CodeOf(err) == connect.CodeResourceExhausted {
 			code = connect.CodeResourceExhausted

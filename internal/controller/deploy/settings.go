@@ -43,6 +43,8 @@ func newDefaultSettings() *cirrusv1.Settings {
 		AfterRestorePath:    new(""),
 		Protocol:            new("http1"),
 		BootTimeout:         durationpb.New(30 * time.Second),
+		StartMode:           new(startModeAuto),
+		ShareSnapshot:       new(false),
 	}
 }
 
@@ -53,6 +55,7 @@ func overrideSettings(settings, overrides *cirrusv1.Settings) {
 		settings.ProtoReflect().Set(field, value)
 	}
 	settings.Protocol = new(strings.ToLower(settings.GetProtocol()))
+	settings.StartMode = new(strings.ToLower(settings.GetStartMode()))
 	for _, request := range settings.Warmup.Requests {
 		request.Count = cmp.Or(request.Count, 1)
 	}
@@ -85,6 +88,7 @@ func validateSettings(settings *cirrusv1.Settings) error {
 		checkPath("readiness_path", cmp.Or(settings.GetReadinessPath(), "/")),
 		checkPath("after_restore_path", cmp.Or(settings.GetAfterRestorePath(), "/")),
 		checkWarmup(settings.Warmup.Requests),
+		checkStartMode(settings.GetStartMode()),
 		protocolError,
 	)
 }

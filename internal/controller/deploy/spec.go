@@ -44,6 +44,7 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 		spec.Command = request.Command
 	}
 	overrideSettings(spec.Settings, request.Settings)
+	spec.SnapshotScope = inheritSnapshotScope(base, spec)
 	maps.Copy(spec.Env, base.Env)
 	maps.Copy(spec.SealedSecrets, base.SealedSecrets)
 	for _, name := range request.UnsetEnv {
@@ -108,6 +109,8 @@ func (d *Deployer) buildBootSpec(project string, spec *controllerv1.RevisionSpec
 		ReadinessPath:    spec.Settings.GetReadinessPath(),
 		AfterRestorePath: spec.Settings.GetAfterRestorePath(),
 		UsesH2C:          spec.Settings.GetProtocol() == "h2c",
+		StartMode:        spec.Settings.GetStartMode(),
+		SnapshotScope:    spec.SnapshotScope,
 	}
 	for _, request := range spec.Settings.Warmup.GetRequests() {
 		boot.WarmupPaths = append(boot.WarmupPaths, slices.Repeat([]string{request.Path}, int(request.Count))...)

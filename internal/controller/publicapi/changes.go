@@ -8,6 +8,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/deploy"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -33,12 +34,19 @@ func (s *Server) deployRevision(ctx context.Context, request *cirrusv1.DeployReq
 		return nil, err
 	}
 	revision, err := s.Deployer.Deploy(ctx, key, request, progress)
-	return s.describeResult(key, revision), err
+	if err != nil {
+		return nil, err
+	}
+	return s.describeResult(ctx, key, revision), nil
 }
 
-func (s *Server) describeResult(key string, revision uint64) *cirrusv1.DeployResponse {
+func (s *Server) describeResult(ctx context.Context, key string, revision uint64) *cirrusv1.DeployResponse {
 	_, name := naming.SplitKey(key)
-	return &cirrusv1.DeployResponse{Service: name, Revision: formatRevision(revision), Url: s.formatURL(key, 0), PreviewUrl: s.formatURL(key, revision)}
+	spec, _ := s.Store.Specs.Read(ctx, store.FormatSpecKey(key, revision)) // The change is acknowledged even without its start mode.
+	return &cirrusv1.DeployResponse{
+		Service: name, Revision: formatRevision(revision), Url: s.formatURL(key, 0), PreviewUrl: s.formatURL(key, revision),
+		StartMode: spec.GetStartMode(), StartModeReason: spec.GetStartModeReason(),
+	}
 }
 
 // Rollback gives all traffic to an earlier revision.
@@ -48,7 +56,10 @@ func (s *Server) Rollback(ctx context.Context, request *cirrusv1.RollbackRequest
 		return nil, err
 	}
 	revision, err := s.Deployer.Rollback(ctx, key, request)
-	return s.describeResult(key, revision), err
+	if err != nil {
+		return nil, err
+	}
+	return s.describeResult(ctx, key, revision), nil
 }
 
 // SetTraffic splits new connections between revisions.

@@ -66,11 +66,15 @@ func (s *Server) GetService(ctx context.Context, request *cirrusv1.GetServiceReq
 	if err != nil {
 		return nil, err
 	}
-	revision, err := s.describeRevision(ctx, record, deploy.FindPrimaryRevision(record.Traffic))
+	primary := deploy.FindPrimaryRevision(record.Traffic)
+	revision, err := s.describeRevision(ctx, record, primary)
 	if err != nil {
 		return nil, err
 	}
 	state, shard := s.collectLiveStates(ctx, []string{record.Key})[record.Key], s.Store.FindShard(record.Key)
+	if start := s.Deployer.QueryStartDecision(ctx, record, primary, state.unreachableHosts); start != nil {
+		revision.StartMode, revision.StartModeReason = start.Mode, start.Reason
+	}
 	response := &cirrusv1.GetServiceResponse{
 		Service:          s.describeService(record, state),
 		Revision:         revision,
@@ -165,15 +169,17 @@ func (s *Server) describeRevision(ctx context.Context, record *clusterv1.Service
 		return nil, err
 	}
 	return &cirrusv1.Revision{
-		Revision:       formatRevision(revision),
-		CreateTime:     getCreateTime(record, revision),
-		ArtifactDigest: spec.ArtifactDigest,
-		Command:        spec.Command,
-		Settings:       spec.Settings,
-		Env:            spec.Env,
-		SecretNames:    slices.Sorted(maps.Keys(spec.SealedSecrets)),
-		TrafficPercent: int32(deploy.GetTrafficPercent(record.Traffic, revision)),
-		PreviewUrl:     s.formatURL(record.Key, revision),
+		Revision:        formatRevision(revision),
+		CreateTime:      getCreateTime(record, revision),
+		ArtifactDigest:  spec.ArtifactDigest,
+		Command:         spec.Command,
+		Settings:        spec.Settings,
+		Env:             spec.Env,
+		StartMode:       spec.StartMode,
+		StartModeReason: spec.StartModeReason,
+		SecretNames:     slices.Sorted(maps.Keys(spec.SealedSecrets)),
+		TrafficPercent:  int32(deploy.GetTrafficPercent(record.Traffic, revision)),
+		PreviewUrl:      s.formatURL(record.Key, revision),
 	}, nil
 }
 

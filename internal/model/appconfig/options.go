@@ -25,6 +25,8 @@ type Option struct {
 	// Usage has the name of the value in back quotes, as package pflag expects.
 	Usage        string
 	IsRepeatable bool
+	// ImplicitValue, if set, is the value of the flag without "=VALUE".
+	ImplicitValue string
 	// reset, if set, runs before the values of one source are applied.
 	reset func(*request)
 	set   func(*request, string) error
@@ -66,7 +68,11 @@ var Options = []Option{
 		set: func(r *request, text string) error { return ParseCores(text, &r.Settings.CpuMillicores) }},
 	{Flag: "protocol", Usage: "`protocol` that the app speaks: http1, or h2c for gRPC (default http1)",
 		set: func(r *request, text string) error { r.Settings.Protocol = new(strings.ToLower(text)); return nil }},
-	{Flag: "readiness-path", Usage: "`path` that must answer with a status below 400 before the snapshot is taken",
+	{Flag: "start-mode", Usage: "`mode` in which instances start: clone a snapshot, boot the command, or auto to clone only where that is safe (default auto)",
+		set: func(r *request, text string) error { r.Settings.StartMode = new(strings.ToLower(text)); return nil }},
+	{Flag: "share-snapshot", Usage: "`boolean`: share one snapshot, and the values generated during its boot, with equal services of the project", ImplicitValue: "true",
+		set: func(r *request, text string) error { return parseBoolean(text, &r.Settings.ShareSnapshot) }},
+	{Flag: "readiness-path", Usage: "`path` that must answer with a status below 400 before the app counts as ready",
 		set: func(r *request, text string) error { r.Settings.ReadinessPath = &text; return nil }},
 	{Flag: "after-restore-path", Usage: "`path` that receives a POST after each restore, before any request",
 		set: func(r *request, text string) error { r.Settings.AfterRestorePath = &text; return nil }},
@@ -88,6 +94,15 @@ func parseDuration(text string, target **durationpb.Duration) error {
 		return fmt.Errorf("%q is not a duration such as 500ms, 30s or 2h", text)
 	}
 	*target = durationpb.New(duration)
+	return nil
+}
+
+func parseBoolean(text string, target **bool) error {
+	value, err := strconv.ParseBool(text)
+	if err != nil {
+		return fmt.Errorf("%q is neither true nor false", text)
+	}
+	*target = &value
 	return nil
 }
 

@@ -1,0 +1,84 @@
+package deploy
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+const (
+	startModeAuto  = "auto"
+	startModeClone = "clone"
+	startModeBoot  = "boot"
+
+	describeSnapshotTimeout = time.Second
+)
+
+func checkStartMode(mode string) error {
+	if !slices.Contains([]string{startModeAuto, startModeClone, startModeBoot}, mode) {
+		return fmt.Errorf("start_mode %.40q is not one of %q, %q and %q", mode, startModeAuto, startModeClone, startModeBoot)
+	}
+	return nil
+}
+
+// inheritSnapshotScope returns the scope in which spec, a change of base, first looks for a snapshot.
+// A sharing service that has been restarted returns to the project's scope with its next artifact.
+func inheritSnapshotScope(base, spec *controllerv1.RevisionSpec) string {
+	if spec.Settings.GetShareSnapshot() && (!base.Settings.GetShareSnapshot() || spec.ArtifactDigest != base.ArtifactDigest) {
+		return ""
+	}
+	return base.SnapshotScope
+}
+
+// planBoot returns the BootSpec of a new revision. It moves spec to newScope, which
+// has no snapshot, if the app must boot again.
+//
+// Without share_snapshot, only a change of settings that the boot does not depend
+// on keeps the snapshot. A deploy of equal files boots again, because the hosts'
+// system files and the app's backing services may have changed.
+func (d *Deployer) planBoot(record *clusterv1.ServiceRecord, spec *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest, newScope string) (*hostv1.BootSpec, error) {
+	project, _ := naming.SplitKey(record.Key)
+	boot, err := d.buildBootSpec(project, spec)
+	if err != nil {
+		return nil, err
+	}
+	currentKey := FindRevision(record, FindPrimaryRevision(record.Traffic)).GetSnapshotKey()
+	isOwnSnapshotCurrent := spec.SnapshotScope != "" && request.ArtifactDigest == "" && boot.SnapshotKey == currentKey
+	if !request.Restart && (spec.Settings.GetShareSnapshot() || isOwnSnapshotCurrent) {
+		return boot, nil
+	}
+	spec.SnapshotScope = newScope
+	return d.buildBootSpec(project, spec)
+}
+
+// QueryStartDecision asks a replica how the instances of a revision start now. That
+// can differ from the deploy's decision after a rebuild. It returns nil if no replica knows.
+func (d *Deployer) QueryStartDecision(ctx context.Context, record *clusterv1.ServiceRecord, revision uint64, unreachableHosts []string) *hostv1.StartDecision {
+	ctx, cancel := context.WithTimeout(ctx, describeSnapshotTimeout)
+	defer cancel()
+	request := &hostv1.DescribeSnapshotRequest{SnapshotKey: FindRevision(record, revision).GetSnapshotKey()}
+	for _, replica := range d.listActiveReplicas(record.Key) {
+		if slices.Contains(unreachableHosts, replica.Name) {
+			continue
+		}
+		var response *connect.Response[hostv1.StartDecision]
+		err := d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) (err error) {
+			response, err = client.DescribeSnapshot(ctx, connect.NewRequest(request))
+			return err
+		})
+		if err == nil {
+			return response.Msg
+		}
+	}
+	return nil
+}
