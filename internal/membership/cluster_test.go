@@ -86,7 +86,7 @@ func newTestCluster(t *testing.T, seed uint64, hostCount, routerCount int) *test
 }
 
 func buildIdentity(role Role, name string) Identity {
-	return Identity{Name: name, Role: role, Machine: name, DiskID: name, ClusterAddress: name + ":1"}
+	return Identity{Name: name, Role: role, Machine: name, DiskID: name, SourceIP: name, ClusterAddress: name + ":1"}
 }
 
 // newClock uses only the two extreme rates, which differ by 10%.
@@ -194,12 +194,12 @@ func (c *testCluster) sendRenewal(process *testProcess) {
 	if !process.lease.NeedsWitnesses(sentAt) {
 		return
 	}
-	vouchRequest := process.lease.BuildVouchRequest()
+	witnessRequest := process.lease.BuildWitnessRequest()
 	for _, endpoint := range process.lease.ListWitnesses() {
 		if router := c.findRouter(endpoint); router != nil {
 			c.sendToProcess(process.Name, router, func() {
-				reply := router.witness.Vouch(vouchRequest, c.readClock(router.testClock))
-				c.sendToProcess(router.Name, process, func() { process.lease.ApplyVouch(endpoint, reply, sentAt, c.readClock(process.testClock)) })
+				reply := router.witness.RenewLease(witnessRequest, c.readClock(router.testClock))
+				c.sendToProcess(router.Name, process, func() { process.lease.ApplyWitnessRenewal(endpoint, reply, sentAt, c.readClock(process.testClock)) })
 			})
 		}
 	}

@@ -62,6 +62,8 @@ type trackedNode struct {
 	// silentSince is the time of the last heartbeat, or a later time before which heartbeats may have been missed.
 	silentSince    time.Time
 	witnessVersion int64
+	// hasWaitingSuccessor means that another process has asked for the name since the last heartbeat.
+	hasWaitingSuccessor bool
 	// witnessHeardAt is the latest time at which a witness may have answered the
 	// host, and inspectedAt the send time of the last answered query about it.
 	witnessHeardAt time.Time
@@ -127,8 +129,13 @@ func (d *Detector) ObserveWitnesses(record WitnessRecord) {
 
 // ObserveHeartbeat notes that a controller received a renewal at heardAt.
 func (d *Detector) ObserveHeartbeat(heartbeat Heartbeat, heardAt time.Time) {
+	node := d.nodesByName[heartbeat.Name]
+	if node == nil {
+		return
+	}
 	// A process that waits for the name must not keep its predecessor Active.
-	if node := d.nodesByName[heartbeat.Name]; node != nil && node.ProcessID == heartbeat.ProcessID {
+	node.hasWaitingSuccessor = node.ProcessID != heartbeat.ProcessID
+	if !node.hasWaitingSuccessor {
 		node.silentSince = maxTime(node.silentSince, heardAt)
 		node.witnessVersion = max(node.witnessVersion, heartbeat.WitnessVersion)
 	}
@@ -199,7 +206,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 	switch host.State {
 	case Active:
 		silence := now.Sub(host.silentSince)
-		if isIsolated && !host.RemovalRequested {
+		if isIsolated && !host.RemovalRequested && !host.hasWaitingSuccessor {
 			silence = host.inspectedAt.Sub(maxTime(host.silentSince, host.witnessHeardAt))
 		}
 		if silence >= d.timing.SuspectTimeout {

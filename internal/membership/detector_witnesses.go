@@ -34,9 +34,9 @@ func (n *trackedNode) mayUse(retired RetiredWitnessSet) bool {
 }
 
 // resolveMember returns where to query member. A router that restarted on the
-// same disk with another address answers for its predecessor, which has exited.
+// same disk with another address answers for its predecessor, if that has exited.
 func (d *Detector) resolveMember(member WitnessMember) Endpoint {
-	if router := d.nodesByName[member.Name]; router != nil && router.DiskID == member.DiskID {
+	if router := d.nodesByName[member.Name]; router != nil && router.DiskID == member.DiskID && !router.PredecessorMayRun {
 		return router.getEndpoint()
 	}
 	return member.Endpoint

@@ -24,7 +24,7 @@ type Status struct {
 
 // Lease is a node's side of the protocol. Every RenewInterval the caller sends
 // BuildRenewRequest to a controller and, while NeedsWitnesses is true,
-// BuildVouchRequest to each of ListWitnesses.
+// BuildWitnessRequest to each of ListWitnesses.
 type Lease struct {
 	timing   Timing
 	identity Identity
@@ -108,13 +108,13 @@ func (l *Lease) ListWitnesses() []Endpoint {
 	return endpoints
 }
 
-// BuildVouchRequest returns the next request to a witness.
-func (l *Lease) BuildVouchRequest() VouchRequest {
-	return VouchRequest{Host: l.identity.Name, Revision: l.revision}
+// BuildWitnessRequest returns the next request to a witness.
+func (l *Lease) BuildWitnessRequest() RenewLeaseRequest {
+	return RenewLeaseRequest{Host: l.identity.Name, Revision: l.revision}
 }
 
-// ApplyVouch applies the reply of witness to the request that this process sent at sentAt.
-func (l *Lease) ApplyVouch(witness Endpoint, reply VouchReply, sentAt, now time.Time) {
+// ApplyWitnessRenewal applies the reply of witness to the request that this process sent at sentAt.
+func (l *Lease) ApplyWitnessRenewal(witness Endpoint, reply RenewLeaseReply, sentAt, now time.Time) {
 	if l.phase == Stopped || !slices.Contains(l.ListWitnesses(), witness) {
 		return
 	}

@@ -55,9 +55,12 @@ type Identity struct {
 	Role    Role
 	Machine string
 	Zone    string
-	// DiskID identifies the data directory on its machine. The directory is
-	// locked, so a new process with the same DiskID proves that the last has exited.
+	// DiskID identifies the data directory. A clone of the machine has the same value.
 	DiskID string
+	// LockID identifies the lock on the directory within one boot of one kernel.
+	LockID string
+	// SourceIP is the address from which the process called a controller, which sets it.
+	SourceIP string
 	// ProcessID is random and differs for each start of the node.
 	ProcessID      uint64
 	ClusterAddress string
@@ -68,7 +71,7 @@ type Identity struct {
 
 // Record is the stored state of one node.
 //
-// Invariant: of all host processes named Name, only those with DiskID can have open requests.
+// Invariant: of all host processes named Name, only those on this process's machine can have open requests.
 // A new incarnation starts without grants and homes, but not always without
 // open requests: a Fenced process that reconnects keeps its streams.
 type Record struct {
@@ -85,8 +88,8 @@ type Record struct {
 	SuspectRevision int64
 	// Restarted is false only if no earlier process named Name can have open requests.
 	Restarted bool
-	// PredecessorMayRun marks a router that took Name from a process with another
-	// disk and address. Nobody can report the requests of that process.
+	// PredecessorMayRun marks a router that took Name from a process that is not
+	// known to have exited. Nobody can report the requests of that process.
 	PredecessorMayRun bool
 	// Problem is the failed health check that the process last reported, or empty. Such a host
 	// hands over its shards, but keeps admitting requests, since no other host may be healthy.

@@ -86,11 +86,19 @@ func buildRegistration(request RenewRequest, previous Record) *Record {
 		record.Restarted = previous.Role == RoleRouter && !previous.OpenRequestsKnown
 		return record
 	}
-	hasExited := previous.State == Dead || previous.DiskID == request.DiskID || previous.ClusterAddress == request.ClusterAddress
-	record.PredecessorMayRun = previous.PredecessorMayRun || (request.Role == RoleRouter && !hasExited)
+	record.PredecessorMayRun = previous.PredecessorMayRun || (request.Role == RoleRouter && !hasRouterExited(request, previous))
 	record.Restarted = previous.Restarted || previous.ProcessID != request.ProcessID
 	record.DrainRequested, record.RemovalRequested = previous.DrainRequested, previous.RemovalRequested
 	return record
+}
+
+// hasRouterExited reports whether the process in previous is gone. A clone advertises
+// the host name of its original, but has another lock and IP, and its original stays Active.
+func hasRouterExited(request RenewRequest, previous Record) bool {
+	if previous.State == Dead || request.hasLockOf(previous) || request.hasAddressOf(previous) {
+		return true
+	}
+	return previous.ClusterAddress == request.ClusterAddress && (previous.LockID == request.LockID || previous.State != Active)
 }
 
 // canReplaceProcess reports whether the sender of request may take the name
@@ -104,12 +112,32 @@ func canReplaceProcess(request RenewRequest, record Record) bool {
 	case request.ConflictingIncarnation != record.Incarnation:
 		// This may be a delayed request of a process that has exited.
 		return false
-	case record.DiskID == request.DiskID:
+	case request.hasLockOf(record):
 		return true
 	case record.Role == RoleRouter:
 		// Two running routers with one name must not replace each other in turns.
 		return request.Incarnation == 0 || record.State != Active
+	case record.DiskID == request.DiskID && request.hasAddressOf(record):
+		// The machine has rebooted. Behind NAT a clone has the same addresses, but its original stays Active.
+		return record.State != Active
 	default:
 		return record.State == Dead || (record.OpenRequestsKnown && len(record.OpenRequests) == 0)
 	}
+}
+
+// hasLockOf reports whether the sender holds the lock of the process in record, which has therefore exited.
+func (r RenewRequest) hasLockOf(record Record) bool {
+	return r.mayBeRestartOf(record) && r.DiskID == record.DiskID && r.LockID == record.LockID
+}
+
+// hasAddressOf reports whether the sender has taken the network address of the process in record.
+func (r RenewRequest) hasAddressOf(record Record) bool {
+	return r.mayBeRestartOf(record) && r.ClusterAddress == record.ClusterAddress
+}
+
+// mayBeRestartOf is false for a sender that was registered before the process in record, and
+// for a clone, whose files, host name and even boot ID may equal those of its original.
+// A record of the first release has no SourceIP.
+func (r RenewRequest) mayBeRestartOf(record Record) bool {
+	return r.Incarnation == 0 && (r.SourceIP == record.SourceIP || record.SourceIP == "")
 }

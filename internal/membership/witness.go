@@ -5,15 +5,15 @@ import (
 	"time"
 )
 
-// VouchRequest asks a witness to renew a host's lease.
-type VouchRequest struct {
+// RenewLeaseRequest asks a witness to renew a host's lease.
+type RenewLeaseRequest struct {
 	Host string
 	// Revision is that of the newest Active record that a controller showed the host.
 	Revision int64
 }
 
-// VouchReply answers a VouchRequest. Any reply counts towards the survival deadline.
-type VouchReply struct {
+// RenewLeaseReply answers a RenewLeaseRequest. Any reply counts towards the survival deadline.
+type RenewLeaseReply struct {
 	// Admitted is false if the witness knows of a suspicion newer than the request's Revision.
 	Admitted bool
 	Uptime   time.Duration
@@ -83,15 +83,15 @@ func NewWitness(timing Timing, processID uint64, now time.Time) *Witness {
 	return &Witness{timing: timing, processID: processID, startedAt: now, hosts: map[string]*witnessedHost{}}
 }
 
-// Vouch answers a host.
-func (w *Witness) Vouch(request VouchRequest, now time.Time) VouchReply {
+// RenewLease answers a host.
+func (w *Witness) RenewLease(request RenewLeaseRequest, now time.Time) RenewLeaseReply {
 	host := w.getHost(request.Host)
 	host.answeredAt = now
 	admitted := request.Revision > host.suspectRevision
 	if admitted {
 		host.admittedAt = now
 	}
-	return VouchReply{Admitted: admitted, Uptime: now.Sub(w.startedAt)}
+	return RenewLeaseReply{Admitted: admitted, Uptime: now.Sub(w.startedAt)}
 }
 
 // RecordLostRequest notes that the router gave up on a request whose bytes it

@@ -79,11 +79,11 @@ func (m *member) renewLease() {
 		return
 	}
 	for _, endpoint := range m.lease.ListWitnesses() {
-		router, request := m.cluster.findRouter(endpoint.Address), m.lease.BuildVouchRequest()
+		router, request := m.cluster.findRouter(endpoint.Address), m.lease.BuildWitnessRequest()
 		m.sendDatagram(router.machine, func() {
-			reply := router.witness.Vouch(request, router.readTime())
+			reply := router.witness.RenewLease(request, router.readTime())
 			router.sendReply(m.machine, processID, func() {
-				m.lease.ApplyVouch(endpoint, reply, sentAt, m.readTime())
+				m.lease.ApplyWitnessRenewal(endpoint, reply, sentAt, m.readTime())
 				m.handleStatus()
 			})
 		})

@@ -309,7 +309,7 @@ type NodeRecord struct {
 	DrainRequested    bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
 	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
 	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
-	BootId            string    `protobuf:"bytes,28,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	LockId            string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -506,9 +506,9 @@ func (x *NodeRecord) GetPredecessorMayRun() bool {
 	return false
 }
 
-func (x *NodeRecord) GetBootId() string {
+func (x *NodeRecord) GetLockId() string {
 	if x != nil {
-		return x.BootId
+		return x.LockId
 	}
 	return ""
 }
@@ -870,7 +870,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
 	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12.\n" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12\x17\n" +
-	"\aboot_id\x18\x1c \x01(\tR\x06bootId\x12\x1b\n" +
+	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -95,7 +95,7 @@ type RenewRequest struct {
 	Phase                  v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
 	WitnessVersion         int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
 	ConflictingIncarnation int64                  `protobuf:"varint,12,opt,name=conflicting_incarnation,json=conflictingIncarnation,proto3" json:"conflicting_incarnation,omitempty"`
-	BootId                 string                 `protobuf:"bytes,15,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	LockId                 string                 `protobuf:"bytes,15,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -215,9 +215,9 @@ func (x *RenewRequest) GetConflictingIncarnation() int64 {
 	return 0
 }
 
-func (x *RenewRequest) GetBootId() string {
+func (x *RenewRequest) GetLockId() string {
 	if x != nil {
-		return x.BootId
+		return x.LockId
 	}
 	return ""
 }
@@ -549,27 +549,27 @@ func (x *Heartbeat) GetAgeNanoseconds() int64 {
 	return 0
 }
 
-type VouchRequest struct {
+type RenewLeaseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *VouchRequest) Reset() {
-	*x = VouchRequest{}
+func (x *RenewLeaseRequest) Reset() {
+	*x = RenewLeaseRequest{}
 	mi := &file_membership_v1_membership_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VouchRequest) String() string {
+func (x *RenewLeaseRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VouchRequest) ProtoMessage() {}
+func (*RenewLeaseRequest) ProtoMessage() {}
 
-func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+func (x *RenewLeaseRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_membership_v1_membership_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -581,19 +581,19 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
-func (*VouchRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RenewLeaseRequest.ProtoReflect.Descriptor instead.
+func (*RenewLeaseRequest) Descriptor() ([]byte, []int) {
 	return file_membership_v1_membership_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *VouchRequest) GetRevision() int64 {
+func (x *RenewLeaseRequest) GetRevision() int64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-type VouchResponse struct {
+type RenewLeaseResponse struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Admitted          bool                   `protobuf:"varint,1,opt,name=admitted,proto3" json:"admitted,omitempty"`
 	UptimeNanoseconds int64                  `protobuf:"varint,2,opt,name=uptime_nanoseconds,json=uptimeNanoseconds,proto3" json:"uptime_nanoseconds,omitempty"`
@@ -601,20 +601,20 @@ type VouchResponse struct {
 	sizeCache         protoimpl.SizeCache
 }
 
-func (x *VouchResponse) Reset() {
-	*x = VouchResponse{}
+func (x *RenewLeaseResponse) Reset() {
+	*x = RenewLeaseResponse{}
 	mi := &file_membership_v1_membership_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *VouchResponse) String() string {
+func (x *RenewLeaseResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*VouchResponse) ProtoMessage() {}
+func (*RenewLeaseResponse) ProtoMessage() {}
 
-func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+func (x *RenewLeaseResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_membership_v1_membership_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -626,19 +626,19 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
-func (*VouchResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use RenewLeaseResponse.ProtoReflect.Descriptor instead.
+func (*RenewLeaseResponse) Descriptor() ([]byte, []int) {
 	return file_membership_v1_membership_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *VouchResponse) GetAdmitted() bool {
+func (x *RenewLeaseResponse) GetAdmitted() bool {
 	if x != nil {
 		return x.Admitted
 	}
 	return false
 }
 
-func (x *VouchResponse) GetUptimeNanoseconds() int64 {
+func (x *RenewLeaseResponse) GetUptimeNanoseconds() int64 {
 	if x != nil {
 		return x.UptimeNanoseconds
 	}
@@ -897,7 +897,7 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	" \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12'\n" +
 	"\x0fwitness_version\x18\v \x01(\x03R\x0ewitnessVersion\x127\n" +
 	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\x12\x17\n" +
-	"\aboot_id\x18\x0f \x01(\tR\x06bootId\x12\x18\n" +
+	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8c\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +
@@ -920,10 +920,10 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12'\n" +
 	"\x0fwitness_version\x18\x03 \x01(\x03R\x0ewitnessVersion\x12'\n" +
-	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\"*\n" +
-	"\fVouchRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"Z\n" +
-	"\rVouchResponse\x12\x1a\n" +
+	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\"/\n" +
+	"\x11RenewLeaseRequest\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\"_\n" +
+	"\x12RenewLeaseResponse\x12\x1a\n" +
 	"\badmitted\x18\x01 \x01(\bR\badmitted\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x02 \x01(\x03R\x11uptimeNanoseconds\"G\n" +
 	"\x0eInspectRequest\x125\n" +
@@ -955,9 +955,10 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\x11MembershipService\x12P\n" +
 	"\x05Renew\x12\".cirrus.membership.v1.RenewRequest\x1a#.cirrus.membership.v1.RenewResponse\x12n\n" +
 	"\x0fConfirmReplicas\x12,.cirrus.membership.v1.ConfirmReplicasRequest\x1a-.cirrus.membership.v1.ConfirmReplicasResponse\x12k\n" +
-	"\x0eListHeartbeats\x12+.cirrus.membership.v1.ListHeartbeatsRequest\x1a,.cirrus.membership.v1.ListHeartbeatsResponse2\xba\x01\n" +
-	"\x0eWitnessService\x12P\n" +
-	"\x05Vouch\x12\".cirrus.membership.v1.VouchRequest\x1a#.cirrus.membership.v1.VouchResponse\x12V\n" +
+	"\x0eListHeartbeats\x12+.cirrus.membership.v1.ListHeartbeatsRequest\x1a,.cirrus.membership.v1.ListHeartbeatsResponse2\xc9\x01\n" +
+	"\x0eWitnessService\x12_\n" +
+	"\n" +
+	"RenewLease\x12'.cirrus.membership.v1.RenewLeaseRequest\x1a(.cirrus.membership.v1.RenewLeaseResponse\x12V\n" +
 	"\aInspect\x12$.cirrus.membership.v1.InspectRequest\x1a%.cirrus.membership.v1.InspectResponseB6Z4cirrus.example/cirrus/api/membership/v1;membershipv1b\x06proto3"
 
 var (
@@ -983,8 +984,8 @@ var file_membership_v1_membership_proto_goTypes = []any{
 	(*ListHeartbeatsRequest)(nil),   // 5: cirrus.membership.v1.ListHeartbeatsRequest
 	(*ListHeartbeatsResponse)(nil),  // 6: cirrus.membership.v1.ListHeartbeatsResponse
 	(*Heartbeat)(nil),               // 7: cirrus.membership.v1.Heartbeat
-	(*VouchRequest)(nil),            // 8: cirrus.membership.v1.VouchRequest
-	(*VouchResponse)(nil),           // 9: cirrus.membership.v1.VouchResponse
+	(*RenewLeaseRequest)(nil),       // 8: cirrus.membership.v1.RenewLeaseRequest
+	(*RenewLeaseResponse)(nil),      // 9: cirrus.membership.v1.RenewLeaseResponse
 	(*InspectRequest)(nil),          // 10: cirrus.membership.v1.InspectRequest
 	(*HostQuery)(nil),               // 11: cirrus.membership.v1.HostQuery
 	(*InspectResponse)(nil),         // 12: cirrus.membership.v1.InspectResponse
@@ -1004,12 +1005,12 @@ var file_membership_v1_membership_proto_depIdxs = []int32{
 	1,  // 7: cirrus.membership.v1.MembershipService.Renew:input_type -> cirrus.membership.v1.RenewRequest
 	3,  // 8: cirrus.membership.v1.MembershipService.ConfirmReplicas:input_type -> cirrus.membership.v1.ConfirmReplicasRequest
 	5,  // 9: cirrus.membership.v1.MembershipService.ListHeartbeats:input_type -> cirrus.membership.v1.ListHeartbeatsRequest
-	8,  // 10: cirrus.membership.v1.WitnessService.Vouch:input_type -> cirrus.membership.v1.VouchRequest
+	8,  // 10: cirrus.membership.v1.WitnessService.RenewLease:input_type -> cirrus.membership.v1.RenewLeaseRequest
 	10, // 11: cirrus.membership.v1.WitnessService.Inspect:input_type -> cirrus.membership.v1.InspectRequest
 	2,  // 12: cirrus.membership.v1.MembershipService.Renew:output_type -> cirrus.membership.v1.RenewResponse
 	4,  // 13: cirrus.membership.v1.MembershipService.ConfirmReplicas:output_type -> cirrus.membership.v1.ConfirmReplicasResponse
 	6,  // 14: cirrus.membership.v1.MembershipService.ListHeartbeats:output_type -> cirrus.membership.v1.ListHeartbeatsResponse
-	9,  // 15: cirrus.membership.v1.WitnessService.Vouch:output_type -> cirrus.membership.v1.VouchResponse
+	9,  // 15: cirrus.membership.v1.WitnessService.RenewLease:output_type -> cirrus.membership.v1.RenewLeaseResponse
 	12, // 16: cirrus.membership.v1.WitnessService.Inspect:output_type -> cirrus.membership.v1.InspectResponse
 	12, // [12:17] is the sub-list for method output_type
 	7,  // [7:12] is the sub-list for method input_type

@@ -28,7 +28,8 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 	if err := validateRenewRequest(message.Msg); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	request := wire.DecodeRenewRequest(message.Msg, node.GetCaller(ctx))
+	sourceIP, _, _ := net.SplitHostPort(message.Peer().Addr)
+	request := wire.DecodeRenewRequest(message.Msg, node.GetCaller(ctx), sourceIP)
 	s.renewalCount.Inc()
 	// The heartbeat precedes the read, so that a slow store makes no node look silent.
 	s.heartbeats.recordHeartbeat(request.BuildHeartbeat(), time.Now())

@@ -99,12 +99,17 @@ func New(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	lockID, err := readLockID(config.Node.DataDir)
+	if err != nil {
+		return nil, err
+	}
 	identity := membership.Identity{
 		Name:           config.Node.Identity.Name,
 		Role:           wire.DecodeRole(config.Node.Identity.Role),
 		Machine:        config.Node.Machine,
 		Zone:           config.Node.Zone,
 		DiskID:         diskID,
+		LockID:         lockID,
 		ProcessID:      rand.Uint64(),
 		ClusterAddress: config.ClusterAddress,
 		SessionAddress: config.SessionAddress,

@@ -84,6 +84,11 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 			a.logRenewalLocked(reply.Verdict, err)
 		}
 	})
+	// A machine with several addresses is recognized by the controller that saw the registered SourceIP.
+	if reply.Verdict == membership.NameInUse && reply.Incarnation == request.ConflictingIncarnation {
+		address, _ := a.controllers.getSelected()
+		a.controllers.selectNext(address)
+	}
 	// A process that starts on a removed data directory waits instead of
 	// exiting, so that its supervisor does not restart it in a loop.
 	if reply.Verdict == membership.NodeRemoved && request.Incarnation != 0 {
@@ -102,7 +107,7 @@ func (a *Agent) logRenewalLocked(verdict membership.Verdict, err error) {
 	case err != nil:
 		problem, attributes = "no controller renews the lease", []any{"error", err}
 	case verdict == membership.NameInUse:
-		problem = "another data directory is registered under this name; waiting until its process is known to be gone"
+		problem = "another process is registered under this name; waiting until it is known to be gone. A cloned machine needs its own cirrus join"
 	case verdict == membership.NodeRemoved:
 		problem = node.ErrRemoved.Error()
 	}

@@ -40,7 +40,7 @@ func (a *Agent) NewWitness(countRequests CountRequestsFunc) *Witness {
 // Register adds the service to the mux of the router's cluster listener.
 func (w *Witness) Register(mux *http.ServeMux) {
 	_, handler := membershipv1connect.NewWitnessServiceHandler(w, peer.HandlerOptions)
-	mux.Handle(membershipv1connect.WitnessServiceVouchProcedure, node.RequireRole(handler, pki.RoleHost))
+	mux.Handle(membershipv1connect.WitnessServiceRenewLeaseProcedure, node.RequireRole(handler, pki.RoleHost))
 	mux.Handle(membershipv1connect.WitnessServiceInspectProcedure, node.RequireRole(handler, pki.RoleController))
 }
 
@@ -54,12 +54,12 @@ func (w *Witness) RecordLostRequest(hostName, serviceKey string) {
 	w.state.RecordLostRequest(hostName, serviceKey, w.agent.readClock())
 }
 
-// Vouch implements membershipv1connect.WitnessServiceHandler.
-func (w *Witness) Vouch(ctx context.Context, request *connect.Request[membershipv1.VouchRequest]) (*connect.Response[membershipv1.VouchResponse], error) {
+// RenewLease implements membershipv1connect.WitnessServiceHandler.
+func (w *Witness) RenewLease(ctx context.Context, request *connect.Request[membershipv1.RenewLeaseRequest]) (*connect.Response[membershipv1.RenewLeaseResponse], error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	reply := w.state.Vouch(membership.VouchRequest{Host: node.GetCaller(ctx).Name, Revision: request.Msg.Revision}, w.agent.readClock())
-	return connect.NewResponse(&membershipv1.VouchResponse{Admitted: reply.Admitted, UptimeNanoseconds: reply.Uptime.Nanoseconds()}), nil
+	reply := w.state.RenewLease(membership.RenewLeaseRequest{Host: node.GetCaller(ctx).Name, Revision: request.Msg.Revision}, w.agent.readClock())
+	return connect.NewResponse(&membershipv1.RenewLeaseResponse{Admitted: reply.Admitted, UptimeNanoseconds: reply.Uptime.Nanoseconds()}), nil
 }
 
 // Inspect implements membershipv1connect.WitnessServiceHandler.

@@ -17,12 +17,13 @@ func DecodeRole(role pki.Role) membership.Role {
 	return membership.RoleRouter
 }
 
-// EncodeRenewRequest omits the name and the role, which the sender's certificate states.
+// EncodeRenewRequest omits Name, Role and SourceIP, which the receiver takes from the connection.
 func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequest {
 	return &membershipv1.RenewRequest{
 		Machine:        request.Machine,
 		Zone:           request.Zone,
 		DiskId:         request.DiskID,
+		LockId:         request.LockID,
 		ProcessId:      request.ProcessID,
 		ClusterAddress: request.ClusterAddress,
 		SessionAddress: request.SessionAddress,
@@ -38,7 +39,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 }
 
 // DecodeRenewRequest is the inverse of EncodeRenewRequest.
-func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer) membership.RenewRequest {
+func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sourceIP string) membership.RenewRequest {
 	return membership.RenewRequest{
 		Identity: membership.Identity{
 			Name:           sender.Name,
@@ -46,6 +47,8 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer) mem
 			Machine:        message.GetMachine(),
 			Zone:           message.GetZone(),
 			DiskID:         message.GetDiskId(),
+			LockID:         message.GetLockId(),
+			SourceIP:       sourceIP,
 			ProcessID:      message.GetProcessId(),
 			ClusterAddress: message.GetClusterAddress(),
 			SessionAddress: message.GetSessionAddress(),

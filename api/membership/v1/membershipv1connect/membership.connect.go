@@ -45,8 +45,9 @@ const (
 	// MembershipServiceListHeartbeatsProcedure is the fully-qualified name of the MembershipService's
 	// ListHeartbeats RPC.
 	MembershipServiceListHeartbeatsProcedure = "/cirrus.membership.v1.MembershipService/ListHeartbeats"
-	// WitnessServiceVouchProcedure is the fully-qualified name of the WitnessService's Vouch RPC.
-	WitnessServiceVouchProcedure = "/cirrus.membership.v1.WitnessService/Vouch"
+	// WitnessServiceRenewLeaseProcedure is the fully-qualified name of the WitnessService's RenewLease
+	// RPC.
+	WitnessServiceRenewLeaseProcedure = "/cirrus.membership.v1.WitnessService/RenewLease"
 	// WitnessServiceInspectProcedure is the fully-qualified name of the WitnessService's Inspect RPC.
 	WitnessServiceInspectProcedure = "/cirrus.membership.v1.WitnessService/Inspect"
 )
@@ -183,7 +184,7 @@ func (UnimplementedMembershipServiceHandler) ListHeartbeats(context.Context, *co
 // WitnessServiceClient is a client for the cirrus.membership.v1.WitnessService service.
 type WitnessServiceClient interface {
 	// Renews the lease of the calling host.
-	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	RenewLease(context.Context, *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error)
 	// Tells the leading controller what the router knows about silent hosts.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 }
@@ -199,10 +200,10 @@ func NewWitnessServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 	baseURL = strings.TrimRight(baseURL, "/")
 	witnessServiceMethods := v1.File_membership_v1_membership_proto.Services().ByName("WitnessService").Methods()
 	return &witnessServiceClient{
-		vouch: connect.NewClient[v1.VouchRequest, v1.VouchResponse](
+		renewLease: connect.NewClient[v1.RenewLeaseRequest, v1.RenewLeaseResponse](
 			httpClient,
-			baseURL+WitnessServiceVouchProcedure,
-			connect.WithSchema(witnessServiceMethods.ByName("Vouch")),
+			baseURL+WitnessServiceRenewLeaseProcedure,
+			connect.WithSchema(witnessServiceMethods.ByName("RenewLease")),
 			connect.WithClientOptions(opts...),
 		),
 		inspect: connect.NewClient[v1.InspectRequest, v1.InspectResponse](
@@ -216,13 +217,13 @@ func NewWitnessServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // witnessServiceClient implements WitnessServiceClient.
 type witnessServiceClient struct {
-	vouch   *connect.Client[v1.VouchRequest, v1.VouchResponse]
-	inspect *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	renewLease *connect.Client[v1.RenewLeaseRequest, v1.RenewLeaseResponse]
+	inspect    *connect.Client[v1.InspectRequest, v1.InspectResponse]
 }
 
-// Vouch calls cirrus.membership.v1.WitnessService.Vouch.
-func (c *witnessServiceClient) Vouch(ctx context.Context, req *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
-	return c.vouch.CallUnary(ctx, req)
+// RenewLease calls cirrus.membership.v1.WitnessService.RenewLease.
+func (c *witnessServiceClient) RenewLease(ctx context.Context, req *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error) {
+	return c.renewLease.CallUnary(ctx, req)
 }
 
 // Inspect calls cirrus.membership.v1.WitnessService.Inspect.
@@ -233,7 +234,7 @@ func (c *witnessServiceClient) Inspect(ctx context.Context, req *connect.Request
 // WitnessServiceHandler is an implementation of the cirrus.membership.v1.WitnessService service.
 type WitnessServiceHandler interface {
 	// Renews the lease of the calling host.
-	Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error)
+	RenewLease(context.Context, *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error)
 	// Tells the leading controller what the router knows about silent hosts.
 	Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error)
 }
@@ -245,10 +246,10 @@ type WitnessServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewWitnessServiceHandler(svc WitnessServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	witnessServiceMethods := v1.File_membership_v1_membership_proto.Services().ByName("WitnessService").Methods()
-	witnessServiceVouchHandler := connect.NewUnaryHandler(
-		WitnessServiceVouchProcedure,
-		svc.Vouch,
-		connect.WithSchema(witnessServiceMethods.ByName("Vouch")),
+	witnessServiceRenewLeaseHandler := connect.NewUnaryHandler(
+		WitnessServiceRenewLeaseProcedure,
+		svc.RenewLease,
+		connect.WithSchema(witnessServiceMethods.ByName("RenewLease")),
 		connect.WithHandlerOptions(opts...),
 	)
 	witnessServiceInspectHandler := connect.NewUnaryHandler(
@@ -259,8 +260,8 @@ func NewWitnessServiceHandler(svc WitnessServiceHandler, opts ...connect.Handler
 	)
 	return "/cirrus.membership.v1.WitnessService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case WitnessServiceVouchProcedure:
-			witnessServiceVouchHandler.ServeHTTP(w, r)
+		case WitnessServiceRenewLeaseProcedure:
+			witnessServiceRenewLeaseHandler.ServeHTTP(w, r)
 		case WitnessServiceInspectProcedure:
 			witnessServiceInspectHandler.ServeHTTP(w, r)
 		default:
@@ -272,8 +273,8 @@ func NewWitnessServiceHandler(svc WitnessServiceHandler, opts ...connect.Handler
 // UnimplementedWitnessServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedWitnessServiceHandler struct{}
 
-func (UnimplementedWitnessServiceHandler) Vouch(context.Context, *connect.Request[v1.VouchRequest]) (*connect.Response[v1.VouchResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.membership.v1.WitnessService.Vouch is not implemented"))
+func (UnimplementedWitnessServiceHandler) RenewLease(context.Context, *connect.Request[v1.RenewLeaseRequest]) (*connect.Response[v1.RenewLeaseResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.membership.v1.WitnessService.RenewLease is not implemented"))
 }
 
 func (UnimplementedWitnessServiceHandler) Inspect(context.Context, *connect.Request[v1.InspectRequest]) (*connect.Response[v1.InspectResponse], error) {

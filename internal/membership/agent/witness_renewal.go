@@ -41,7 +41,7 @@ func (a *Agent) renewWithWitnesses(ctx context.Context) {
 		now := a.readClock()
 		var witnesses []membership.Endpoint
 		a.mutex.Lock()
-		request := a.lease.BuildVouchRequest()
+		request := a.lease.BuildWitnessRequest()
 		if a.lease.NeedsWitnesses(now) {
 			witnesses = a.lease.ListWitnesses()
 		}
@@ -56,7 +56,7 @@ func (a *Agent) renewWithWitnesses(ctx context.Context) {
 			}
 			if link.hasFailed.Swap(false) || now.Sub(link.sentAt) >= a.config.Timing.RenewInterval {
 				link.sentAt = now
-				calls.Go(func() { link.hasFailed.Store(a.requestVouch(ctx, link.client, witness, request, now) != nil) })
+				calls.Go(func() { link.hasFailed.Store(a.requestWitnessRenewal(ctx, link.client, witness, request, now) != nil) })
 			}
 		}
 	}
@@ -64,14 +64,14 @@ func (a *Agent) renewWithWitnesses(ctx context.Context) {
 	closeLinksExcept(nil)
 }
 
-func (a *Agent) requestVouch(ctx context.Context, client *peer.Router, witness membership.Endpoint, request membership.VouchRequest, sentAt time.Time) error {
+func (a *Agent) requestWitnessRenewal(ctx context.Context, client *peer.Router, witness membership.Endpoint, request membership.RenewLeaseRequest, sentAt time.Time) error {
 	return client.Call(ctx, a.config.Timing.AdmissionLease, func(ctx context.Context, service membershipv1connect.WitnessServiceClient) error {
-		response, err := service.Vouch(ctx, connect.NewRequest(&membershipv1.VouchRequest{Revision: request.Revision}))
+		response, err := service.RenewLease(ctx, connect.NewRequest(&membershipv1.RenewLeaseRequest{Revision: request.Revision}))
 		if err != nil {
 			return err
 		}
-		reply := membership.VouchReply{Admitted: response.Msg.Admitted, Uptime: time.Duration(response.Msg.UptimeNanoseconds)}
-		a.updateLease(func(lease *membership.Lease) { lease.ApplyVouch(witness, reply, sentAt, a.readClock()) })
+		reply := membership.RenewLeaseReply{Admitted: response.Msg.Admitted, Uptime: time.Duration(response.Msg.UptimeNanoseconds)}
+		a.updateLease(func(lease *membership.Lease) { lease.ApplyWitnessRenewal(witness, reply, sentAt, a.readClock()) })
 		return nil
 	})
 }
