@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,10 @@ func newRollbackCommand() *cobra.Command {
 			result, err := call.Rollback(ctx, request)
 			if err != nil {
 				return err
+			}
+			if names := result.GetOutdatedSecrets(); len(names) > 0 {
+				call.printWarning(fmt.Sprintf("%s predates changes to the secrets %s; the next deploy, or `cirrus update %s`, applies them again",
+					result.GetRevision(), strings.Join(names, ", "), result.GetService()))
 			}
 			return call.printLine(result, "%s now serves %s at %s", result.GetService(), result.GetRevision(), result.GetUrl())
 		})

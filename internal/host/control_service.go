@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -30,6 +31,10 @@ func (s *controlService) BuildSnapshot(ctx context.Context, request *connect.Req
 	response, err := s.prepareSnapshot(ctx, request.Msg)
 	if failure := provision.DescribeBuildFailure(err); failure != nil {
 		response, err = &hostv1.BuildSnapshotResponse{Failure: failure}, nil
+	}
+	if errors.Is(err, syscall.ENAMETOOLONG) { // A retry, or another host, would fail in the same way.
+		message := "a path or a symbolic link's target in the artifact is too long for the host's file system"
+		response, err = &hostv1.BuildSnapshotResponse{Failure: &hostv1.BuildFailure{Message: message}}, nil
 	}
 	return connect.NewResponse(response), err
 }

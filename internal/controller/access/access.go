@@ -149,6 +149,10 @@ func (m *Manager) AuthorizeProject(ctx context.Context, requested string, needed
 	if principal.Scope == ScopeRead && needed != ScopeRead {
 		return "", newScopeError(principal, ScopeAdmin, ScopeDeploy)
 	}
+	// The project may have been deleted and created again while the request's body arrived.
+	if err := m.Reauthenticate(ctx); err != nil {
+		return "", err
+	}
 	_, err := m.findProject(project)
 	return project, err
 }

@@ -84,7 +84,7 @@ func readRecords(ctx context.Context, s *store.Store, files credentials.Files) (
 		return nil
 	})
 	scanError := s.Services.Scan(ctx, "", revision, func(key string, record *clusterv1.ServiceRecord) error {
-		project, _ := naming.SplitKey(key)
+		project := naming.ResolveProjectID(key, record.ProjectId)
 		for _, retained := range record.Revisions {
 			artifacts[artifactName{project, retained.ArtifactDigest}] = true
 		}

@@ -83,9 +83,9 @@ func (c *Catalog) observeService(key string, previous, current *clusterv1.Servic
 }
 
 func (c *Catalog) countReferencesLocked(key string, record *clusterv1.ServiceRecord, delta int) {
-	project, _ := naming.SplitKey(key)
+	projectID := naming.ResolveProjectID(key, record.GetProjectId())
 	for _, revision := range record.GetRevisions() {
-		artifactKey := store.FormatArtifactKey(project, revision.ArtifactDigest)
+		artifactKey := store.FormatArtifactKey(projectID, revision.ArtifactDigest)
 		if c.artifactReferences[artifactKey] += delta; c.artifactReferences[artifactKey] == 0 {
 			delete(c.artifactReferences, artifactKey)
 		}

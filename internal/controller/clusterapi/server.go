@@ -149,7 +149,17 @@ func (s *Server) GetDataKey(context.Context, *connect.Request[clusterv1.GetDataK
 
 // GetBlob returns one blob of an artifact.
 func (s *Server) GetBlob(ctx context.Context, request *connect.Request[clusterv1.GetBlobRequest]) (*connect.Response[clusterv1.GetBlobResponse], error) {
-	data, _, err := s.Repository.GetBlob(ctx, request.Msg.Project, request.Msg.Digest)
+	projectID := s.Store.GetProjectID(request.Msg.Project)
+	data, _, err := s.Repository.GetBlob(ctx, projectID, request.Msg.Digest)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		// The mirror may lack the creation of the project.
+		if _, err := s.Store.Sync(ctx); err != nil {
+			return nil, err
+		}
+		if s.Store.GetProjectID(request.Msg.Project) != projectID {
+			return s.GetBlob(ctx, request)
+		}
+	}
 	return connect.NewResponse(&clusterv1.GetBlobResponse{Data: data}), err
 }
 

@@ -37,7 +37,7 @@ func (s *Server) describeProject(name string) *cirrusv1.Project {
 		Quota:          record.GetQuota(),
 		AllowedDomains: &cirrusv1.DomainList{Names: record.GetAllowedDomains()},
 		ServiceCount:   int32(s.Catalog.CountServices(name)),
-		StorageBytes:   s.Repository.GetStorageSize(name),
+		StorageBytes:   s.Repository.GetStorageSize(s.Store.GetProjectID(name)),
 	}
 }
 

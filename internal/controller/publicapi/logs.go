@@ -25,6 +25,7 @@ const (
 type logReader struct {
 	server     *Server
 	serviceKey string
+	serviceID  uint64
 	tailLength int
 	// lastTimes has, by host, the time of the last entry that was read.
 	lastTimes map[string]*timestamppb.Timestamp
@@ -36,7 +37,7 @@ func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequ
 		return nil, err
 	}
 	tailLength, err := resolveCount("tail", request.Tail, defaultTailLength, maxTailLength)
-	return &logReader{server: s, serviceKey: record.Key, tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}}, err
+	return &logReader{server: s, serviceKey: record.Key, serviceID: record.ServiceId, tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}}, err
 }
 
 // GetLogs returns the latest output of a service without waking it.
@@ -63,7 +64,7 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listServiceHosts(r.serviceKey),
 		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
-			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, TailLineCount: uint32(r.tailLength)}
+			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, TailLineCount: uint32(r.tailLength)}
 			err = readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })
 			return entries, err
 		})
@@ -105,7 +106,7 @@ func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogs
 		case entries = <-batches:
 			r.recordProgress(entries)
 		}
-		err := errors.Join(r.server.Reauthenticate(ctx), catalog.CheckLive(r.serviceKey, r.server.Store.Services.Get(r.serviceKey)))
+		err := errors.Join(r.server.Reauthenticate(ctx), r.checkServiceExists())
 		if err == nil && len(entries) > 0 {
 			err = send(&cirrusv1.GetLogsResponse{Entries: entries})
 		}
@@ -115,9 +116,17 @@ func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogs
 	}
 }
 
+func (r *logReader) checkServiceExists() error {
+	record := r.server.Store.Services.Get(r.serviceKey)
+	if record.GetServiceId() != r.serviceID {
+		record = nil
+	}
+	return catalog.CheckLive(r.serviceKey, record)
+}
+
 // startStream returns a context that ends after the stream's last batch has been received from batches.
 func (r *logReader) startStream(ctx context.Context, host string, batches chan<- []*cirrusv1.LogEntry) context.Context {
-	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, Follow: true, Since: r.lastTimes[host], TailLineCount: maxTailLength}
+	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, Follow: true, Since: r.lastTimes[host], TailLineCount: maxTailLength}
 	streamContext, finish := context.WithCancel(ctx)
 	go func() {
 		defer finish()

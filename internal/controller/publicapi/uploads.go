@@ -40,7 +40,7 @@ func (s *Server) FindMissingBlobs(ctx context.Context, request *cirrusv1.FindMis
 	if err != nil {
 		return nil, err
 	}
-	missing, err := s.Repository.FindMissingBlobs(ctx, project, request.Digests)
+	missing, err := s.Repository.FindMissingBlobs(ctx, s.Store.GetProjectID(project), request.Digests)
 	return &cirrusv1.FindMissingBlobsResponse{Digests: missing}, err
 }
 
@@ -50,15 +50,15 @@ func (s *Server) UploadBlob(ctx context.Context, request *cirrusv1.UploadBlobReq
 	if err != nil {
 		return nil, err
 	}
-	return &cirrusv1.UploadBlobResponse{}, s.putBlob(project, request.Digest, request.Data)
+	return &cirrusv1.UploadBlobResponse{}, s.putBlob(project, s.Store.GetProjectID(project), request.Digest, request.Data)
 }
 
-func (s *Server) putBlob(project, digest string, data []byte) error {
+func (s *Server) putBlob(project, projectID, digest string, data []byte) error {
 	limit := s.Store.Projects.Get(project).GetQuota().GetMaxStorageBytes()
-	if limit > 0 && s.Repository.GetStorageSize(project)+int64(len(data)) > limit {
+	if limit > 0 && s.Repository.GetStorageSize(projectID)+int64(len(data)) > limit {
 		return rpcerror.New(connect.CodeResourceExhausted, "the upload would exceed the storage quota of project %q, which is %s", project, humanize.IBytes(uint64(limit)))
 	}
-	return s.Repository.PutBlob(project, digest, data)
+	return s.Repository.PutBlob(projectID, digest, data)
 }
 
 type archiveResponse struct {
@@ -87,9 +87,10 @@ func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
 	shouldExclude := func(path string, isDirectory bool) bool {
 		return !slices.Contains(includedPaths, path) && filter.ShouldExclude(path, isDirectory)
 	}
+	projectID := s.Store.GetProjectID(project)
 	var storeError error
 	digest, err := artifact.ImportTar(r.Body, shouldExclude, func(digest string, data []byte) error {
-		storeError = s.putBlob(project, digest, data)
+		storeError = s.putBlob(project, projectID, digest, data)
 		return storeError
 	})
 	if storeError != nil {

@@ -12,6 +12,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -21,6 +22,10 @@ const (
 	serviceSampleCount = 32
 	projectSampleCount = 1000
 )
+
+// unattributedKey has the usage that is reported after its project's deletion.
+// "-" is not a valid project name, so it counts only for the cluster.
+const unattributedKey = "deleted.-"
 
 type wakeSample struct {
 	timeUnixMillis int64
@@ -68,7 +73,7 @@ func NewLedger(s *store.Store) *Ledger {
 func (l *Ledger) observeRecord(key string, previousRecord, currentRecord store.EncodedRecord[*controllerv1.UsageRecord]) {
 	previous, current := parseRecord(previousRecord.Decode()), parseRecord(currentRecord.Decode())
 	newSamples := slices.DeleteFunc(current.samples, func(sample wakeSample) bool { return slices.Contains(previous.samples, sample) })
-	project, _ := naming.SplitKey(key)
+	project, _ := naming.SplitKey(naming.ServiceIdentity(key).GetKey())
 	for _, name := range []string{project, ""} {
 		sum := l.totals[name]
 		sum.requestCount += current.requestCount - previous.requestCount
@@ -97,14 +102,42 @@ func (l *Ledger) AddReport(ctx context.Context, host string, report *clusterv1.R
 			return err
 		}
 		s.UsageCursors.Put(txn, host, &controllerv1.UsageCursor{ReporterId: report.ReporterId, Sequence: report.Sequence})
+		records := map[string]*controllerv1.UsageRecord{}
 		for _, increment := range report.Services {
-			record := s.Usage.Get(increment.ServiceKey)
-			s.Usage.Expect(txn, increment.ServiceKey, record.GetStoreRevision())
-			s.Usage.Put(txn, increment.ServiceKey, addIncrement(parseRecord(record), increment))
+			key, record := increment.ServiceKey, s.Usage.Get(increment.ServiceKey)
+			if record == nil && !l.expectLiveService(txn, naming.ServiceIdentity(key)) {
+				key, record = unattributedKey, s.Usage.Get(unattributedKey)
+			}
+			if records[key] == nil {
+				s.Usage.Expect(txn, key, record.GetStoreRevision())
+			}
+			records[key] = addIncrement(parseRecord(cmp.Or(records[key], record)), increment)
+		}
+		for key, record := range records {
+			s.Usage.Put(txn, key, record)
 		}
 		return nil
 	})
 	return err
+}
+
+// expectLiveService reports whether a service exists, and if so makes txn conditional on that.
+// Only a live service gets a new record, so a late report cannot revive one of a deleted project.
+func (l *Ledger) expectLiveService(txn *store.Transaction, identity naming.ServiceIdentity) bool {
+	service := l.store.Services.Get(identity.GetKey())
+	isLive := catalog.IsLive(service) && store.GetServiceIdentity(service) == identity
+	if isLive {
+		l.store.Services.Expect(txn, service.Key, service.StoreRevision)
+	}
+	return isLive
+}
+
+// RetainService gives a service that txn deletes a record, so that its remaining usage counts for its project.
+func (l *Ledger) RetainService(txn *store.Transaction, identity naming.ServiceIdentity) {
+	if key := string(identity); l.store.Usage.Get(key) == nil {
+		l.store.Usage.Expect(txn, key, 0)
+		l.store.Usage.Put(txn, key, &controllerv1.UsageRecord{})
+	}
 }
 
 func addIncrement(previous total, increment *clusterv1.ServiceUsage) *controllerv1.UsageRecord {

@@ -21,6 +21,7 @@ import (
 
 // Settings is what a restore needs to know about a revision.
 type Settings struct {
+	ServiceID      uint64
 	SnapshotKey    string
 	ArtifactDigest string
 	MemoryBytes    int64
@@ -32,19 +33,21 @@ type Settings struct {
 type Revision struct {
 	Number naming.Revision
 
+	serviceID                   uint64
 	snapshotKey, artifactDigest [sha256.Size]byte
 	shared                      unique.Handle[sharedFields]
 }
 
 // sharedFields is the part of a revision that is equal in many services.
 type sharedFields struct {
-	settings   Settings // without the hashes
+	settings   Settings // without the hashes and ServiceID
 	hasTraffic bool
 }
 
 // GetSettings returns the revision's settings.
 func (r *Revision) GetSettings() Settings {
 	settings := r.shared.Value().settings
+	settings.ServiceID = r.serviceID
 	settings.SnapshotKey, settings.ArtifactDigest = hex.EncodeToString(r.snapshotKey[:]), hex.EncodeToString(r.artifactDigest[:])
 	return settings
 }
@@ -120,7 +123,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 			continue
 		}
 		revisions = append(revisions, Revision{
-			Number: naming.Revision(revision.Revision), snapshotKey: snapshotKey, artifactDigest: artifactDigest,
+			Number: naming.Revision(revision.Revision), serviceID: record.ServiceId, snapshotKey: snapshotKey, artifactDigest: artifactDigest,
 			shared: unique.Make(sharedFields{
 				settings: Settings{MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol},
 				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {

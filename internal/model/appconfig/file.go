@@ -26,7 +26,7 @@ const (
 
 // File is a parsed cirrus.toml.
 type File struct {
-	// Request holds what the file sets. It is empty if there is no file.
+	// Request holds what the file sets. A missing file counts as an empty one.
 	Request *cirrusv1.DeployRequest
 
 	path        string
@@ -40,7 +40,9 @@ func LoadFile(directory string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file, file.parse(text)
+	err = file.parse(text)
+	file.Request.ConfigFile = listKeys(file.Request)
+	return file, err
 }
 
 func (f *File) parse(text []byte) error {
@@ -170,7 +172,10 @@ func (f *File) Override(option Option, values []string) error {
 	if err := option.Apply(f.Request, values); err != nil {
 		return fmt.Errorf("--%s: %w", option.Flag, err)
 	}
-	return nil
+	overridden := &request{}
+	err := option.Apply(overridden, values)
+	removeKeys(f.Request.ConfigFile, listKeys(overridden))
+	return err
 }
 
 // Locate returns "PATH:LINE: " if message, a controller's refusal, starts with

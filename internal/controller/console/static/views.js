@@ -101,7 +101,7 @@ export function createServiceView(project, service) {
           Revision: (revision) => revision.revision,
           Traffic: (revision) => `${formatNumber(revision.trafficPercent)}%`,
           Created: (revision) => formatTime(revision.createTime),
-          Preview: (revision) => createServiceLink(revision.previewUrl),
+          Preview: (revision) => (revision.previewUrl ? createServiceLink(revision.previewUrl) : "disabled"),
           Command: (revision) => revision.command.join(" "),
         }),
         createHeading("Instances"),
