@@ -27,7 +27,7 @@ type connection struct {
 	peer    rewrite.Peer
 	mailbox mailbox
 	// idleTimer runs while there is no stream, and headTimer while the preface or a field block is incomplete.
-	idleTimer, headTimer reactor.Timer
+	idleTimer, headTimer, goAwayTimer reactor.Timer
 
 	decoder    *hpack.Decoder
 	encoder    *hpack.Encoder // writes to fieldBlock
@@ -52,8 +52,8 @@ type connection struct {
 	selectedLoop   *reactor.Loop
 	selectionCount int
 
-	state         connectionState
-	hasSentGoAway bool
+	state  connectionState
+	goAway goAwayPhase
 }
 
 // getFramer returns a framer that writes to c. Its writes go to memory, and fail only for invalid arguments.
@@ -72,8 +72,11 @@ func (c *connection) attach() {
 	for _, open := range c.streams {
 		open.startTimer()
 	}
+	if c.goAway == goAwayAnnounced {
+		c.startGoAwayTimer()
+	}
 	if c.worker.server.isDraining.Load() {
-		c.writeGoAway(http2.ErrCodeNo)
+		c.announceGoAway()
 	}
 	c.checkIdle()
 }
@@ -83,6 +86,7 @@ func (c *connection) detach() {
 	c.mailbox.setLoop(nil)
 	c.worker.loop.StopTimer(&c.idleTimer)
 	c.worker.loop.StopTimer(&c.headTimer)
+	c.worker.loop.StopTimer(&c.goAwayTimer)
 	for _, open := range c.streams {
 		c.worker.loop.StopTimer(&open.timer)
 	}
@@ -93,37 +97,24 @@ func (c *connection) detach() {
 func (c *connection) startHeadTimer() {
 	if !c.headTimer.IsActive() {
 		c.worker.loop.StartTimer(&c.headTimer, c.worker.server.config.HeaderTimeout, reactor.TimerFunc(func() {
-			c.writeGoAway(http2.ErrCodeProtocol)
+			c.writeFinalGoAway(http2.ErrCodeProtocol)
 			c.close(false)
 		}))
 	}
 }
 
-// checkIdle closes a connection without streams, at once after GOAWAY and else after the idle timeout.
+// checkIdle closes a connection without streams, at once after the final GOAWAY and else after the idle timeout.
 func (c *connection) checkIdle() {
 	switch {
 	case len(c.streams) > 0 || c.state == stateClosed:
-	case c.hasSentGoAway:
+	case c.goAway == goAwayFinal:
 		c.close(true)
 	default:
 		c.worker.loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
 	}
 }
 
-func (c *connection) OnTimer() { c.goAway() }
-
-// goAway lets the open streams finish. The client may repeat any later one on a new connection.
-func (c *connection) goAway() {
-	c.writeGoAway(http2.ErrCodeNo)
-	c.checkIdle()
-}
-
-func (c *connection) writeGoAway(code http2.ErrCode) {
-	if !c.hasSentGoAway {
-		c.hasSentGoAway = true
-		_ = c.getFramer().WriteGoAway(c.lastStreamID, code, nil)
-	}
-}
+func (c *connection) OnTimer() { c.announceGoAway() }
 
 func (c *connection) writeReset(streamID uint32, code http2.ErrCode) {
 	c.maxResetStreamID = max(c.maxResetStreamID, streamID)

@@ -43,7 +43,7 @@ func (c *connection) OnData(data []byte) (consumed int) {
 		if err != nil {
 			code := errProtocol
 			errors.As(err, &code)
-			c.writeGoAway(http2.ErrCode(code))
+			c.writeFinalGoAway(http2.ErrCode(code))
 			c.close(true)
 		} else if byteCount == 0 {
 			break
@@ -153,11 +153,9 @@ func (c *connection) handleFrame(frame http2.Frame) error {
 			return newStreamError(frame.StreamID, http2.ErrCodeProtocol)
 		}
 	case *http2.PingFrame:
-		if !frame.IsAck() {
-			return c.getFramer().WritePing(true, frame.Data)
-		}
+		c.handlePing(frame)
 	case *http2.GoAwayFrame:
-		c.goAway()
+		c.finishGoAway()
 	case *http2.PushPromiseFrame:
 		return errProtocol
 	}
@@ -218,7 +216,7 @@ func (c *connection) cancelStream(streamID uint32) error {
 			c.resetLimiter = rate.NewLimiter(resetsPerSecond, resetBurst)
 		}
 		if canceled.response == responseOpen && !c.resetLimiter.Allow() {
-			c.writeGoAway(http2.ErrCodeNo) // after any other code, some clients abandon their open streams
+			c.writeFinalGoAway(http2.ErrCodeNo) // after any other code, some clients abandon their open streams
 		}
 		canceled.close()
 	}

@@ -22,7 +22,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 		return errProtocol
 	}
 	switch c.lastStreamID = streamID; {
-	case c.hasSentGoAway || len(c.streams) >= maxConcurrentStreams:
+	case c.goAway == goAwayFinal || len(c.streams) >= maxConcurrentStreams:
 		return newStreamError(streamID, http2.ErrCodeRefusedStream)
 	case frame.Priority.StreamDep == streamID || !frame.Truncated && isMalformed(frame):
 		return newStreamError(streamID, http2.ErrCodeProtocol)

@@ -125,7 +125,7 @@ func (s *Server) Drain() {
 	for _, worker := range s.workers {
 		worker.loop.Post(func() {
 			for open := range worker.connections {
-				open.goAway()
+				open.announceGoAway()
 			}
 		})
 	}

@@ -30,6 +30,7 @@ type Options struct {
 	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
 	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
+	// Without ProxyProtocol they are HTTP proxies, whose connections are not pinned to a revision.
 	TrustedProxies []netip.Prefix
 	// ProxyProtocol requires a PROXY header on connections from TrustedProxies.
 	ProxyProtocol bool
@@ -116,6 +117,7 @@ func (i *Ingress) listen(ctx context.Context, listener net.Listener, isTLS bool)
 	}
 	accepting, err := i.acceptLoop.Listen(listener, func(fd int, address netip.AddrPort) {
 		peer := rewrite.Peer{PlacementKey: rand.Uint64(), Address: address.Addr(), IsTLS: isTLS, IsTrusted: i.config.isTrusted(address.Addr())}
+		peer.IsPooling = peer.IsTrusted && !i.config.ProxyProtocol
 		switch {
 		case !i.config.Connections.tryAdd():
 			refuseConnection(fd, isTLS)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/pires/go-proxyproto"
+	"github.com/pires/go-proxyproto/tlvparse"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/router/rewrite"
@@ -37,12 +38,12 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		if err := socket.SetReadDeadline(deadline); err != nil {
 			return err
 		}
-		source, err := readProxyHeader(socket)
+		header, err := readProxyHeader(socket)
 		if err != nil {
 			return fmt.Errorf("read PROXY header: %w", err)
 		}
-		if source.IsValid() {
-			peer.Address, peer.IsTrusted = source, i.config.isTrusted(source)
+		if header.source.IsValid() {
+			peer.Address, peer.IsTrusted, peer.IsProxyTLS = header.source, i.config.isTrusted(header.source), header.isTLS
 		}
 	}
 	if !peer.IsTLS {
@@ -75,21 +76,32 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 	return nil
 }
 
-// readProxyHeader returns the client's address, which is invalid if the header
-// has none, as in a health check. It reads no byte beyond the header.
-func readProxyHeader(reader io.Reader) (netip.Addr, error) {
+// proxyHeader describes the connection between a client and a load balancer.
+type proxyHeader struct {
+	source netip.Addr // invalid if the header has none, as in a health check
+	isTLS  bool
+}
+
+// readProxyHeader reads no byte beyond the header.
+func readProxyHeader(reader io.Reader) (proxyHeader, error) {
 	text, err := readProxyHeaderBytes(reader)
 	if err != nil {
-		return netip.Addr{}, err
+		return proxyHeader{}, err
 	}
 	header, err := proxyproto.Read(bufio.NewReaderSize(bytes.NewReader(text), len(text)))
 	if err != nil {
-		return netip.Addr{}, err
+		return proxyHeader{}, err
 	}
-	if source, _, ok := header.TCPAddrs(); ok && header.Command.IsProxy() {
-		return source.AddrPort().Addr().Unmap(), nil
+	source, _, ok := header.TCPAddrs()
+	if !ok || !header.Command.IsProxy() {
+		return proxyHeader{}, nil
 	}
-	return netip.Addr{}, nil
+	extensions, err := header.TLVs()
+	if err != nil {
+		return proxyHeader{}, err
+	}
+	ssl, hasSSL := tlvparse.FindSSL(extensions)
+	return proxyHeader{source: source.AddrPort().Addr().Unmap(), isTLS: hasSSL && ssl.ClientSSL()}, nil
 }
 
 func readProxyHeaderBytes(reader io.Reader) ([]byte, error) {

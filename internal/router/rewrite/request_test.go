@@ -14,6 +14,7 @@ import (
 const (
 	forwardedRequest = "GET /a HTTP/1.0|Host: h:1|X-Forwarded-For: 192.0.2.1|X-Forwarded-For: 192.0.2.2|X-Forwarded-Proto: https|" +
 		"X-Real-Ip: 192.0.2.1|Forwarded: for=192.0.2.1|Cirrus-Request-Id: 1|traceparent: p|tracestate: s||"
+	aliasRequest  = "GET / HTTP/1.1|Host: h:1|X_Forwarded_For: 1|x-forwarded_proto: 1|X.Real.IP: 1|Cirrus_Request_Id: 1|Transfer_Encoding: 1|api_key: 1||"
 	defaultFields = `X-Forwarded-For: ::1|X-Forwarded-Host: h:1|X-Forwarded-Proto: http|Forwarded: for="[::1]";host="h:1";proto=http|`
 )
 
@@ -26,7 +27,15 @@ func TestAppendAppHead(t *testing.T) {
 	}{
 		"untrusted client": {false, forwardedRequest, "GET /a HTTP/1.1|Host: h:1|traceparent: p|tracestate: s|" + defaultFields + "Via: 1.0 cirrus|"},
 		"trusted proxy": {true, forwardedRequest, "GET /a HTTP/1.1|Host: h:1|X-Forwarded-Proto: https|X-Real-Ip: 192.0.2.1|traceparent: p|tracestate: s|" +
-			`X-Forwarded-For: 192.0.2.1, 192.0.2.2, ::1|X-Forwarded-Host: h:1|Forwarded: for=192.0.2.1, for="[::1]";host="h:1";proto=http|Via: 1.0 cirrus|`},
+			`X-Forwarded-For: 192.0.2.1, 192.0.2.2, ::1|X-Forwarded-Host: h:1|Forwarded: for=192.0.2.1, for="[::1]";host="h:1";proto=https|Via: 1.0 cirrus|`},
+		"proxy without Forwarded": {true, `GET / HTTP/1.1|Host: h:1|X-Forwarded-For: 192.0.2.1:5, fe80::1%";a=", b|X-Forwarded-Proto: HTTPS, http|X-Forwarded-Host: p||`,
+			`GET / HTTP/1.1|Host: h:1|X-Forwarded-Proto: HTTPS, http|X-Forwarded-Host: p|X-Forwarded-For: 192.0.2.1:5, fe80::1%";a=", b, ::1|` +
+				`Forwarded: for=192.0.2.1;host="p";proto=https, for="[fe80::1]";host="p";proto=https, for=unknown;host="p";proto=https, for="[::1]";host="p";proto=https|Via: 1.1 cirrus|`},
+		"proxy with only Forwarded": {true, `GET / HTTP/1.1|Host: h:1|Forwarded: for=192.0.2.1;Proto="https"||`,
+			`GET / HTTP/1.1|Host: h:1|X-Forwarded-For: ::1|X-Forwarded-Host: h:1|X-Forwarded-Proto: https|` +
+				`Forwarded: for=192.0.2.1;Proto="https", for="[::1]";host="h:1";proto=https|Via: 1.1 cirrus|`},
+		"aliases from a client": {false, aliasRequest, "GET / HTTP/1.1|Host: h:1|api_key: 1|" + defaultFields + "Via: 1.1 cirrus|"},
+		"aliases from a proxy":  {true, aliasRequest, "GET / HTTP/1.1|Host: h:1|api_key: 1|" + defaultFields + "Via: 1.1 cirrus|"},
 		"hop-by-hop fields": {false, "OPTIONS * HTTP/1.1|Host: h:1|Connection: Upgrade, A|Upgrade: H2C|HTTP2-Settings: x|A: 1|Keep-Alive: 1|Max-Forwards: 3||",
 			"OPTIONS * HTTP/1.1|Host: h:1|Max-Forwards: 2|" + defaultFields + "Via: 1.1 cirrus|"},
 	} {

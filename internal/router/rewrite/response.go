@@ -41,6 +41,8 @@ type Refusal struct {
 	failure.Description
 	// Code is failure.None for an invalid request.
 	Code failure.Code
+	// Location is set for a redirect.
+	Location string
 	// RetryDelay is rounded up to whole seconds, and to at least one, in Retry-After.
 	RetryDelay time.Duration
 }

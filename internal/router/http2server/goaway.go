@@ -1,0 +1,64 @@
+package http2server
+
+import (
+	"math"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"cirrus.example/cirrus/internal/transport/reactor"
+)
+
+// goAwayPhase is the progress of a graceful shutdown (RFC 9113, section 6.8).
+type goAwayPhase uint8
+
+const (
+	goAwayNone goAwayPhase = iota
+	// goAwayAnnounced follows a GOAWAY with the maximum stream ID, and a PING. Streams
+	// that the client opened before it read them are still served. goAwayTimer runs.
+	goAwayAnnounced
+	// goAwayFinal follows the GOAWAY with the last stream ID. New streams are refused.
+	goAwayFinal
+)
+
+// goAwayTimeout ends goAwayAnnounced if the client does not answer the PING.
+const goAwayTimeout = 5 * time.Second
+
+var goAwayPingData = [8]byte{'s', 'h', 'u', 't', 'd', 'o', 'w', 'n'}
+
+// announceGoAway asks the client to open no more streams. The connection closes after its last one.
+func (c *connection) announceGoAway() {
+	if c.goAway == goAwayNone {
+		c.goAway = goAwayAnnounced
+		_ = c.getFramer().WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+		_ = c.getFramer().WritePing(false, goAwayPingData)
+		c.startGoAwayTimer()
+	}
+}
+
+func (c *connection) startGoAwayTimer() {
+	c.worker.loop.StartTimer(&c.goAwayTimer, goAwayTimeout, reactor.TimerFunc(c.finishGoAway))
+}
+
+// finishGoAway lets the open streams finish. The client may repeat any later one on a new connection.
+func (c *connection) finishGoAway() {
+	c.writeFinalGoAway(http2.ErrCodeNo)
+	c.checkIdle()
+}
+
+func (c *connection) writeFinalGoAway(code http2.ErrCode) {
+	if c.goAway != goAwayFinal {
+		c.goAway = goAwayFinal
+		c.worker.loop.StopTimer(&c.goAwayTimer)
+		_ = c.getFramer().WriteGoAway(c.lastStreamID, code, nil)
+	}
+}
+
+func (c *connection) handlePing(frame *http2.PingFrame) {
+	switch {
+	case !frame.IsAck():
+		_ = c.getFramer().WritePing(true, frame.Data)
+	case c.goAway == goAwayAnnounced && frame.Data == goAwayPingData:
+		c.finishGoAway()
+	}
+}
