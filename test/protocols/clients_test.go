@@ -42,6 +42,7 @@ func TestRealClients(t *testing.T) {
 	t.Run("grpcurl", s.testGrpcurl)
 	t.Run("ws", s.testWebSocket)
 	t.Run("haproxy", s.testProxyProtocol)
+	t.Run("haproxy with TLS", s.testProxyProtocolSSLExtension)
 	t.Run("trace context", s.testTraceContext)
 }
 

@@ -1,5 +1,5 @@
 // Package protocols tests the routers of a real cluster with real clients: curl,
-// h2load, grpcurl, the ws package, HAProxy and the Pebble ACME server.
+// h2load, grpcurl, the ws package, Chromium, nginx, HAProxy and the Pebble ACME server.
 package protocols
 
 import (

@@ -102,7 +102,7 @@ func TestRequestSentBeforeTheRestoreIsDeliveredAfterIt(t *testing.T) {
 func TestRejectionCarriesItsHints(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	queued := f.startCall("queued", getHead)
-	expected := session.Rejection{Code: failure.NoCapacity, Retry: session.RetryElsewhere, RetryAfter: time.Second, Holders: []string{"host-2"}}
+	expected := session.Rejection{Code: failure.NoCapacity, Retry: session.RetryElsewhere, Holders: []string{"host-2"}}
 	(<-f.waiters).Deliver(Decision{Rejection: expected})
 	require.Equal(t, expected, queued.waitForEnd().rejection)
 	f.requireOutcome(OutcomeRejected)

@@ -39,6 +39,8 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		IsThrottled:  request.IsThrottled,
 		HeldCount:    request.HeldCount,
 		IsCounted:    request.IsCounted,
+
+		RejectsSuperseded: request.RejectsSuperseded,
 	}, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
@@ -97,7 +99,9 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 		}
 	case gate.Rejected:
 		result.Rejection = session.Rejection{Code: decision.Code, Retry: selectRetry(decision), Holders: decision.Hosts}
-		s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
+		if !decision.Superseded {
+			s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
+		}
 	}
 	return result
 }

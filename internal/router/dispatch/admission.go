@@ -67,9 +67,8 @@ type admission struct {
 	// hasLeftSilentHost means that a host may still count an earlier ACQUIRE of
 	// this request against the cap, so the next concurrency_limit is not final.
 	hasLeftSilentHost bool
-	// refusalCode and retryDelay are the answer if no other host takes the request.
+	// refusalCode is the answer if no other host takes the request.
 	refusalCode failure.Code
-	retryDelay  time.Duration
 	// failureCause is the host's explanation of the stream's reset.
 	failureCause string
 
@@ -80,16 +79,18 @@ type admission struct {
 	window       *window
 	wasThrottled bool
 
-	reservedSize    int64 // in the activator buffer; zero while the request has a lease
-	isAwaited       bool
-	isClientPaused  bool // WriteBody returned false
-	isStreamBlocked bool // the stream's Write returned false
+	reservedSize     int64 // in the activator buffer; zero while the request has a lease
+	isAwaited        bool
+	isPinnedPageLoad bool // rewrite.IsPageLoad, on a pinned connection
+	isClientPaused   bool // WriteBody returned false
+	isStreamBlocked  bool // the stream's Write returned false
 }
 
 func newAdmission(exchange *Exchange, request Request) *admission {
 	a := admissionPool.Get().(*admission)
 	a.exchange, a.refusalCode, a.isAwaited = exchange, request.Refusal, request.IsAwaited
 	a.domain = request.Route.Domain
+	a.isPinnedPageLoad = exchange.isPinned() && rewrite.IsPageLoad(request.Head, request.Peer)
 	a.request.initialize(request, &exchange.id)
 	exchange.dispatcher.load.unansweredRequests.Add(1)
 	return a
@@ -125,24 +126,24 @@ func (a *admission) releaseBuffer() {
 func (a *admission) tryNextHost() {
 	e := a.exchange
 	if a.domain != "" && !a.refreshDomainRoute() {
-		e.refuse(failure.ServiceNotFound, 0)
+		e.refuse(failure.ServiceNotFound)
 		return
 	}
 	if !a.reserveBuffer() {
-		e.refuse(failure.QueueFull, 0)
+		e.refuse(failure.QueueFull)
 		return
 	}
 	if active := e.dispatcher.throttles[e.service]; active != nil && !a.wasThrottled && len(a.triedHosts) == 0 {
 		active.holdArrival(a)
 		return
 	}
-	switch host, isRedirected := a.selectHost(); {
+	switch host := a.selectHost(); {
 	case host != nil && !a.wasThrottled && len(a.triedHosts) == 0 && e.dispatcher.ensureSession(host).isLagging():
 		e.dispatcher.ensureThrottle(e.service).holdArrival(a)
 	case host != nil:
-		a.acquire(host, isRedirected)
+		a.acquire(host)
 	case a.refusalCode != failure.None:
-		e.refuse(a.refusalCode, a.retryDelay)
+		e.refuse(a.refusalCode)
 	case a.wasThrottled && e.dispatcher.loop.Now() < e.startTime+e.dispatcher.config.FailoverTimeout:
 		e.dispatcher.ensureThrottle(e.service).holdRetry(a)
 	default:
@@ -151,31 +152,31 @@ func (a *admission) tryNextHost() {
 }
 
 // selectHost returns the best usable host that this round has not tried, or nil.
-func (a *admission) selectHost() (host *routing.Host, isRedirected bool) {
+func (a *admission) selectHost() *routing.Host {
 	d, service := a.exchange.dispatcher, a.exchange.service
 	if len(a.triedHosts) == 0 || a.hasLeftSilentHost && len(a.triedHosts) < maxHostsPerRound {
-		if host = a.selectHolder(); host != nil {
-			return host, true
+		if host := a.selectHolder(); host != nil {
+			return host
 		}
 	}
 	for _, name := range a.hints {
-		if host = d.config.Table.GetHost(name); host != nil && len(a.triedHosts) < maxHostsPerRound && a.checkCandidate(host) {
-			return host, true
+		if host := d.config.Table.GetHost(name); host != nil && len(a.triedHosts) < maxHostsPerRound && a.checkCandidate(host) {
+			return host
 		}
 	}
-	for _, host = range d.config.Table.ListReplicas(service) {
+	for _, host := range d.config.Table.ListReplicas(service) {
 		if a.checkCandidate(host) {
-			return host, false
+			return host
 		}
 	}
-	return nil, false
+	return nil
 }
 
 func (a *admission) checkCandidate(host *routing.Host) bool {
 	return !slices.Contains(a.triedHosts, host) && a.exchange.dispatcher.checkUsable(host)
 }
 
-func (a *admission) acquire(host *routing.Host, isRedirected bool) {
+func (a *admission) acquire(host *routing.Host) {
 	e, d := a.exchange, a.exchange.dispatcher
 	d.loop.StopTimer(&a.timer)
 	a.triedHosts = append(a.triedHosts, host)
@@ -184,19 +185,17 @@ func (a *admission) acquire(host *routing.Host, isRedirected bool) {
 	isOptimistic := d.loop.Now() < open.optimisticDeadline
 	isComplete := a.request.isEnded || a.request.head.Framing == session.BodyNone || a.request.head.Framing == session.BodyUpgrade
 	message := session.Acquire{
-		Service:        e.service,
-		Domain:         a.domain,
-		Revision:       e.revision,
-		IsPreview:      e.isPreview,
-		IsFailover:     len(replicas) > 0 && host != replicas[0] && !d.checkUsable(replicas[0]),
-		IsRedirected:   isRedirected,
-		MayDeferLeased: isOptimistic && isComplete && !a.isAwaited,
-		RequestID:      e.id,
+		Service:           e.service,
+		Domain:            a.domain,
+		Revision:          e.revision,
+		IsPreview:         e.isPreview,
+		RejectsSuperseded: a.isPinnedPageLoad,
+		MayDeferLeased:    isOptimistic && isComplete && !a.isAwaited,
 	}
 	if a.window != nil {
 		message.IsThrottled, message.HeldCount = true, a.window.throttle.takeUnreportedCount()
 	}
-	if message.IsFailover {
+	if len(replicas) > 0 && host != replicas[0] && !d.checkUsable(replicas[0]) {
 		d.counters.failovers++
 	}
 	open.addExchange(e)
@@ -252,13 +251,21 @@ func (a *admission) handleRejection(rejection *session.Rejection) {
 		return
 	}
 	if rejection.Code != failure.Unavailable { // which is retried in further rounds
-		a.refusalCode, a.retryDelay = rejection.Code, rejection.RetryAfter
+		a.refusalCode = rejection.Code
 	}
 	if len(rejection.Holders) > 0 {
 		a.hints = rejection.Holders
 	}
 	switch retry := rejection.Retry; {
 	case a.request.isDropped:
+	case retry == session.RetryUnpinned && a.isPinnedPageLoad:
+		e.shouldClose = true
+		e.sendRefusal(rewrite.NewSelfRedirect(a.request.head.Text))
+		return
+	case retry == session.RetryUnpinned && e.revision != 0 && !e.isPreview:
+		e.revision, a.refusalCode, a.triedHosts = 0, failure.None, a.triedHosts[:0]
+		a.tryNextHost()
+		return
 	case rejection.Code == failure.ConcurrencyLimit && a.hasLeftSilentHost:
 		a.hasLeftSilentHost = false
 		a.scheduleRound(resetGracePeriod)
@@ -267,11 +274,11 @@ func (a *admission) handleRejection(rejection *session.Rejection) {
 		a.sameHostRetries++
 		a.triedHosts = a.triedHosts[:len(a.triedHosts)-1]
 		fallthrough
-	case retry == session.RetryElsewhere || retry == session.RetryAfterRefresh:
+	case retry == session.RetryElsewhere:
 		a.tryNextHost()
 		return
 	}
-	e.refuse(rejection.Code, rejection.RetryAfter)
+	e.refuse(rejection.Code)
 }
 
 // handleSilence fails over if the request has not been sent.
@@ -281,11 +288,11 @@ func (e *Exchange) handleSilence() {
 	}
 	a := e.admission
 	a.hasLeftSilentHost = true
-	switch host, isRedirected := a.selectHost(); {
+	switch host := a.selectHost(); {
 	case e.session.isSlow() && (host == nil || e.dispatcher.ensureSession(host).isSlow()):
 		a.scheduleRound(slowHostGracePeriod)
 	case host != nil && a.roundDelay == 0:
-		a.failOver(host, isRedirected)
+		a.failOver(host)
 	default:
 		a.scheduleRound(silenceGracePeriod)
 	}
@@ -293,10 +300,10 @@ func (e *Exchange) handleSilence() {
 
 // failOver also pings the replicas, so that a second silent host costs
 // probeTimeout and not a second silence timeout.
-func (a *admission) failOver(host *routing.Host, isRedirected bool) {
+func (a *admission) failOver(host *routing.Host) {
 	e, d := a.exchange, a.exchange.dispatcher
 	e.closeStream()
-	a.acquire(host, isRedirected)
+	a.acquire(host)
 	e.session.sendProbe()
 	for _, replica := range d.config.Table.ListReplicas(e.service) {
 		if a.checkCandidate(replica) {
@@ -311,8 +318,8 @@ func (a *admission) handleProbeTimeout() {
 	if e.isSent || !e.session.isProbed {
 		return
 	}
-	if host, isRedirected := a.selectHost(); host != nil && !e.dispatcher.ensureSession(host).isProbed {
-		a.failOver(host, isRedirected)
+	if host := a.selectHost(); host != nil && !e.dispatcher.ensureSession(host).isProbed {
+		a.failOver(host)
 		return
 	}
 	e.dispatcher.loop.StartTimer(&a.timer, probeTimeout, reactor.TimerFunc(a.handleProbeTimeout))
@@ -347,7 +354,7 @@ func (a *admission) OnTimer() {
 	a.hasLeftSilentHost = a.hasLeftSilentHost || e.stream != nil
 	e.closeStream()
 	if d.loop.Now()+a.roundDelay > e.startTime+d.config.FailoverTimeout {
-		e.refuse(cmp.Or(a.refusalCode, failure.Unavailable), a.retryDelay)
+		e.refuse(cmp.Or(a.refusalCode, failure.Unavailable))
 		return
 	}
 	if (d.throttles[e.service] != nil || d.retryingCounts[e.service] > maxUnthrottledRetries) && a.reserveBuffer() {

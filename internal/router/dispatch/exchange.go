@@ -34,7 +34,7 @@ type Client interface {
 	// OnRefused reports a failure before the final head.
 	OnRefused(refusal *rewrite.Refusal)
 	// OnAborted reports a failure after the final head. The client must see an error.
-	OnAborted()
+	OnAborted(cause *rewrite.Refusal)
 }
 
 // Request is what a client protocol knows when a request head has arrived.
@@ -71,6 +71,7 @@ type Exchange struct {
 	sessionIndex int32
 
 	isPreview bool
+	isPooled  bool // the client is a pooling proxy
 	isSent    bool
 	// isUnanswered means that session.unansweredCount includes this exchange.
 	isUnanswered bool
@@ -88,6 +89,7 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 		revision:   request.Revision,
 		startTime:  dispatcher.loop.Now(),
 		isPreview:  request.Route.Preview != 0,
+		isPooled:   request.Peer.IsPooling,
 	}
 	e.admission = newAdmission(e, request)
 	dispatcher.counters.openRequests++
@@ -100,11 +102,11 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 func (e *Exchange) Start() {
 	switch {
 	case e.admission.refusalCode != failure.None:
-		e.refuse(e.admission.refusalCode, 0)
+		e.refuse(e.admission.refusalCode)
 	case !e.dispatcher.config.Table.IsLoaded():
-		e.refuse(failure.Unavailable, 0)
+		e.refuse(failure.Unavailable)
 	case e.service == "":
-		e.refuse(failure.ServiceNotFound, 0)
+		e.refuse(failure.ServiceNotFound)
 	default:
 		e.admission.tryNextHost()
 	}
@@ -149,19 +151,18 @@ func (e *Exchange) Cancel() {
 	}
 }
 
-// RejectBody ends an active exchange whose request body is malformed or incomplete.
+// RejectBody ends an active exchange whose request body is malformed, incomplete or stalled.
 func (e *Exchange) RejectBody(refusal rewrite.Refusal) {
 	e.dispatcher.counters.invalidRequests++
 	e.abandonStream()
-	if e.admission == nil {
-		e.finish(refusal.Name).OnAborted()
-		return
-	}
 	if e.isSent {
 		refusal.Delivery = failure.DeliveryUnknown
 	}
-	e.recordStatus(refusal.Status)
-	e.finish(refusal.Name).OnRefused(&refusal)
+	if e.admission == nil {
+		e.finish(refusal.Name).OnAborted(&refusal)
+		return
+	}
+	e.sendRefusal(refusal)
 }
 
 // IsActive reports whether the exchange has begun and has not ended.
@@ -174,21 +175,32 @@ func (e *Exchange) GetID() *session.RequestID { return &e.id }
 // so that the client's next request reaches the current revision.
 func (e *Exchange) ShouldClose() bool { return e.shouldClose }
 
-func (e *Exchange) refuse(code failure.Code, retryDelay time.Duration) {
+// GetService returns the service key.
+func (e *Exchange) GetService() string { return e.service }
+
+// isPinned reports whether the client connection is pinned to e.revision.
+func (e *Exchange) isPinned() bool { return e.revision != 0 && !e.isPreview && !e.isPooled }
+
+func (e *Exchange) refuse(code failure.Code) {
 	// A refusal does not say whether the revision is superseded. Closing keeps a
 	// connection from staying pinned to a broken revision after a deploy fixes it.
 	// The cap, the queues and the throttle apply to all revisions alike.
-	isHeld := e.admission != nil && e.admission.queue != nil
-	if e.revision != 0 && !e.isPreview && !isHeld && code != failure.ConcurrencyLimit && code != failure.QueueFull {
+	isHeld := e.admission.queue != nil
+	if e.isPinned() && !isHeld && code != failure.ConcurrencyLimit && code != failure.QueueFull {
 		e.shouldClose = true
 	}
 	refusal := rewrite.NewRefusal(code)
-	refusal.RetryDelay = retryDelay
-	if e.admission != nil && e.admission.failureCause != "" {
+	if e.admission.failureCause != "" {
 		refusal.Message += ": " + e.admission.failureCause
 	}
-	e.recordStatus(refusal.Status)
 	e.dispatcher.counters.recordFailure(code)
+	e.sendRefusal(refusal)
+}
+
+// sendRefusal ends an exchange that has had no final response head.
+func (e *Exchange) sendRefusal(refusal rewrite.Refusal) {
+	refusal.GRPCContentType = rewrite.FindGRPCContentType(e.admission.request.head.Text)
+	e.recordStatus(refusal.Status)
 	e.finish(refusal.Name).OnRefused(&refusal)
 }
 

@@ -32,7 +32,7 @@ func (p *Pins) Get(route routing.Route) naming.Revision {
 // Add pins the service of an exchange that has got a lease.
 func (p *Pins) Add(exchange *Exchange) {
 	switch {
-	case exchange.isPreview:
+	case !exchange.isPinned():
 	case p.firstService == "" || p.firstService == exchange.service:
 		p.firstService, p.firstRevision = exchange.service, exchange.revision
 	case p.others == nil:

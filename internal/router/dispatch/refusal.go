@@ -88,6 +88,6 @@ func (t *throttle) refuseExpired() {
 			return
 		}
 		t.overloadEndTime = now + overloadRetention
-		a.exchange.refuse(code, 0)
+		a.exchange.refuse(code)
 	}
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -67,12 +68,14 @@ func (h *streamHandler) OnReset(code failure.Code) {
 	switch e := (*Exchange)(h); {
 	case e.admission == nil:
 		e.dispatcher.counters.recordFailure(code)
-		e.finish(code.Describe().Name).OnAborted()
+		cause := rewrite.NewRefusal(code)
+		cause.Delivery = failure.DeliveryUnknown
+		e.finish(cause.Name).OnAborted(&cause)
 	case !e.isSent && code != failure.DeadlineExceeded:
 		e.admission.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
 	case code.Describe().Delivery == failure.DeliveryNone:
-		e.refuse(failure.HostLost, 0) // only a rejection proves that nothing was delivered
+		e.refuse(failure.HostLost) // only a rejection proves that nothing was delivered
 	default:
-		e.refuse(code, 0)
+		e.refuse(code)
 	}
 }

@@ -129,7 +129,7 @@ func (t *throttle) sendRequests() {
 		a.leaveQueue()
 		a.window = t.windows[host]
 		a.window.usedCount++
-		a.acquire(host, t.dispatcher.spreads[t.service] != nil)
+		a.acquire(host)
 	}
 }
 

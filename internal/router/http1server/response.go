@@ -115,7 +115,7 @@ func (c *connection) OnResponseEnd(trailers []byte) {
 	}
 }
 
-func (c *connection) OnAborted() {
+func (c *connection) OnAborted(*rewrite.Refusal) {
 	// A client that saw no response byte on a reused connection would send its request again.
 	c.conn.Flush()
 	c.abort()

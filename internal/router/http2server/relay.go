@@ -22,6 +22,9 @@ type relay struct {
 	isRemote bool
 	// isBodyPaused means that the exchange owes an OnWritable. It belongs to loop.
 	isBodyPaused bool
+	// isGRPCRequest and awaitsGRPCStatus belong to loop. awaitsGRPCStatus means that the
+	// response is gRPC too, so that its client takes a failure from the trailers.
+	isGRPCRequest, awaitsGRPCStatus bool
 }
 
 func (r *relay) makeRemote() {
@@ -50,11 +53,12 @@ func (r *relay) start(dispatcher *dispatch.Dispatcher, request dispatch.Request)
 	if !r.isRemote {
 		r.startExchange(dispatcher, request)
 	} else if !r.loop.Post(func() { r.startExchange(dispatcher, request) }) {
-		r.OnAborted()
+		r.endResponse(responseAborted, nil)
 	}
 }
 
 func (r *relay) startExchange(dispatcher *dispatch.Dispatcher, request dispatch.Request) {
+	r.isGRPCRequest = rewrite.IsGRPCContentType(request.Head.GetValue(http1.FieldContentType)) && request.Head.AcceptsTrailers
 	r.exchange.Begin(dispatcher, request, r)
 	r.exchange.Start()
 }
@@ -134,6 +138,7 @@ func (r *relay) OnWritable() {
 }
 
 func (r *relay) OnResponseHead(head *session.ResponseHead) {
+	r.awaitsGRPCStatus = r.isGRPCRequest && head.BodyLength == session.UnknownLength && rewrite.FindGRPCContentType(head.Text) != ""
 	shouldClose := r.exchange.ShouldClose()
 	if !r.isRemote {
 		r.stream.sendHead(head, shouldClose)
@@ -163,7 +168,13 @@ func (r *relay) OnEarlyResponseEnd(trailers []byte) {
 
 func (r *relay) OnResponseEnd(trailers []byte) { r.endResponse(responseEnded, bytes.Clone(trailers)) }
 
-func (r *relay) OnAborted() { r.endResponse(responseAborted, nil) }
+func (r *relay) OnAborted(cause *rewrite.Refusal) {
+	if r.awaitsGRPCStatus {
+		r.endResponse(responseEnded, cause.AppendGRPCStatus(nil))
+	} else {
+		r.endResponse(responseAborted, nil)
+	}
+}
 
 func (r *relay) endResponse(state responseState, trailers []byte) {
 	if r.isRemote {

@@ -369,13 +369,25 @@ func TestSiblingStreamsWaitInTheBuffer(t *testing.T) {
 	}
 }
 
-func TestConnectionPinnedToADeletedRevisionIsRefusedAndClosed(t *testing.T) {
+func TestConnectionPinnedToADeletedRevisionIsPinnedAgain(t *testing.T) {
 	f := startFixture(t, writeOK)
 	client := f.sendRaw(getRequest)
 	client.readResponse()
-	f.hosts[0].rejectAll(failure.Unavailable, session.RetryUnpinned)
-	client.sendText(getRequest).readResponse().requireRefusal(t, failure.Unavailable)
-	client.requireEOF()
+	var unpinnedCount atomic.Int64
+	f.hosts[0].setDecision(func(host *scriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
+		switch request.Revision {
+		case 0:
+			unpinnedCount.Add(1)
+		case 1:
+			return forwarder.Decision{Rejection: session.Rejection{Code: failure.Unavailable, Retry: session.RetryUnpinned}}
+		}
+		return host.grantLease(12)
+	})
+	for range 2 {
+		require.Equal(t, "r12", client.sendText(getRequest).readResponse().Header.Get("Cirrus-Revision"))
+	}
+	require.EqualValues(t, 1, unpinnedCount.Load())
+	require.EqualValues(t, 3, f.appCalls.Load())
 }
 
 func TestSessionTimeoutReportsSentRequestsAsLost(t *testing.T) {

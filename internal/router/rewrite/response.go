@@ -43,8 +43,8 @@ type Refusal struct {
 	Code failure.Code
 	// Location is set for a redirect.
 	Location string
-	// RetryDelay is rounded up to whole seconds, and to at least one, in Retry-After.
-	RetryDelay time.Duration
+	// GRPCContentType is the request's Content-Type if that is gRPC's.
+	GRPCContentType string
 }
 
 // NewRefusal returns the response for code.
@@ -65,16 +65,26 @@ func DescribeParseError(err error) Refusal {
 
 // Format returns the response in the form in which an app's response arrives from a host.
 func (r *Refusal) Format(id *session.RequestID) (head *session.ResponseHead, body []byte) {
-	body = []byte(r.Name + ": " + r.Message + "\n")
-	text := http1.AppendStatusLine(make([]byte, 0, 384), r.Status, http.StatusText(r.Status))
-	text = append(text, "Content-Type: text/plain; charset=utf-8\r\nCache-Control: no-store\r\n"...)
+	status, text := r.Status, make([]byte, 0, 384)
+	if r.GRPCContentType != "" {
+		// gRPC clients map any 429, 502, 503 or 504 to UNAVAILABLE, so the error must be in Grpc-Status.
+		status = http.StatusOK
+		text = http1.AppendStatusLine(text, status, http.StatusText(status))
+		text = r.AppendGRPCStatus(http1.AppendField(text, "Content-Type", r.GRPCContentType))
+	} else {
+		body = []byte(r.Name + ": " + r.Message + "\n")
+		text = http1.AppendStatusLine(text, status, http.StatusText(status))
+		text = append(text, "Content-Type: text/plain; charset=utf-8\r\n"...)
+	}
+	text = append(text, "Cache-Control: no-store\r\n"...)
 	text = http1.AppendField(text, "Content-Length", strconv.Itoa(len(body)))
 	text = http1.AppendField(text, "Date", time.Now().UTC().Format(http.TimeFormat))
 	text = http1.AppendField(text, "Cirrus-Error", r.Name)
 	text = http1.AppendField(text, "Cirrus-Delivery", r.Delivery)
-	if r.RetryAfter {
-		seconds := max(1, int64((r.RetryDelay+time.Second-1)/time.Second))
-		text = http1.AppendField(text, "Retry-After", strconv.FormatInt(seconds, 10))
+	if r.Location != "" {
+		text = http1.AppendField(append(text, "Retry-After: 0\r\n"...), "Location", r.Location)
+	} else if r.RetryAfter {
+		text = append(text, "Retry-After: 1\r\n"...)
 	}
-	return &session.ResponseHead{Text: appendRequestID(text, id), Status: r.Status, BodyLength: int64(len(body))}, body
+	return &session.ResponseHead{Text: appendRequestID(text, id), Status: status, BodyLength: int64(len(body))}, body
 }

@@ -144,8 +144,8 @@ func (r *payloadReader) readFlags(flags ...*bool) {
 }
 
 func (a *Acquire) encode(output []byte) []byte {
-	output = appendFlags(output, a.IsPreview, a.IsFailover, a.IsRedirected, a.MayDeferLeased, a.IsThrottled)
-	output = append(binary.AppendUvarint(output, uint64(a.Revision)), a.RequestID[:]...)
+	output = appendFlags(output, a.IsPreview, a.RejectsSuperseded, a.MayDeferLeased, a.IsThrottled)
+	output = binary.AppendUvarint(output, uint64(a.Revision))
 	if output = appendStrings(output, a.Service, a.Domain); a.IsThrottled {
 		output = binary.AppendUvarint(output, uint64(a.HeldCount))
 	}
@@ -154,9 +154,8 @@ func (a *Acquire) encode(output []byte) []byte {
 
 func (a *Acquire) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&a.IsPreview, &a.IsFailover, &a.IsRedirected, &a.MayDeferLeased, &a.IsThrottled)
+	reader.readFlags(&a.IsPreview, &a.RejectsSuperseded, &a.MayDeferLeased, &a.IsThrottled)
 	a.Revision = naming.Revision(reader.readUint())
-	copy(a.RequestID[:], reader.readBytes(uint64(len(a.RequestID))))
 	a.Service = reader.readString(a.Service)
 	a.Domain = reader.readString(a.Domain)
 	if a.HeldCount = 0; a.IsThrottled {
@@ -183,14 +182,13 @@ func (l *Leased) decode(payload []byte) (ok bool) {
 
 func (r *Rejection) encode(output []byte) []byte {
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(r.Code)), uint64(r.Retry))
-	return appendStrings(binary.AppendUvarint(output, uint64(r.RetryAfter)), r.Holders...)
+	return appendStrings(output, r.Holders...)
 }
 
 func (r *Rejection) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
 	r.Code = failure.Code(reader.readUint())
 	r.Retry = Retry(reader.readUint())
-	r.RetryAfter = time.Duration(reader.readUint())
 	r.Holders = reader.readStrings(r.Holders)
 	return !reader.isMalformed
 }

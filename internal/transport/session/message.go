@@ -42,15 +42,12 @@ type Acquire struct {
 	Revision naming.Revision
 	// IsPreview means that the host name selected Revision, and no pin did.
 	IsPreview bool
-	// IsFailover means that the router found the service's home silent or unreachable.
-	IsFailover bool
-	// IsRedirected means that the router chose this host from Holders.
-	IsRedirected bool
+	// RejectsSuperseded asks for RetryUnpinned in place of a lease if Revision is superseded.
+	RejectsSuperseded bool
 	// MayDeferLeased lets the host hold back a Leased without IsRestoring until
 	// the response head, for at most MaxLeasedDelay. That saves a write, a read
 	// and a wake-up. Set it when nothing in the router waits for the Leased.
 	MayDeferLeased bool
-	RequestID      RequestID
 	// IsThrottled means that the router has held the request after a RetryLater.
 	// The host then counts HeldCount new requests as demand, in place of this one.
 	IsThrottled bool
@@ -75,15 +72,14 @@ type Leased struct {
 // Retry tells a router what to do after a Rejection.
 type Retry uint8
 
-// The values of Retry. They travel in frames, so they never change.
+// The values of Retry. They travel in frames, so a change needs a new protocolVersion.
 const (
 	// RetryNever refuses the request with the Rejection's code.
 	RetryNever Retry = iota
 	// RetryElsewhere tries Holders and then the shard's other replicas.
 	RetryElsewhere
-	// RetryAfterRefresh is RetryElsewhere, and the router's shard map is stale.
-	RetryAfterRefresh
-	// RetryUnpinned means that the pinned revision no longer admits requests.
+	// RetryUnpinned means that the pinned revision no longer exists, or that
+	// Acquire.RejectsSuperseded applies.
 	RetryUnpinned
 	// RetryHere tries the same host again, which has other instances or restores one.
 	RetryHere
@@ -94,16 +90,15 @@ const (
 
 // Rejection guarantees that no byte of the request reached an instance.
 type Rejection struct {
-	Code       failure.Code // the refusal, should the router not retry
-	Retry      Retry
-	RetryAfter time.Duration // zero selects the router's default
-	Holders    []string      // names of hosts to try, best first
+	Code    failure.Code // the refusal, should the router not retry
+	Retry   Retry
+	Holders []string // names of hosts to try, best first
 }
 
 // BodyFraming says how the host frames a request's DATA for the app.
 type BodyFraming uint8
 
-// The values of BodyFraming. They travel in frames, so they never change.
+// The values of BodyFraming. They travel in frames, so a change needs a new protocolVersion.
 const (
 	// BodyNone means that the head is the whole request: no DATA or END follows.
 	BodyNone BodyFraming = iota

@@ -84,7 +84,7 @@ type sessionPair struct {
 var (
 	hostHello   = Hello{Name: "host-0", Incarnation: 7}
 	routerHello = Hello{Name: "router-0", Incarnation: 9}
-	testAcquire = Acquire{Service: "hello", Revision: 300, IsFailover: true, MayDeferLeased: true, RequestID: RequestID{1, 15: 2}}
+	testAcquire = Acquire{Service: "hello", Revision: 300, RejectsSuperseded: true, MayDeferLeased: true}
 	testLeased  = Leased{Revision: 300, Instance: "i-1", IsSuperseded: true, Holders: []string{"a", "b"}, WakeDuration: time.Second}
 	noSilence   = Timeouts{Silence: time.Hour}
 )

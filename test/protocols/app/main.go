@@ -1,5 +1,6 @@
 // Command app is the HTTP and gRPC server that the protocol tests deploy.
-// With the argument "grpc" it serves gRPC, with "h2c" only HTTP/2, and otherwise HTTP/1.1.
+// With the argument "grpc" it serves gRPC, with "h2c" only HTTP/2, with "page" a web
+// page, and otherwise transfers over HTTP/1.1.
 package main
 
 import (
@@ -41,6 +42,9 @@ func main() {
 		server.Protocols.SetUnencryptedHTTP2(true)
 		log.Fatal(server.Serve(listener))
 	}
+	if slices.Contains(os.Args, "page") {
+		log.Fatal(http.Serve(listener, newPageHandler()))
+	}
 	log.Fatal(http.Serve(listener, http.HandlerFunc(serveTransfer)))
 }
 
@@ -79,6 +83,11 @@ type testService struct {
 // UnaryCall answers with a trailers-only response.
 func (testService) UnaryCall(context.Context, *testpb.SimpleRequest) (*testpb.SimpleResponse, error) {
 	return nil, status.Error(codes.FailedPrecondition, "error from the app")
+}
+
+// EmptyCall ends the process without a response.
+func (testService) EmptyCall(context.Context, *testpb.Empty) (*testpb.Empty, error) {
+	panic("crash requested by EmptyCall")
 }
 
 // FullDuplexCall echoes each message at once, and sends a trailer.

@@ -30,6 +30,12 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
+	if request.RejectsSuperseded && revision.Weight == 0 {
+		decision := lease.buildDecision(Rejected, now)
+		decision.Code, decision.Superseded = failure.Unavailable, true
+		g.leases.recycle(lease)
+		return decision
+	}
 	if g.CountArrivals(service, &request, now) || request.IsOverloaded {
 		return g.shedLease(lease, now)
 	}

@@ -63,7 +63,9 @@ type Request struct {
 	// previewed one. Zero lets the gate choose.
 	Revision naming.Revision
 	Preview  bool
-	Session  SessionID
+	// RejectsSuperseded rejects the request, with Decision.Superseded, if Revision has no traffic.
+	RejectsSuperseded bool
+	Session           SessionID
 	// Stream is an opaque value that every Decision on this request repeats.
 	Stream uint64
 	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
