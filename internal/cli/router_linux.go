@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/router"
 	"cirrus.example/cirrus/internal/router/activator"
 	"cirrus.example/cirrus/internal/router/certificates"
+	"cirrus.example/cirrus/internal/router/ingress"
 )
 
 func init() { registerCommand(newRouterCommand) }
@@ -35,7 +36,9 @@ func newRouterCommand() *cobra.Command {
 	flags.StringVar(&config.TLSListen, "tls-listen", ":443", "address for TLS clients; empty disables TLS")
 	flags.DurationVar(&config.Ingress.HeaderTimeout, "header-timeout", 10*time.Second, "limit for a TLS handshake, and for a request head from its first byte")
 	flags.DurationVar(&config.Ingress.IdleTimeout, "keep-alive-timeout", 10*time.Minute, "time after which a connection without a request is closed")
-	flags.Func("trusted-proxies", "`addresses` or CIDR ranges whose Forwarded, X-Forwarded-* and PROXY headers are accepted",
+	flags.DurationVar(&config.Ingress.UploadStallTimeout, "upload-stall-timeout", ingress.DefaultUploadStallTimeout, "time after which an HTTP/1 upload fails if its app neither reads nor responds")
+	flags.Int64Var(&config.Ingress.MaxStalledUploads, "project-stalled-uploads", ingress.DefaultMaxStalledUploads, "limit on the stalled HTTP/1 uploads of one project")
+	flags.Func("trusted-proxies", "`addresses` or CIDR ranges whose Forwarded, X-Forwarded-* and PROXY headers are accepted; without --proxy-protocol, their connections are not pinned to a revision",
 		func(list string) error { return appendPrefixes(&config.Ingress.TrustedProxies, list) })
 	flags.BoolVar(&config.Ingress.ProxyProtocol, "proxy-protocol", false, "require a PROXY header (version 1 or 2) from --trusted-proxies")
 	flags.Int64Var(&config.MaxConnections, "max-connections", 0, "limit on client connections (default: 80% of the descriptor limit)")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -55,6 +56,11 @@ type connection struct {
 	pins     dispatch.Pins
 	exchange dispatch.Exchange
 	body     http1.BodyDecoder
+	upload   upload
+
+	// projectCharge is held from the first request for a service on.
+	projectCharge quota.Charge
+	idleTime      time.Duration // when the connection last became idle
 
 	// authority is the last Host field, and hostName its normalized form.
 	authority, hostName string
@@ -103,6 +109,7 @@ func (c *connection) startTimer(timeout time.Duration) {
 }
 
 func (c *connection) startIdleTimer() {
+	c.idleTime = c.worker.loop.Now()
 	switch server := c.worker.server; {
 	case server.isDraining.Load():
 		c.startTimer(drainIdleTimeout)
@@ -168,6 +175,7 @@ func (c *connection) closeGracefully(expectsInput bool) {
 	if c.framing == framingCloseDelimited {
 		onSent = func() { c.setResetOnClose(false) }
 	}
+	c.releaseCharges()
 	c.detach()
 	c.worker.server.closer.Close(c.conn, expectsInput && !c.isEOF, onSent)
 }
@@ -176,8 +184,14 @@ func (c *connection) closeGracefully(expectsInput bool) {
 func (c *connection) abort() {
 	c.conn.Abort()
 	c.exchange.Cancel()
+	c.releaseCharges()
 	c.detach()
 	c.worker.server.config.OnClosed()
+}
+
+func (c *connection) releaseCharges() {
+	c.finishUpload()
+	c.projectCharge.Release()
 }
 
 func (c *connection) writeString(text string) { copy(c.conn.Extend(len(text)), text) }

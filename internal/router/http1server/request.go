@@ -3,6 +3,7 @@ package http1server
 import (
 	"bytes"
 
+	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
@@ -90,7 +91,11 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 		isLast:         request.Close,
 		awaitsContinue: request.ExpectContinue,
 	}
-	c.exchange.Begin(c.worker.dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route)}, c)
+	refusalCode := failure.None
+	if !c.peer.IsPooling && !c.worker.server.config.ChargeConnection(&c.projectCharge, route.Service) {
+		refusalCode, c.request.isLast = failure.QueueFull, true
+	}
+	c.exchange.Begin(c.worker.dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route), Refusal: refusalCode}, c)
 	consumed := 0
 	if request.HasBody() {
 		consumed = c.readBody(input)
@@ -113,13 +118,14 @@ func (c *connection) readBody(data []byte) (consumed int) {
 			c.closeGracefully(true)
 			return len(data)
 		case len(payload) > 0 && c.exchange.IsActive() && !c.exchange.WriteBody(payload):
-			c.conn.PauseRead()
+			c.pauseUpload()
 		}
 	}
 	switch {
 	case c.state == stateDiscardingBody:
 		c.awaitNextRequest()
 	case c.body.IsDone():
+		c.finishUpload()
 		c.exchange.EndBody(c.body.Trailers())
 	}
 	return consumed

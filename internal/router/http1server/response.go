@@ -10,11 +10,15 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-func (c *connection) OnLeased() { c.pins.Add(&c.exchange) }
+func (c *connection) OnLeased() {
+	c.pins.Add(&c.exchange)
+	c.startUpload()
+}
 
-func (c *connection) OnWritable() { c.conn.ResumeRead() }
+func (c *connection) OnWritable() { c.resumeUpload() }
 
 func (c *connection) OnResponseHead(head *session.ResponseHead) {
+	c.restartUploadTimer()
 	switch {
 	case head.Status == http.StatusSwitchingProtocols:
 		c.writeHeadText(head.Text)
@@ -40,6 +44,7 @@ func (c *connection) writeHeadText(text []byte) {
 func (c *connection) startTunnel() {
 	c.state, c.framing, c.body = stateTunnel, framingIdentity, http1.NewCloseDelimitedDecoder()
 	c.request.closesConnection = true
+	c.limitReceiveBuffer()
 	c.conn.ResumeRead()
 	if c.isEOF {
 		c.exchange.EndBody(nil)
@@ -83,6 +88,7 @@ func (c *connection) setResetOnClose(isEnabled bool) {
 
 func (c *connection) OnResponseData(data []byte) {
 	c.extendHalfCloseTimer()
+	c.restartUploadTimer()
 	c.unconsumedBytes += int32(len(data))
 	if c.framing != framingChunked {
 		c.conn.Write(data)
@@ -104,6 +110,7 @@ func (c *connection) OnEarlyResponseEnd(trailers []byte) {
 }
 
 func (c *connection) OnResponseEnd(trailers []byte) {
+	c.finishUpload()
 	if c.framing == framingChunked {
 		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))
 	}

@@ -8,30 +8,38 @@ import (
 
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/linger"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
-// Config configures a Server. No timeout applies while a request has a lease.
+// Config configures a Server.
 type Config struct {
 	Dispatchers *dispatch.Group
 	// HeaderTimeout runs from the first byte of a request head to its last.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
+	// UploadStallTimeout ends a request whose app neither reads its body nor responds.
+	UploadStallTimeout time.Duration
+	// MaxStalledUploads limits the stalled uploads of each project.
+	MaxStalledUploads int64
 	// ServeHTTP2 takes over a connection that starts with the HTTP/2 preface.
 	ServeHTTP2 func(conn *reactor.Conn, peer rewrite.Peer)
+	// ChargeConnection counts a connection against the project of service, unless that is at its limit.
+	ChargeConnection func(charge *quota.Charge, service string) bool
 	// OnClosed is called once for each connection that ServeHTTP2 does not take.
 	OnClosed func()
 }
 
 // Server serves connections on every loop of a group. It is safe for concurrent use.
 type Server struct {
-	config     Config
-	closer     linger.Closer
-	workers    []*worker
-	isDraining atomic.Bool
+	config         Config
+	closer         linger.Closer
+	workers        []*worker
+	isDraining     atomic.Bool
+	stalledUploads quota.Counter
 }
 
 // worker is the part of a Server that belongs to one loop.

@@ -1,11 +1,14 @@
 package http2server
 
 import (
+	"time"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
@@ -37,6 +40,10 @@ type connection struct {
 	lastStreamID     uint32
 	maxResetStreamID uint32        // of the resets that the router has sent
 	resetLimiter     *rate.Limiter // nil until the client causes a reset
+
+	// projectCharge is held from the first request for a service on.
+	projectCharge quota.Charge
+	idleTime      time.Duration // when the connection last became idle
 
 	pins dispatch.Pins
 	// pinningServices each have a first stream without a lease, for which waitingStreams wait.
@@ -110,6 +117,7 @@ func (c *connection) checkIdle() {
 	case c.goAway == goAwayFinal:
 		c.close(true)
 	default:
+		c.idleTime = c.worker.loop.Now()
 		c.worker.loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
 	}
 }
@@ -141,6 +149,7 @@ func (c *connection) close(expectsInput bool) {
 
 func (c *connection) cancelStreams() {
 	c.state = stateClosed
+	c.projectCharge.Release()
 	for _, open := range c.streams {
 		open.close()
 	}

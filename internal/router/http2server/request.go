@@ -55,7 +55,13 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	s.route = worker.dispatcher.Resolve(routing.NormalizeHost(string(head.Host)))
-	if s.dispatchRequest(head, worker.scratch, failure.None); expectsContinue && s.response == responseOpen && !s.isRequestEnded {
+	refusalCode := failure.None
+	if c := s.connection; !c.peer.IsPooling && !worker.server.config.ChargeConnection(&c.projectCharge, s.route.Service) {
+		refusalCode = failure.QueueFull
+		c.announceGoAway()
+	}
+	s.dispatchRequest(head, worker.scratch, refusalCode)
+	if expectsContinue && s.response == responseOpen && !s.isRequestEnded {
 		s.writeHead([]byte("HTTP/1.1 100 Continue\r\n"), false)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/linger"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -45,6 +46,8 @@ type Config struct {
 	// IdleTimeout closes a connection that has no stream, and resets a stream
 	// whose response has ended and that has accepted none of the rest for so long.
 	IdleTimeout time.Duration
+	// ChargeConnection counts a connection against the project of service, unless that is at its limit.
+	ChargeConnection func(charge *quota.Charge, service string) bool
 	// OnClosed is called once for each connection.
 	OnClosed func()
 }

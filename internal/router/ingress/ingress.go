@@ -4,6 +4,7 @@
 package ingress
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -23,12 +24,22 @@ import (
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
+// The values that Start uses for zero in Options.
+const (
+	DefaultUploadStallTimeout = time.Minute
+	DefaultMaxStalledUploads  = 1024
+)
+
 // Options are the settings that an operator chooses.
 type Options struct {
 	// HeaderTimeout bounds the PROXY header with the TLS handshake, and each request head.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
+	// UploadStallTimeout ends an HTTP/1 request whose app neither reads its body nor responds.
+	UploadStallTimeout time.Duration
+	// MaxStalledUploads limits such requests for each project.
+	MaxStalledUploads int64
 	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
 	// Without ProxyProtocol they are HTTP proxies, whose connections are not pinned to a revision.
 	TrustedProxies []netip.Prefix
@@ -40,6 +51,9 @@ type Options struct {
 func (o *Options) Validate() error {
 	if o.HeaderTimeout <= 0 || o.IdleTimeout <= 0 {
 		return fmt.Errorf("--header-timeout %v and --keep-alive-timeout %v must be positive", o.HeaderTimeout, o.IdleTimeout)
+	}
+	if o.UploadStallTimeout <= 0 || o.MaxStalledUploads <= 0 {
+		return fmt.Errorf("--upload-stall-timeout %v and --project-stalled-uploads %d must be positive", o.UploadStallTimeout, o.MaxStalledUploads)
 	}
 	if o.ProxyProtocol && len(o.TrustedProxies) == 0 {
 		return errors.New("--proxy-protocol needs --trusted-proxies to list the addresses of the load balancers")
@@ -62,29 +76,37 @@ type Config struct {
 
 // Ingress serves client connections from Start until Drain.
 type Ingress struct {
-	config      Config
-	http1Server *http1server.Server
-	http2Server *http2server.Server
-	acceptLoop  *reactor.Loop
-	listeners   []*reactor.Listener // belongs to acceptLoop
+	config       Config
+	http1Server  *http1server.Server
+	http2Server  *http2server.Server
+	acceptLoop   *reactor.Loop
+	stopEviction context.CancelFunc
+	listeners    []*reactor.Listener // belongs to acceptLoop
 }
 
 // Start takes ownership of listeners. When ctx ends, TLS handshakes are aborted.
 func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
 	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
 	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
-		Dispatchers:   config.Dispatchers,
-		HeaderTimeout: config.HeaderTimeout,
-		IdleTimeout:   config.IdleTimeout,
-		OnClosed:      config.Connections.remove,
+		Dispatchers:      config.Dispatchers,
+		HeaderTimeout:    config.HeaderTimeout,
+		IdleTimeout:      config.IdleTimeout,
+		ChargeConnection: config.Connections.chargeConnection,
+		OnClosed:         config.Connections.remove,
 	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
-		Dispatchers:   config.Dispatchers,
-		HeaderTimeout: config.HeaderTimeout,
-		IdleTimeout:   config.IdleTimeout,
-		ServeHTTP2:    i.http2Server.Serve,
-		OnClosed:      config.Connections.remove,
+		Dispatchers:        config.Dispatchers,
+		HeaderTimeout:      config.HeaderTimeout,
+		IdleTimeout:        config.IdleTimeout,
+		UploadStallTimeout: cmp.Or(config.UploadStallTimeout, DefaultUploadStallTimeout),
+		MaxStalledUploads:  cmp.Or(config.MaxStalledUploads, DefaultMaxStalledUploads),
+		ServeHTTP2:         i.http2Server.Serve,
+		ChargeConnection:   config.Connections.chargeConnection,
+		OnClosed:           config.Connections.remove,
 	})
+	evictionContext, stopEviction := context.WithCancel(ctx)
+	i.stopEviction = stopEviction
+	go i.runEviction(evictionContext)
 	result := make(chan error)
 	i.acceptLoop.Post(func() {
 		result <- errors.Join(i.listen(ctx, listeners.Plain, false), i.listen(ctx, listeners.TLS, true))
@@ -99,6 +121,7 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 // Drain closes the listeners, and each connection once it has no open request.
 // ConnectionCounter.WaitUntilEmpty waits for that.
 func (i *Ingress) Drain() {
+	i.stopEviction()
 	closed := make(chan struct{})
 	i.acceptLoop.Post(func() {
 		for _, listener := range i.listeners {

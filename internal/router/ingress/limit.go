@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/session"
 )
@@ -21,8 +22,9 @@ type ConnectionCounter struct {
 	configuredLimit, descriptorLimit int64
 	limit                            atomic.Int64
 	count                            atomic.Int64
-	emptySignal                      chan struct{}
-	refused                          prometheus.Counter
+	emptySignal, evictionSignal      chan struct{}
+	refused, evicted                 prometheus.Counter
+	projects                         quota.Counter
 }
 
 // NewConnectionCounter returns a counter with the given limit. Zero selects 80%
@@ -41,6 +43,8 @@ func NewConnectionCounter(limit int64, metrics prometheus.Registerer) (*Connecti
 	factory := promauto.With(metrics)
 	counter := &ConnectionCounter{configuredLimit: limit, descriptorLimit: int64(descriptors.Cur), emptySignal: make(chan struct{}, 1)}
 	counter.limit.Store(limit)
+	counter.evictionSignal = make(chan struct{}, 1)
+	counter.evicted = factory.NewCounter(prometheus.CounterOpts{Name: "cirrus_router_evicted_connections_total", Help: "Idle client connections closed near the limit."})
 	counter.refused = factory.NewCounter(prometheus.CounterOpts{Name: "cirrus_router_refused_connections_total", Help: "Client connections refused at the limit."})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cirrus_router_connection_limit", Help: "Limit on client connections."},
 		func() float64 { return float64(counter.limit.Load()) })
@@ -76,7 +80,11 @@ func (c *ConnectionCounter) WaitUntilEmpty(ctx context.Context) error {
 }
 
 func (c *ConnectionCounter) tryAdd() bool {
-	if c.count.Add(1) <= c.limit.Load() {
+	count, limit := c.count.Add(1), c.limit.Load()
+	if c.needsEviction() {
+		sendSignal(c.evictionSignal)
+	}
+	if count <= limit {
 		return true
 	}
 	c.remove()
@@ -84,12 +92,33 @@ func (c *ConnectionCounter) tryAdd() bool {
 	return false
 }
 
+func (c *ConnectionCounter) needsEviction() bool {
+	limit := c.limit.Load()
+	return c.count.Load() > limit-limit/evictionStartDivisor
+}
+
 func (c *ConnectionCounter) remove() {
 	if c.count.Add(-1) == 0 {
-		select {
-		case c.emptySignal <- struct{}{}:
-		default:
-		}
+		sendSignal(c.emptySignal)
+	}
+}
+
+// chargeConnection reports whether a connection may serve requests. It counts against the
+// project of its first service, which may hold maxHeldPerFree times as many as remain free.
+// Eviction starts earlier, so only connections with open requests can reach that limit.
+func (c *ConnectionCounter) chargeConnection(charge *quota.Charge, service string) bool {
+	const maxHeldPerFree = 15
+	if charge.IsHeld() || service == "" {
+		return true
+	}
+	freeCount := c.limit.Load() - c.count.Load() + 1 // count includes this connection
+	return charge.TryAcquire(&c.projects, service, maxHeldPerFree*max(freeCount, 1))
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 

@@ -48,6 +48,12 @@ func (c *Closer) ComputeTimeout(conn *reactor.Conn, deadline *time.Duration) tim
 	return min(c.SilenceTimeout, *deadline-now)
 }
 
+// IsOutputAcknowledged reports whether the client's kernel has received everything written to conn.
+func IsOutputAcknowledged(conn *reactor.Conn) bool {
+	unacknowledgedBytes, _ := unix.IoctlGetInt(conn.FD(), unix.SIOCOUTQ) // zero on an error
+	return conn.Buffered() == 0 && unacknowledgedBytes == 0
+}
+
 // connection is the reactor.Handler of a closing connection.
 type connection struct {
 	reactor.NopHandler
@@ -84,8 +90,7 @@ func (c *connection) OnError(error) { c.release() }
 // OnTimer closes the connection, unless the kernel is still sending to a slow
 // client, whose next input would then cause a reset.
 func (c *connection) OnTimer() {
-	unacknowledgedBytes, _ := unix.IoctlGetInt(c.conn.FD(), unix.SIOCOUTQ) // zero on an error
-	if loop := c.conn.Loop(); c.conn.Buffered() == 0 && unacknowledgedBytes > 0 && loop.Now() < c.deadline+c.closer.OutputTimeout {
+	if loop := c.conn.Loop(); c.conn.Buffered() == 0 && !IsOutputAcknowledged(c.conn) && loop.Now() < c.deadline+c.closer.OutputTimeout {
 		loop.StartTimer(&c.timer, c.closer.SilenceTimeout, c)
 	} else {
 		c.close()

@@ -1,0 +1,99 @@
+package http1server
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/quota"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/transport/reactor"
+)
+
+// An upload stalls when its app does not read. The client's FIN then waits behind
+// data that the router does not accept, so only a deadline releases the lease of a
+// client that has gone. HTTP/2 needs none: its flow control leaves the socket readable.
+
+const (
+	// uploadBufferSize is SO_RCVBUF during an upload. The kernel doubles it for its own
+	// overhead. Autotuning would let each stalled upload keep up to tcp_rmem's 6 to 32 MiB.
+	uploadBufferSize = 256 << 10
+	// An upload counts against Config.MaxStalledUploads after this part of Config.UploadStallTimeout.
+	stallThresholdDivisor = 12
+)
+
+// upload is the state of a request body that has a lease.
+type upload struct {
+	// timer runs while isLeased and isPaused.
+	timer       reactor.Timer
+	stallCharge quota.Charge
+	isLeased    bool
+	isPaused    bool // the exchange accepts no more of the body
+}
+
+// uploadTimerHandler is a connection in its role as the handler of upload.timer.
+type uploadTimerHandler connection
+
+func (c *connection) limitReceiveBuffer() {
+	_ = unix.SetsockoptInt(c.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, uploadBufferSize) // fails only for a closed socket
+}
+
+func (c *connection) startUpload() {
+	if !c.body.IsDone() {
+		c.upload.isLeased = true
+		c.limitReceiveBuffer()
+		c.restartUploadTimer()
+	}
+}
+
+func (c *connection) pauseUpload() {
+	c.conn.PauseRead()
+	c.upload.isPaused = true
+	c.restartUploadTimer()
+}
+
+func (c *connection) resumeUpload() {
+	c.conn.ResumeRead()
+	c.upload.isPaused = false
+	c.restartUploadTimer()
+}
+
+func (c *connection) finishUpload() {
+	c.upload.isLeased, c.upload.isPaused = false, false
+	c.restartUploadTimer()
+}
+
+// restartUploadTimer follows any progress. Response data counts too, since a write detects a closed socket.
+func (c *connection) restartUploadTimer() {
+	c.upload.stallCharge.Release()
+	if c.upload.isLeased && c.upload.isPaused {
+		c.worker.loop.StartTimer(&c.upload.timer, c.worker.server.getStallThreshold(), (*uploadTimerHandler)(c))
+	} else {
+		c.worker.loop.StopTimer(&c.upload.timer)
+	}
+}
+
+func (s *Server) getStallThreshold() time.Duration {
+	return s.config.UploadStallTimeout / stallThresholdDivisor
+}
+
+func (h *uploadTimerHandler) OnTimer() {
+	c, server := (*connection)(h), h.worker.server
+	switch config := &server.config; {
+	case c.upload.stallCharge.IsHeld():
+		c.failUpload(fmt.Sprintf("the app neither read the request body nor responded within the upload stall timeout of %v", config.UploadStallTimeout))
+	case c.upload.stallCharge.TryAcquire(&server.stalledUploads, c.exchange.GetService(), config.MaxStalledUploads):
+		c.worker.loop.StartTimer(&c.upload.timer, config.UploadStallTimeout-server.getStallThreshold(), h)
+	default:
+		c.failUpload(fmt.Sprintf("the app does not read the request body, and its project is at the limit of %d stalled uploads", config.MaxStalledUploads))
+	}
+}
+
+func (c *connection) failUpload(message string) {
+	c.exchange.RejectBody(rewrite.Refusal{Description: failure.Description{
+		Name: "upload_stalled", Status: http.StatusGatewayTimeout, Delivery: failure.DeliveryUnknown, RetryAfter: true, Message: message,
+	}})
+}
