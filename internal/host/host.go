@@ -168,7 +168,11 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		Peers:        h.network,
 		FindNode:     h.follower.GetNode,
 		GarbageDelay: h.config.GarbageDelay,
-		Metrics:      h.metrics,
+		Disk: &provision.DiskConfig{
+			ReadSpace:     func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) },
+			FetchManifest: h.controllers.FetchManifest,
+		},
+		Metrics: h.metrics,
 	})
 	return nil
 }

@@ -176,7 +176,16 @@ func (c *Client) GetDataKey(ctx context.Context) (*seal.Key, error) {
 
 // FetchArtifact downloads an artifact into directory; see artifact.Extract.
 func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory, baseDirectory string) (writtenPaths []string, err error) {
-	fetchBlob := func(ctx context.Context, blobDigest string) (content []byte, err error) {
+	return artifact.Extract(ctx, c.newBlobFetcher(project), digest, directory, baseDirectory)
+}
+
+// FetchManifest returns the manifest of an artifact.
+func (c *Client) FetchManifest(ctx context.Context, project, digest string) (*artifact.Manifest, error) {
+	return artifact.FetchManifest(ctx, c.newBlobFetcher(project), digest)
+}
+
+func (c *Client) newBlobFetcher(project string) artifact.FetchFunc {
+	return func(ctx context.Context, blobDigest string) (content []byte, err error) {
 		err = c.callWithTimeout(ctx, blobTimeout, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
 			response, err := controller.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: project, Digest: blobDigest}))
 			if err == nil {
@@ -186,7 +195,6 @@ func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory, 
 		})
 		return content, err
 	}
-	return artifact.Extract(ctx, fetchBlob, digest, directory, baseDirectory)
 }
 
 // RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.

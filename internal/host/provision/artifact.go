@@ -34,6 +34,11 @@ func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dir
 	return p.config.Artifacts.GetOrFill(ctx, formatArtifactKey(request.ServiceKey, request.ArtifactDigest), func(directory string) error {
 		defer p.mayHaveGarbage.Store(true)
 		project, _ := naming.SplitKey(request.ServiceKey)
+		release, err := p.reserveArtifactSpace(request)
+		if err != nil {
+			return p.explainDiskFull(err)
+		}
+		defer release()
 		base, hasBase := p.findBaseArtifact(request.ServiceKey)
 		if hasBase {
 			defer base.Release()

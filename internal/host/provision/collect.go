@@ -39,6 +39,7 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		artifactKeys[formatArtifactKey(serviceKey, settings.ArtifactDigest)] = true
 	})
 	p.rebuildFailures.retainKeys(snapshotKeys)
+	defer p.disk.expireEntries(now.Add(-p.config.GarbageDelay))
 	isGarbage := func(isReferenced bool, lastUse time.Time) bool {
 		if isReferenced {
 			return false

@@ -64,6 +64,7 @@ type Config struct {
 	// GarbageDelay is how long files that no record refers to are kept after a
 	// deploy asked for them. It covers the time until that deploy commits.
 	GarbageDelay time.Duration
+	Disk         *DiskConfig           // optional
 	Metrics      prometheus.Registerer // optional
 }
 
@@ -77,6 +78,7 @@ type Provisioner struct {
 	rebuildFailures rebuildFailures
 	rejectedKeys    sync.Map
 	buildSlots      *fairqueue.Queue
+	disk            diskLedger
 	prefetchQueue   prefetchQueue
 	catalogChanged  chan struct{}
 	mayHaveGarbage  atomic.Bool
@@ -149,7 +151,11 @@ func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files
 func (p *Provisioner) waitForSnapshot(ctx context.Context, request Request) (hasBooted bool, err error) {
 	flight := p.snapshotFlights.DoChan(request.SnapshotKey, func() (any, error) {
 		defer p.mayHaveGarbage.Store(true)
-		hasBooted, err := p.obtainSnapshot(request)
+		var hasBooted bool
+		err := p.storeWithinQuota(request, func() (err error) {
+			hasBooted, err = p.obtainSnapshot(request)
+			return err
+		})
 		return hasBooted, p.explainDiskFull(err)
 	})
 	select {
