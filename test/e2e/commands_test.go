@@ -52,11 +52,13 @@ func testDeployWithConfigurationFile(t *testing.T, cluster *harness.Cluster) {
 	require.Equal(t, "content", cluster.Get(t, "files", "/page.txt").Body)
 	require.Equal(t, http.StatusNotFound, cluster.Get(t, "files", "/private.key").Status)
 
+	require.Regexp(t, `Max concurrency +7\n`, cluster.RunCommand(t, "status", "files"))
+
 	writeFile("cirrus.toml", "name = 'files'\n")
 	output, err = deploy()
 	require.NoError(t, err, output)
 	require.NotContains(t, output, "uploaded")
-	require.Regexp(t, `Max concurrency +7\n`, cluster.RunCommand(t, "status", "files"))
+	require.Regexp(t, `Max concurrency +1000\n`, cluster.RunCommand(t, "status", "files"))
 
 	writeFile("cirrus.toml", "name = 'files'\n\nidle_timeout = '1ms'\n")
 	output, err = deploy()

@@ -50,6 +50,9 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
 		} else {
 			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
+			if err := d.putCurrentSecrets(ctx, a, spec); err != nil {
+				return 0, err
+			}
 		}
 		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)
 		for _, pruned := range pruneRevisions(a.record) {
@@ -62,7 +65,8 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 // planSpec returns the validated spec of the new revision.
 func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, request *cirrusv1.DeployRequest) (*controllerv1.RevisionSpec, error) {
 	quota := d.config.Store.Projects.Get(project).GetQuota()
-	base := &controllerv1.RevisionSpec{Settings: limitToQuota(newDefaultSettings(), quota)}
+	defaults := limitToQuota(newDefaultSettings(), quota)
+	base := initializeSpec(&controllerv1.RevisionSpec{Settings: defaults}, 0)
 	var err error
 	switch {
 	case !a.record.Deleted:
@@ -72,12 +76,18 @@ func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, req
 	case request.NoTraffic:
 		err = rpcerror.NewInvalidArgument("no_traffic needs an earlier revision to keep the traffic, and service %q has none", a.record.Key)
 	default:
-		err = d.reserveService(a.txn, project)
+		err = d.reserveService(a, project)
 	}
 	if err != nil {
 		return nil, err
 	}
-	spec, err := d.mergeSpec(project, base, request)
+	secrets, err := d.readCurrentSecrets(ctx, a.record.Key)
+	if err != nil {
+		return nil, err
+	}
+	mergeSecrets(base, secrets)
+	applyConfigFile(a, base, request, defaults)
+	spec, err := d.mergeSpec(project, base, request, a.getNextRevision())
 	if err != nil {
 		return nil, err
 	}
@@ -139,13 +149,25 @@ func (d *Deployer) planTraffic(ctx context.Context, a *attempt, traffic []*clust
 	if err != nil {
 		return err
 	}
+	// The previous traffic counts too, because the first release stored no current secrets.
+	var servingSpecs []*controllerv1.RevisionSpec
+	for _, target := range slices.Concat(a.record.Traffic, traffic) {
+		serving, err := d.ReadSpec(ctx, a.record, target.Revision)
+		if err != nil {
+			return err
+		}
+		servingSpecs = append(servingSpecs, serving)
+	}
+	if err := d.putCurrentSecrets(ctx, a, servingSpecs...); err != nil {
+		return err
+	}
 	assignTraffic(a.record, traffic, spec.Settings)
 	project, _ := naming.SplitKey(a.record.Key)
 	return checkQuota(spec.Settings, d.config.Store.Projects.Get(project).GetQuota())
 }
 
 // Delete replaces the service by a tombstone. deleteDependents adds further writes to the transaction.
-func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.DeleteServiceRequest, deleteDependents func(txn *store.Transaction, serviceKey string)) error {
+func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.DeleteServiceRequest, deleteDependents func(txn *store.Transaction, record *clusterv1.ServiceRecord)) error {
 	_, err := d.applyChange(ctx, key, request, nil, func(a *attempt) (uint64, error) {
 		if err := catalog.CheckLive(key, a.record); err != nil {
 			return 0, err
@@ -153,7 +175,8 @@ func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.Del
 		for _, revision := range a.record.Revisions {
 			d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(key, revision.Revision))
 		}
-		deleteDependents(a.txn, key)
+		d.config.Store.Specs.Delete(a.txn, formatSecretsKey(key))
+		deleteDependents(a.txn, a.record)
 		a.record = &clusterv1.ServiceRecord{
 			Key:            key,
 			Deleted:        true,
@@ -180,7 +203,7 @@ func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord
 	settings := newDefaultSettings()
 	overrideSettings(settings, spec.Settings)
 	spec.Settings = settings
-	return spec, nil
+	return initializeSpec(spec, revision), nil
 }
 
 // ReadBootSpec returns what a host needs to build the snapshot of a revision.
@@ -193,8 +216,7 @@ func (d *Deployer) ReadBootSpec(ctx context.Context, record *clusterv1.ServiceRe
 	if err != nil {
 		return nil, err
 	}
-	project, _ := naming.SplitKey(record.Key)
-	boot, err := d.buildBootSpec(project, spec)
+	boot, err := d.buildBootSpec(record, spec)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 
 // The steps that a ProgressFunc receives.
 const (
+	// StepMerge is reported for each value that the deploy removes or resets.
+	StepMerge    = "merge"
 	StepStore    = "store"
 	StepSnapshot = "snapshot"
 	StepCommit   = "commit"
@@ -85,6 +89,18 @@ type attempt struct {
 	record   *clusterv1.ServiceRecord
 	txn      *store.Transaction
 	progress ProgressFunc
+	// projectID is ProjectRecord.id at the start of the change.
+	projectID string
+}
+
+func (a *attempt) getNextRevision() uint64 { return a.record.LastRevision + 1 }
+
+// checkProject keeps a change that outlasts its project out of a later project with the same name.
+func (a *attempt) checkProject(project *controllerv1.ProjectRecord) error {
+	if project.GetId() != a.projectID {
+		return rpcerror.NewFailedPrecondition("the project of service %q was deleted during the change", a.record.Key)
+	}
+	return nil
 }
 
 // planFunc changes a.record, does the work that must precede the commit, and
@@ -101,8 +117,15 @@ func (d *Deployer) runStep(progress ProgressFunc, step, message string, work fun
 
 // applyChange returns once no host admits requests under an older record. progress may be nil.
 func (d *Deployer) applyChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (revision uint64, err error) {
+	s := d.config.Store
+	project, _ := naming.SplitKey(key)
+	projectID := s.Projects.Get(project).GetId()
 	err = store.RetryConflicts(ctx, func() (err error) {
-		revision, err = d.commitChange(ctx, key, request, progress, plan)
+		record := cmp.Or(s.Services.Get(key), &clusterv1.ServiceRecord{Key: key, Deleted: true})
+		a := &attempt{record: record, txn: s.Begin(), progress: progress, projectID: projectID}
+		if err = a.checkProject(s.Projects.Get(project)); err == nil {
+			revision, err = d.commitChange(ctx, a, request, plan)
+		}
 		return err
 	})
 	if err != nil {
@@ -111,16 +134,12 @@ func (d *Deployer) applyChange(ctx context.Context, key string, request idempote
 	return revision, d.runStep(progress, StepPush, "updating the hosts", func() error { return d.PushRecord(ctx, key) })
 }
 
-func (d *Deployer) commitChange(ctx context.Context, key string, request idempotentRequest, progress ProgressFunc, plan planFunc) (uint64, error) {
-	s := d.config.Store
-	a := &attempt{record: s.Services.Get(key), txn: s.Begin(), progress: progress}
-	if a.record == nil {
-		a.record = &clusterv1.ServiceRecord{Key: key, Deleted: true}
-	}
+func (d *Deployer) commitChange(ctx context.Context, a *attempt, request idempotentRequest, plan planFunc) (uint64, error) {
+	s, key := d.config.Store, a.record.Key
 	// Specs and operations change only together with the record, and are read after
 	// it, so this condition covers them too.
 	s.Services.Expect(a.txn, key, a.record.StoreRevision)
-	operation, isCommitted, log, err := d.findOperation(ctx, key, request)
+	operation, isCommitted, log, err := d.findOperation(ctx, a, request)
 	if err != nil || isCommitted {
 		return operation.GetRevision(), err
 	}
@@ -132,7 +151,7 @@ func (d *Deployer) commitChange(ctx context.Context, key string, request idempot
 	}
 	a.record.Generation = 0
 	s.Services.Put(a.txn, key, a.record)
-	return operation.Revision, d.runStep(progress, StepCommit, "committing the change", func() error {
+	return operation.Revision, d.runStep(a.progress, StepCommit, "committing the change", func() error {
 		_, err := a.txn.Commit(ctx)
 		if errors.Is(err, store.ErrUnavailable) {
 			return rpcerror.NewUnavailable("the change may or may not have been committed: %w", errors.Unwrap(err))
@@ -143,7 +162,7 @@ func (d *Deployer) commitChange(ctx context.Context, key string, request idempot
 
 // findOperation returns the committed operation with the request's idempotency key.
 // Otherwise it returns a new one, and, if there is a key, the log that includes it.
-func (d *Deployer) findOperation(ctx context.Context, key string, request idempotentRequest) (operation *controllerv1.Operation, isCommitted bool, log *controllerv1.OperationLog, err error) {
+func (d *Deployer) findOperation(ctx context.Context, a *attempt, request idempotentRequest) (operation *controllerv1.Operation, isCommitted bool, log *controllerv1.OperationLog, err error) {
 	if request.GetIdempotencyKey() == "" {
 		return &controllerv1.Operation{}, false, nil, nil
 	}
@@ -151,10 +170,10 @@ func (d *Deployer) findOperation(ctx context.Context, key string, request idempo
 	if err != nil {
 		return nil, false, nil, err
 	}
-	if log, err = d.config.Store.Operations.Read(ctx, key); err != nil {
+	if log, err = d.config.Store.Operations.Read(ctx, a.record.Key); err != nil {
 		return nil, false, nil, err
 	}
-	keyHash := sha256.Sum256([]byte(request.GetIdempotencyKey()))
+	keyHash := sha256.Sum256([]byte(a.projectID + request.GetIdempotencyKey()))
 	operation = &controllerv1.Operation{KeyHash: keyHash[:operationHashLength], RequestHash: requestHash[:operationHashLength]}
 	for _, committed := range log.GetOperations() {
 		if !bytes.Equal(committed.KeyHash, operation.KeyHash) {
@@ -162,6 +181,10 @@ func (d *Deployer) findOperation(ctx context.Context, key string, request idempo
 		}
 		if !bytes.Equal(committed.RequestHash, operation.RequestHash) {
 			return nil, false, nil, rpcerror.NewInvalidArgument("idempotency_key %.80q was used for a different request", request.GetIdempotencyKey())
+		}
+		// A retry must not create the service again, and a new deploy must not be acknowledged without effect.
+		if committed.Revision != 0 && (a.record.Deleted || committed.Revision < a.record.FirstRevision) {
+			return nil, false, nil, rpcerror.NewFailedPrecondition("idempotency_key %.80q was used for a service that has since been deleted", request.GetIdempotencyKey())
 		}
 		return committed, true, nil, nil
 	}

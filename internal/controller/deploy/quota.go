@@ -6,7 +6,6 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -37,8 +36,8 @@ func checkQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) error {
 	return nil
 }
 
-// reserveService makes txn conditional on the project having room for one more service.
-func (d *Deployer) reserveService(txn *store.Transaction, project string) error {
+// reserveService makes a.txn conditional on the project having room for one more service.
+func (d *Deployer) reserveService(a *attempt, project string) error {
 	var record *controllerv1.ProjectRecord
 	var serviceCount int
 	d.config.Store.View(func(int64) {
@@ -47,13 +46,16 @@ func (d *Deployer) reserveService(txn *store.Transaction, project string) error 
 	if record.GetDeleting() || (record == nil && project != naming.DefaultProject) {
 		return rpcerror.NewFailedPrecondition("project %q is being deleted", project)
 	}
-	d.config.Store.Projects.Expect(txn, project, record.GetStoreRevision())
+	if err := a.checkProject(record); err != nil {
+		return err
+	}
+	d.config.Store.Projects.Expect(a.txn, project, record.GetStoreRevision())
 	if limit := int(record.GetQuota().GetMaxServices()); limit > 0 {
 		if serviceCount >= limit {
 			return rpcerror.New(connect.CodeResourceExhausted, "project %q has reached its quota of %d services", project, limit)
 		}
 		// The write makes concurrent creations conflict, so each counts the others.
-		d.config.Store.Projects.Put(txn, project, record)
+		d.config.Store.Projects.Put(a.txn, project, record)
 	}
 	return nil
 }

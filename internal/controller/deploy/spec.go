@@ -15,10 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // maxSpecSize keeps each argument and variable below the kernel's limit of 128 KiB.
@@ -28,8 +30,8 @@ const maxVariableNameLength = 256
 
 var variableNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.-]*$`)
 
-// mergeSpec returns base with the changes in request.
-func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest) (*controllerv1.RevisionSpec, error) {
+// mergeSpec returns the spec of the given new revision: base with the changes in request.
+func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest, revision uint64) (*controllerv1.RevisionSpec, error) {
 	if err := rpcerror.CheckArguments(validateVariables(request)); err != nil {
 		return nil, err
 	}
@@ -37,6 +39,8 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 		ArtifactDigest: cmp.Or(request.ArtifactDigest, base.ArtifactDigest),
 		Command:        base.Command,
 		Settings:       proto.CloneOf(base.Settings),
+		SecretVersions: maps.Clone(base.SecretVersions),
+		ConfigFile:     base.ConfigFile,
 		Env:            map[string]string{},
 		SealedSecrets:  map[string][]byte{},
 	}
@@ -48,8 +52,7 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	maps.Copy(spec.Env, base.Env)
 	maps.Copy(spec.SealedSecrets, base.SealedSecrets)
 	for _, name := range request.UnsetEnv {
-		delete(spec.Env, name)
-		delete(spec.SealedSecrets, name)
+		unsetVariable(spec, name, revision)
 	}
 	for name, value := range request.Env {
 		// A forgotten --secret flag must not publish the value.
@@ -60,6 +63,7 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	}
 	for name, value := range request.Secrets {
 		delete(spec.Env, name)
+		spec.SecretVersions[name] = revision
 		spec.SealedSecrets[name] = d.config.DataKey.Seal([]byte(value), seal.FormatSecretContext(project, name))
 	}
 	return spec, rpcerror.CheckArguments(validateSpec(spec), validateSettings(spec.Settings))
@@ -97,9 +101,11 @@ func validateSpec(spec *controllerv1.RevisionSpec) error {
 }
 
 // buildBootSpec omits the settings that do not affect a snapshot, so changing them boots nothing.
-func (d *Deployer) buildBootSpec(project string, spec *controllerv1.RevisionSpec) (*hostv1.BootSpec, error) {
+func (d *Deployer) buildBootSpec(record *clusterv1.ServiceRecord, spec *controllerv1.RevisionSpec) (*hostv1.BootSpec, error) {
+	project, _ := naming.SplitKey(record.Key)
 	boot := &hostv1.BootSpec{
 		Project:          project,
+		ProjectId:        record.ProjectId,
 		ArtifactDigest:   spec.ArtifactDigest,
 		Command:          spec.Command,
 		Environment:      spec.Env,
@@ -124,6 +130,7 @@ func (d *Deployer) buildBootSpec(project string, spec *controllerv1.RevisionSpec
 	}
 	hash, err := d.hashMessage(boot)
 	boot.SnapshotKey, boot.SealedSecrets, boot.BootTimeout = hex.EncodeToString(hash), spec.SealedSecrets, spec.Settings.BootTimeout
+	boot.ServiceId = record.ServiceId
 	return boot, err
 }
 

@@ -13,7 +13,6 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/hostpool"
-	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -47,8 +46,7 @@ func inheritSnapshotScope(base, spec *controllerv1.RevisionSpec) string {
 // on keeps the snapshot. A deploy of equal files boots again, because the hosts'
 // system files and the app's backing services may have changed.
 func (d *Deployer) planBoot(record *clusterv1.ServiceRecord, spec *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest, newScope string) (*hostv1.BootSpec, error) {
-	project, _ := naming.SplitKey(record.Key)
-	boot, err := d.buildBootSpec(project, spec)
+	boot, err := d.buildBootSpec(record, spec)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +56,7 @@ func (d *Deployer) planBoot(record *clusterv1.ServiceRecord, spec *controllerv1.
 		return boot, nil
 	}
 	spec.SnapshotScope = newScope
-	return d.buildBootSpec(project, spec)
+	return d.buildBootSpec(record, spec)
 }
 
 // QueryStartDecision asks a replica how the instances of a revision start now. That

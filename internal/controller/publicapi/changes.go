@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -59,7 +60,9 @@ func (s *Server) Rollback(ctx context.Context, request *cirrusv1.RollbackRequest
 	if err != nil {
 		return nil, err
 	}
-	return s.describeResult(ctx, key, revision), nil
+	response := s.describeResult(ctx, key, revision)
+	response.OutdatedSecrets, err = s.Deployer.ListOutdatedSecrets(ctx, key, revision)
+	return response, err
 }
 
 // SetTraffic splits new connections between revisions.
@@ -78,7 +81,10 @@ func (s *Server) DeleteService(ctx context.Context, request *cirrusv1.DeleteServ
 	if err != nil {
 		return nil, err
 	}
-	return &cirrusv1.DeleteServiceResponse{}, s.Deployer.Delete(ctx, key, request, s.Domains.DeleteServiceDomains)
+	return &cirrusv1.DeleteServiceResponse{}, s.Deployer.Delete(ctx, key, request, func(txn *store.Transaction, record *clusterv1.ServiceRecord) {
+		s.Domains.DeleteServiceDomains(txn, key)
+		s.Usage.RetainService(txn, store.GetServiceIdentity(record))
+	})
 }
 
 // SetDomain adds or changes a custom domain.

@@ -179,7 +179,7 @@ func (s *Server) describeRevision(ctx context.Context, record *clusterv1.Service
 		StartModeReason: spec.StartModeReason,
 		SecretNames:     slices.Sorted(maps.Keys(spec.SealedSecrets)),
 		TrafficPercent:  int32(deploy.GetTrafficPercent(record.Traffic, revision)),
-		PreviewUrl:      s.formatURL(record.Key, revision),
+		PreviewUrl:      s.formatPreviewURL(record, revision),
 	}, nil
 }
 
