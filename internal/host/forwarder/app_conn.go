@@ -42,7 +42,7 @@ type appConn struct {
 	// unconsumedBytes counts the request body bytes in the output buffer of conn.
 	unconsumedBytes int32
 	wasKeptAlive    bool
-	isBufferLimited bool
+	isStreaming     bool
 	isClosed        bool
 }
 
@@ -89,13 +89,15 @@ func (c *appConn) OnTimer() {
 	loop.StartTimer(&c.evictionTimer, min(waitTime, maxEvictionInterval), c)
 }
 
-// limitSendBuffer precedes a request body. The kernel would give each upload
-// that the app does not read 4 MiB, which a loopback connection does not need.
-func (c *appConn) limitSendBuffer() {
+// prepareForStreaming precedes every request that needs more than one write. Nagle's
+// algorithm would delay a small write by 40 ms, and the kernel would buffer 4 MiB of
+// an upload that the app does not read. The calls fail only if the socket is not TCP.
+func (c *appConn) prepareForStreaming() {
 	const sendBufferSize = 128 << 10
-	if !c.isBufferLimited {
-		c.isBufferLimited = true
-		_ = syscall.SetsockoptInt(c.conn.FD(), syscall.SOL_SOCKET, syscall.SO_SNDBUF, sendBufferSize) // fails only for a closed socket
+	if !c.isStreaming {
+		c.isStreaming = true
+		_ = syscall.SetsockoptInt(c.conn.FD(), syscall.IPPROTO_TCP, syscall.TCP_NODELAY, 1)
+		_ = syscall.SetsockoptInt(c.conn.FD(), syscall.SOL_SOCKET, syscall.SO_SNDBUF, sendBufferSize)
 	}
 }
 

@@ -177,8 +177,8 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 // sendRequest sends head and whatever has arrived of the body.
 func (e *exchange) sendRequest(head *session.RequestHead) {
 	e.state = stateRelaying
-	if head.Framing != session.BodyNone {
-		e.connection.limitSendBuffer()
+	if head.Framing != session.BodyNone || e.endpoint.protocol == ProtocolH2C {
+		e.connection.prepareForStreaming()
 	}
 	target := e.connection.upstream
 	if target.sendHead(head); e.early == nil {

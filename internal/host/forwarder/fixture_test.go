@@ -59,7 +59,6 @@ func (*fakeInstance) FindWorker(int, bool) driver.Worker { return nil }
 func (i *fakeInstance) Connect() (int, error) {
 	i.connectCount.Add(1)
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
-	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 	_ = unix.Connect(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: i.listener.Addr().(*net.TCPAddr).Port})
 	return fd, err
 }
