@@ -1,5 +1,7 @@
 package driver
 
+import "time"
+
 // StartMode is the way in which the instances of a snapshot start.
 type StartMode string
 
@@ -17,4 +19,6 @@ type StartDecision struct {
 	Mode StartMode `json:"mode"`
 	// Reason can quote text that the app chose, including secrets.
 	Reason string `json:"reason"`
+	// BootTimeout bounds the boot of an instance. It is zero in the mode StartClone.
+	BootTimeout time.Duration `json:"-"`
 }

@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -81,4 +83,21 @@ func TestCommandsNameTheStartModeAndRestart(t *testing.T) {
 	}
 	cluster.GetAppInfo(t, "a")
 	require.Equal(t, result.Reason, cluster.GetStatus(t, "a").Revision.StartModeReason, "a rebuild keeps the decision")
+}
+
+func TestRequestsWaitForOneBootThatOutlastsTheWakeTimeout(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--start-mode=boot"}, []string{"sh", "-c", "sleep 11; exec ./testapp"})
+	var requests sync.WaitGroup
+	client := cluster.NewHTTPClient()
+	for range 80 {
+		requests.Go(func() {
+			response, err := harness.Fetch(client, harness.FormatURL("web", "/"))
+			assert.NoError(t, err)
+			assert.Equal(t, http.StatusOK, response.Status, response.Body)
+		})
+	}
+	requests.Wait()
+	require.Len(t, cluster.GetStatus(t, "web").Instances, 1)
 }

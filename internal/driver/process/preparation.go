@@ -21,6 +21,10 @@ const (
 // forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
 const forcedCloneQuiescenceTimeout = 3 * time.Second
 
+const unroutedProbePath = "/.cirrus-probe"
+
+var errAnsweringUnavailable = errors.New("answering with status 503")
+
 // errNotLoading means that a trial got the status 503 only because it had no outbound traffic.
 var errNotLoading = errors.New("the app is available as soon as it listens")
 
@@ -48,14 +52,9 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 		return err
 	}
 	readyTime := time.Now()
-	if path := b.plan.LoadingPath; path != "" {
-		if wasUnavailable, _ := app.newClient().requestUntilAvailable(ctx, path); !wasUnavailable {
-			return errNotLoading
-		}
-		if ctx.Err() != nil {
-			b.plan.LoadingPath = ""
-			b.recordUnfinishedWork(fmt.Errorf("answering GET %s with status 503", path))
-			return nil
+	if b.plan.LoadingPath != "" {
+		if err := b.waitUntilAvailable(ctx, app); err != nil || ctx.Err() != nil {
+			return err
 		}
 	}
 	if b.spec.StartMode == driver.StartClone {
@@ -68,6 +67,23 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 	}
 	b.recordUnfinishedWork(work)
 	return nil
+}
+
+// waitUntilAvailable polls an app whose trial answered 503. The last request
+// succeeds, so it prefers a path for which the app probably has no handler.
+func (b *build) waitUntilAvailable(ctx context.Context, app *instance) error {
+	for _, path := range []string{unroutedProbePath, b.plan.LoadingPath} {
+		if wasUnavailable, _ := app.newClient().requestUntilAvailable(ctx, path); !wasUnavailable {
+			continue
+		}
+		b.plan.LoadingPath = path
+		if ctx.Err() != nil {
+			b.plan.LoadingPath = ""
+			b.recordUnfinishedWork(errAnsweringUnavailable)
+		}
+		return nil
+	}
+	return errNotLoading
 }
 
 // recordUnfinishedWork takes a result of waitUntilQuiescent.

@@ -55,7 +55,8 @@ func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
 
 func (d *Driver) openSnapshot(path string) (*snapshot, error) {
 	if plan, err := readBootPlan(path); err == nil {
-		return &snapshot{manifest: intern.ShareValue(manifest{Start: driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason}})}, nil
+		start := driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason, BootTimeout: plan.BootTimeout}
+		return &snapshot{manifest: intern.ShareValue(manifest{Start: start})}, nil
 	} else if !errors.Is(err, errNotBootPlan) {
 		return nil, err
 	}

@@ -151,6 +151,11 @@ func (c *Core) Release(lease gate.LeaseID, outcome gate.Outcome, now time.Durati
 	c.gate.Release(lease, outcome, now)
 }
 
+// ReportBoot reports that an instance boots, which can take up to bootTimeout.
+func (c *Core) ReportBoot(instance gate.InstanceID, bootTimeout time.Duration) {
+	c.gate.ReportBoot(instance, bootTimeout)
+}
+
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 func (c *Core) FinishRestore(instance gate.InstanceID, code failure.Code, now time.Duration) {
 	c.gate.FinishRestore(instance, code, now)

@@ -29,6 +29,11 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if err != nil {
 		return err
 	}
+	if start := i.files.Snapshot.Snapshot.GetStartDecision(); start.Mode == driver.StartBoot {
+		now := s.lockCore()
+		s.core.ReportBoot(i.id, start.BootTimeout)
+		s.unlockCore(now)
+	}
 	i.output = s.config.Logs.NewWriter(i.serviceKey, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
 		Snapshot:          i.files.Snapshot.Snapshot,

@@ -107,7 +107,7 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 			instance.isSlow = true
 			g.restoreCount--
 		}
-		if g.isDue(service, instance.startedAt+g.config.RestoreTimeout, now) {
+		if g.isDue(service, instance.startedAt+g.config.RestoreTimeout+instance.pool.bootTimeout, now) {
 			instance.recordRestoreFailure(now)
 			g.stopInstance(instance)
 		}

@@ -22,6 +22,8 @@ type pool struct {
 	isQueued bool // in Gate.restoreQueue
 	// isWarmingUp asks for a first instance although no request waits.
 	isWarmingUp bool
+	// bootTimeout is zero unless the instances boot: see ReportBoot.
+	bootTimeout time.Duration
 	// failureCount counts consecutive failed restores.
 	failureCount int
 	// No restore starts before retryAt, for the reason retryCode.
@@ -64,7 +66,7 @@ func (g *Gate) updatePool(pool *pool, now time.Duration) {
 		g.rejectAll(&pool.waiters, failure.ServiceNotFound, now)
 	}
 	g.assignWaiters(pool, false, now)
-	for pool.waiters.head != nil && g.isDue(service, pool.waiters.head.admittedAt+g.config.WakeTimeout, now) {
+	for pool.waiters.head != nil && g.isDue(service, pool.waiters.head.admittedAt+g.config.WakeTimeout+pool.bootTimeout, now) {
 		g.rejectWaiter(pool.waiters.head, failure.WakeTimeout, now)
 	}
 	pool.instances = slices.DeleteFunc(pool.instances, func(instance *instance) bool {

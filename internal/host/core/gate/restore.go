@@ -41,6 +41,15 @@ func (s *Service) IsWarm() bool {
 	})
 }
 
+// ReportBoot reports that a Restoring instance boots, which can take up to bootTimeout.
+// That extends the wake and restore timeouts of its pool. A slow boot is no sign
+// of a hang, so no second one starts beside it.
+func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
+	if instance := g.instances[id]; instance != nil {
+		instance.pool.bootTimeout = bootTimeout
+	}
+}
+
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 // After a failure the instance is gone, and RemoveInstance is not needed.
 func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration) {
@@ -105,7 +114,7 @@ func (p *pool) countInstances() (counts instanceCounts) {
 		switch {
 		case instance.state == Ready:
 			counts.ready++
-		case instance.state == Restoring && instance.isSlow:
+		case instance.state == Restoring && instance.isSlow && p.bootTimeout == 0:
 			counts.slow++
 		case instance.state == Restoring:
 			counts.restoring++

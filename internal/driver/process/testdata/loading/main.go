@@ -15,18 +15,20 @@ import (
 	"time"
 )
 
-var getConnection = sync.OnceValue(func() net.Conn {
+// getSharedConnection never reconnects, like a database client without a pool.
+var getSharedConnection = sync.OnceValue(dialDatabase)
+
+func dialDatabase() net.Conn {
 	connection, err := net.Dial("tcp", os.Getenv("DATABASE_ADDRESS"))
 	if err != nil {
 		log.Fatal(err)
 	}
 	return connection
-})
+}
 
-// sendQuery never reconnects, like a database client without a pool.
-func sendQuery(query string) string {
-	fmt.Fprintln(getConnection(), query)
-	reply, err := bufio.NewReader(getConnection()).ReadString('\n')
+func sendQuery(connection net.Conn, query string) string {
+	fmt.Fprintln(connection, query)
+	reply, err := bufio.NewReader(connection).ReadString('\n')
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -40,19 +42,20 @@ func spinFor(duration time.Duration) {
 
 var bootSteps = map[string]func(){
 	"none":    func() {},
-	"connect": func() { sendQuery("ping") },
+	"connect": func() { sendQuery(getSharedConnection(), "ping") },
 	"migrate": func() {
+		connection := dialDatabase()
+		defer connection.Close()
 		for _, query := range []string{"begin", "slow", "commit"} {
-			sendQuery(query)
+			sendQuery(connection, query)
 		}
-		getConnection().Close()
 	},
-	"unanswered query":  func() { go sendQuery("ignore") },
+	"unanswered query":  func() { go sendQuery(dialDatabase(), "ignore") },
 	"compute":           func() { spinFor(3500 * time.Millisecond) },
 	"compute forever":   func() { go spinFor(time.Hour) },
 	"sleep":             func() { time.Sleep(3 * time.Second) },
 	"sleep forever":     func() { time.Sleep(1000 * time.Hour) },
-	"connect and sleep": func() { sendQuery("ping"); time.Sleep(3 * time.Second) },
+	"connect and sleep": func() { sendQuery(getSharedConnection(), "ping"); time.Sleep(3 * time.Second) },
 }
 
 func main() {
@@ -68,8 +71,10 @@ func main() {
 			http.Error(w, "loading", http.StatusServiceUnavailable)
 		case r.URL.Path == "/boot-id":
 			fmt.Fprint(w, bootID)
+		case r.URL.Path == "/" || r.URL.Path == "/query":
+			fmt.Fprint(w, sendQuery(getSharedConnection(), "visit "+r.URL.Path))
 		default:
-			fmt.Fprint(w, sendQuery("visit "+r.URL.Path))
+			http.NotFound(w, r)
 		}
 	})))
 }

@@ -1,0 +1,31 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
+)
+
+func TestRequestsWaitForASlowBoot(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.queueRequests(5)
+	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+	f.advanceClock(time.Minute)
+	require.Empty(t, f.takeDecisions())
+	require.Empty(t, f.output.Stops)
+	require.Zero(t, f.restoreCount, "a slow boot must not delay the restores of other services")
+	require.Equal(t, 1, f.finishRestores(failure.None))
+	require.Equal(t, Leased, f.takeDecisions()[4].Status)
+}
+
+func TestWaitForABootIsBounded(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.queueRequests(5)
+	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+	f.advanceClock(time.Minute + f.config.WakeTimeout)
+	f.requireRejections(5, failure.WakeTimeout)
+	f.requireDormant()
+}
