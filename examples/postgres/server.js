@@ -1,9 +1,9 @@
-// Queries PostgreSQL through a pool that it opens during boot.
+// Queries PostgreSQL through a pool that it opens during boot, so Cirrus boots each instance.
 import { createServer } from "node:http";
 import pg from "pg";
 
 const pool = new pg.Pool({ connectionString: process.env.DATABASE_URL });
-// A wake resets the pool's connections. It reports each one here and opens new ones.
+// The pool reports here each idle connection that the server has closed.
 pool.on("error", (error) => console.log("discarded a connection:", error.message));
 
 /** @returns {Promise<string>} */

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -16,18 +18,21 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-func TestPoolOpenedDuringBootReconnects(t *testing.T) {
+func TestAppsThatUsePostgresDuringBoot(t *testing.T) {
 	t.Parallel()
 	if !sandboxtest.IsChild(t) {
 		buildApp(t, "examples/postgres", installCommand) // fills npm's cache for the private network
+		buildApp(t, "test/apps/testdata/knex", installCommand)
 	}
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
 	sandboxtest.AddRemoteMachine(t, func() { startPostgres(t) })
 	cluster := harness.StartCluster(t, smallestCluster)
+	const secretFlag = "--secret=DATABASE_URL=postgres://app@" + sandboxtest.RemoteAddress + "/postgres"
 	cluster.RunCommand(t, "deploy", service, buildApp(t, "examples/postgres", installCommand+" --offline"),
-		"--idle-timeout=10ms", "--secret=DATABASE_URL=postgres://app@"+sandboxtest.RemoteAddress+"/postgres")
+		"--idle-timeout=10ms", secretFlag)
+	require.Equal(t, "the app has an open connection to "+sandboxtest.RemoteAddress+":5432", cluster.GetStatus(t, service).Revision.StartModeReason)
 
 	earlierBackends := waitForLogEntries(t, cluster, "booted")[0].GetText()
 	for range 10 {
@@ -38,7 +43,13 @@ func TestPoolOpenedDuringBootReconnects(t *testing.T) {
 		earlierBackends += response.Body
 		cluster.WaitUntilAsleep(t, service)
 	}
-	waitForLogEntries(t, cluster, "discarded a connection: read ECONNRESET")
+	require.NotContains(t, strings.Join(cluster.ReadAppLog(t, service), "\n"), "discarded a connection")
+
+	cluster.Deploy(t, "migrating", buildApp(t, "test/apps/testdata/knex", installCommand+" --offline"), []string{"--idle-timeout=10ms", secretFlag}, []string{"node", "server.js"})
+	for index := range 3 {
+		require.Equal(t, strconv.Itoa(index+1), cluster.Get(t, "migrating", "/").Body, "%s", cluster.ReadAppLog(t, "migrating"))
+		cluster.WaitUntilAsleep(t, "migrating")
+	}
 }
 
 // startPostgres runs a server in the network namespace of the calling thread.

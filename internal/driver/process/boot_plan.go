@@ -37,9 +37,12 @@ type bootPlan struct {
 	// LoadingPath, if set, answered 503 for a while during the build.
 	LoadingPath string
 	// QuiescenceTimeout bounds the wait for work that continues after the app
-	// listens. It is zero if that work did not end during the build.
+	// listens. It is zero if the build took that work for background work.
 	QuiescenceTimeout time.Duration
 }
+
+// hasProbePath reports whether a request shows when a booted instance can serve.
+func (p *bootPlan) hasProbePath() bool { return p.ReadinessPath != "" || p.LoadingPath != "" }
 
 func writeBootPlan(path string, plan *bootPlan) error {
 	var body bytes.Buffer

@@ -11,11 +11,14 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 )
 
-// A booted instance waits for quiescence up to quiescenceTimeoutFactor times as
-// long as the build did, plus quiescenceTimeoutMargin: its host can be busier.
 const (
+	// A booted instance waits for quiescence up to quiescenceTimeoutFactor times as
+	// long as the build did, plus quiescenceTimeoutMargin: its host can be busier.
 	quiescenceTimeoutFactor = 4
 	quiescenceTimeoutMargin = time.Second
+	// maxRepeatedQuiescenceWait is the longest wait of a build that booted instances repeat.
+	// A longer one is typical of background work, such as the 10 s long poll of a MongoDB client.
+	maxRepeatedQuiescenceWait = 3 * time.Second
 )
 
 // forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
@@ -62,8 +65,8 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 		defer cancel()
 	}
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
-	if work == nil {
-		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*time.Since(readyTime) + quiescenceTimeoutMargin
+	if waitTime := time.Since(readyTime); work == nil && waitTime <= maxRepeatedQuiescenceWait {
+		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*waitTime + quiescenceTimeoutMargin
 	}
 	b.recordUnfinishedWork(work)
 	return nil

@@ -60,6 +60,11 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := writeBootPlan(b.spec.OutputPath, &b.plan); err != nil {
 		return err
 	}
+	if app != nil && b.plan.QuiescenceTimeout == 0 && !b.plan.hasProbePath() {
+		// A wake sends its first request earlier in the boot than app can show.
+		app.killAndWait()
+		app = nil
+	}
 	if app == nil {
 		if app, err = b.driver.startFromBootPlan(ctx, b.newTrialSpec(b.spec.OutputPath)); err != nil {
 			return attributeToApp(err)
@@ -69,7 +74,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := app.runAfterRestoreHook(ctx); err != nil {
 		return attributeToApp(err)
 	}
-	b.isTrialUnavailable = !hasConfiguredRequest(&b.spec) && probeUnavailable(ctx, app)
+	b.isTrialUnavailable = !b.plan.hasProbePath() && probeUnavailable(ctx, app)
 	return nil
 }
 

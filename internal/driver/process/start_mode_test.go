@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,8 +36,8 @@ func serveDatabase(t *testing.T, queries *sync.Map) {
 				defer connection.Close()
 				for lines := bufio.NewScanner(connection); lines.Scan(); {
 					queries.Store(lines.Text(), true)
-					if lines.Text() == "slow" {
-						time.Sleep(time.Second)
+					if delay, err := time.ParseDuration(strings.TrimPrefix(lines.Text(), "wait ")); err == nil {
+						time.Sleep(delay)
 					}
 					if lines.Text() != "ignore" {
 						fmt.Fprintln(connection, "done")
@@ -63,8 +64,14 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	d := startDriver(t, Config{})
 
+	// The subtests mostly sleep, so they run concurrently whatever the limit of t.Parallel.
+	var subtests sync.WaitGroup
+	defer subtests.Wait()
+	startSubtest := func(name string, run func(*testing.T)) { subtests.Go(func() { t.Run(name, run) }) }
+
 	const connectionReason = "the app has an open connection to " + databaseAddress
 	shortTimeout, forcedBoot := driver.BuildSpec{BootTimeout: 4 * time.Second}, driver.BuildSpec{StartMode: driver.StartBoot}
+	environment := []string{"DATABASE_ADDRESS=" + databaseAddress}
 	warmup := driver.BuildSpec{WarmupPaths: []string{"/query"}}
 	for name, test := range map[string]struct {
 		bootStep       string
@@ -77,6 +84,7 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 		"connection in the warm-up": {"none", warmup, driver.StartBoot, connectionReason},
 		"migration":                 {"migrate", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
 		"migration at each boot":    {"migrate", forcedBoot, driver.StartBoot, "start_mode is boot"},
+		"slow query":                {"slow query", driver.BuildSpec{}, driver.StartBoot, connectionReason},
 		"computation":               {"compute", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
 		"timer":                     {"sleep", driver.BuildSpec{}, driver.StartClone, "can be cloned"},
 		"timer and connection":      {"connect and sleep", driver.BuildSpec{}, driver.StartBoot, connectionReason},
@@ -84,10 +92,9 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 		"endless computation":       {"compute forever", shortTimeout, driver.StartBoot, "still using the CPU or the disk at the boot timeout of 4s"},
 		"unanswered query":          {"unanswered query", shortTimeout, driver.StartBoot, "still waiting for a reply from " + databaseAddress},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		startSubtest(name, func(t *testing.T) {
 			test.spec.ArtifactDirectory, test.spec.Command = directory, []string{"./loading", test.bootStep}
-			test.spec.Environment = []string{"DATABASE_ADDRESS=" + databaseAddress}
+			test.spec.Environment = environment
 			spec := buildSnapshot(t, d, test.spec)
 			decision := spec.Snapshot.GetStartDecision()
 			require.Equal(t, test.expectedMode, decision.Mode, decision.Reason)
@@ -102,15 +109,20 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 			require.Equal(t, test.expectedMode == driver.StartClone, bootIDs[0] == bootIDs[1])
 		})
 	}
-	t.Run("requested clone names the hazard", func(t *testing.T) {
-		t.Parallel()
+	startSubtest("requested clone names the hazard", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{
 			ArtifactDirectory: directory, Command: []string{"./loading", "compute forever"}, StartMode: driver.StartClone, WarmupPaths: []string{"/boot-id"},
 		})
 		require.Equal(t, driver.StartDecision{Mode: driver.StartClone, Reason: "start_mode is clone, although the app was still using the CPU or the disk"}, spec.Snapshot.GetStartDecision())
 	})
-	t.Run("endless 503", func(t *testing.T) {
-		t.Parallel()
+	startSubtest("wakes do not wait for a long poll", func(t *testing.T) {
+		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "long poll"}, Environment: environment})
+		plan, err := readBootPlan(spec.SnapshotPath)
+		require.NoError(t, err)
+		require.Zero(t, plan.QuiescenceTimeout)
+		require.Empty(t, plan.LoadingPath)
+	})
+	startSubtest("endless 503", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "sleep forever"}, BootTimeout: shortTimeout.BootTimeout})
 		require.Equal(t, driver.StartBoot, spec.Snapshot.GetStartDecision().Mode)
 		require.Equal(t, "the app was still answering with status 503 at the boot timeout of 4s", spec.Snapshot.GetStartDecision().Reason)

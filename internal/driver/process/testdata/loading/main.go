@@ -46,10 +46,12 @@ var bootSteps = map[string]func(){
 	"migrate": func() {
 		connection := dialDatabase()
 		defer connection.Close()
-		for _, query := range []string{"begin", "slow", "commit"} {
+		for _, query := range []string{"begin", "wait 1s", "commit"} {
 			sendQuery(connection, query)
 		}
 	},
+	"long poll":         func() { go sendQuery(dialDatabase(), "wait 3.5s") },
+	"slow query":        func() { sendQuery(getSharedConnection(), "wait 3.5s") },
 	"unanswered query":  func() { go sendQuery(dialDatabase(), "ignore") },
 	"compute":           func() { spinFor(3500 * time.Millisecond) },
 	"compute forever":   func() { go spinFor(time.Hour) },
