@@ -2,7 +2,7 @@
 // each request to a host that grants it a lease.
 //
 // A request passes through ingress, then http1server or http2server, then
-// dispatch. Package gateway rewrites its head, routing finds its hosts, and
+// dispatch. Package rewrite rewrites its head, routing finds its hosts, and
 // activator bounds it while it waits.
 package router
 
@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -148,7 +147,7 @@ func (r *router) startLoops(tlsConfig *tls.Config, accessLog *accesslog.Log) err
 		Table:             &r.table,
 		Buffer:            buffer,
 		AccessLog:         accessLog,
-		Hello:             session.Hello{Name: r.config.Name, Incarnation: uint64(time.Now().UnixNano())},
+		Hello:             session.Hello{Name: r.config.Name},
 		GetHostTLS:        func(hostName string) *tls.Config { return r.config.Identity.ClientTLS(pki.RoleHost, hostName) },
 		RecordLostRequest: r.witness.RecordLostRequest,
 		SessionBudget:     sessionBudget,

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/chromium"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -22,23 +23,6 @@ func TestMain(m *testing.M) { harness.Main(m) }
 type browser struct {
 	t   *testing.T
 	ctx context.Context
-}
-
-func startBrowser(t *testing.T) browser {
-	// A killed Chromium leaves a Unix socket in TMPDIR, whose path can exceed the limit under t.TempDir.
-	temporaryDirectory, err := os.MkdirTemp("", "cirrus-browser-")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(temporaryDirectory) })
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), 3*harness.WaitTimeout)
-	t.Cleanup(cancelTimeout)
-	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-		chromedp.Env("TMPDIR="+temporaryDirectory), chromedp.WindowSize(1200, 800), chromedp.WSURLReadTimeout(harness.WaitTimeout))...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return browser{t, ctx}
 }
 
 func (b browser) run(actions ...chromedp.Action[chromedp.Void]) {
@@ -76,7 +60,7 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 		cluster.WaitUntilAsleep(t, "chat")
 	}
 
-	page, file := startBrowser(t), cluster.ReadClusterFile()
+	page, file := browser{t, chromium.Start(t)}, cluster.ReadClusterFile()
 	page.run(chromedp.Navigate(file.APIURL), chromedp.SendKeys("input[type=password]", "incorrect\r"))
 	page.waitForText("#error", "token")
 	page.saveScreenshot("sign-in")

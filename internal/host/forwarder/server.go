@@ -62,7 +62,6 @@ func New(config Config) (*Server, error) {
 	}
 	server := &Server{config: config, group: group}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
-	server.incarnation.Store(config.Hello.Incarnation)
 	for _, loop := range group.Loops() {
 		server.workers = append(server.workers, newWorker(loop, config, &server.idleCount))
 	}
@@ -93,8 +92,8 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func (s *Server) acceptSession(conn net.Conn) {
-	local := session.Hello{Name: s.config.Hello.Name, Incarnation: s.incarnation.Load()}
-	handshake, err := session.Accept(s.ctx, conn, s.config.TLS, local)
+	incarnation := s.incarnation.Load()
+	handshake, err := session.Accept(s.ctx, conn, s.config.TLS, s.config.Hello)
 	if err != nil {
 		s.config.Logger.Info("refused a session", "error", err)
 		return
@@ -105,7 +104,7 @@ func (s *Server) acceptSession(conn net.Conn) {
 	// A router fills its loops in order, so its busy sessions get distinct loops here.
 	target := s.workers[(xxhash.Sum64String(owner.Router.Name)>>1+uint64(handshake.PeerLoopIndex))%uint64(len(s.workers))]
 	isPosted := target.loop.Post(func() {
-		target.startSession(handshake, owner, s.isDraining.Load() || local.Incarnation != s.incarnation.Load())
+		target.startSession(handshake, owner, s.isDraining.Load() || incarnation != s.incarnation.Load())
 	})
 	if !isPosted {
 		_ = conn.Close()
@@ -119,7 +118,7 @@ func (s *Server) Drain() {
 	s.drainSessions()
 }
 
-// SetIncarnation changes the hello of new sessions, and drains the present ones.
+// SetIncarnation drains the sessions of any other incarnation.
 func (s *Server) SetIncarnation(incarnation uint64) {
 	if s.incarnation.Swap(incarnation) != incarnation {
 		s.drainSessions()

@@ -26,22 +26,22 @@ type loopLoad struct {
 	unansweredRequests atomic.Int32
 }
 
-// countSharedKeepers returns how many of the first loops, which the reactor
+// countSharedOwnerLoops returns how many of the first loops, which the reactor
 // fills first, keep a session to every host.
-func (d *Dispatcher) countSharedKeepers() int {
+func (d *Dispatcher) countSharedOwnerLoops() int {
 	sessionsPerHost := max(1, d.config.SessionBudget/max(1, len(d.config.Table.ListHosts())))
 	return min(sessionsPerHost, len(d.group.dispatchers)) - 1
 }
 
-// getKeeper returns the one loop beyond the shared keepers that keeps a session to host.
-func (d *Dispatcher) getKeeper(host *routing.Host) *Dispatcher {
-	candidates := d.group.dispatchers[d.countSharedKeepers():]
+// getSessionOwnerLoop returns the one loop beyond the shared owner loops that keeps a session to host.
+func (d *Dispatcher) getSessionOwnerLoop(host *routing.Host) *Dispatcher {
+	candidates := d.group.dispatchers[d.countSharedOwnerLoops():]
 	return candidates[host.Index%len(candidates)]
 }
 
 // keepsSession reports whether this loop keeps a session to host ahead of need.
 func (d *Dispatcher) keepsSession(host *routing.Host) bool {
-	return host.IsAdmitting() && (d.loop.Index() < d.countSharedKeepers() || d.getKeeper(host) == d)
+	return host.IsAdmitting() && (d.loop.Index() < d.countSharedOwnerLoops() || d.getSessionOwnerLoop(host) == d)
 }
 
 // SelectDispatcher returns the dispatcher that should serve a request for
@@ -54,11 +54,11 @@ func (d *Dispatcher) SelectDispatcher(service string, placementKey uint64) *Disp
 	if len(replicas) == 0 || active.keepsSession(replicas[0]) {
 		return active
 	}
-	keeper := d.getKeeper(replicas[0])
-	if keeper.load.unansweredRequests.Load() >= maxRequestsForMove && keeper.loop.GetUtilization() >= minBusyPercent {
+	sessionOwnerLoop := d.getSessionOwnerLoop(replicas[0])
+	if sessionOwnerLoop.load.unansweredRequests.Load() >= maxRequestsForMove && sessionOwnerLoop.loop.GetUtilization() >= minBusyPercent {
 		return active
 	}
-	return keeper
+	return sessionOwnerLoop
 }
 
 // ComputeMaxSessions returns the number of sessions if every loop dials every live host.

@@ -200,7 +200,7 @@ func (s *hostSession) OnClosed(err error) {
 	if errors.Is(err, reactor.ErrStopped) {
 		return
 	}
-	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getKeeper(s.host) == d) {
+	if d.removeSession(s, d.loop.Now()+minRedialInterval) && (len(s.exchanges) > 0 || d.getSessionOwnerLoop(s.host) == d) {
 		slog.Info("session ended", "host", s.host.Name, "open_requests", len(s.exchanges), "error", err)
 	}
 	if isClosedByHost := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); !isClosedByHost {

@@ -121,6 +121,7 @@ func (c *connection) readBody(data []byte) (consumed int) {
 			c.pauseUpload()
 		}
 	}
+	c.countUploadedBytes(consumed)
 	switch {
 	case c.state == stateDiscardingBody:
 		c.awaitNextRequest()

@@ -44,7 +44,6 @@ func (c *connection) writeHeadText(text []byte) {
 func (c *connection) startTunnel() {
 	c.state, c.framing, c.body = stateTunnel, framingIdentity, http1.NewCloseDelimitedDecoder()
 	c.request.closesConnection = true
-	c.limitReceiveBuffer()
 	c.conn.ResumeRead()
 	if c.isEOF {
 		c.exchange.EndBody(nil)

@@ -18,9 +18,11 @@ import (
 // client that has gone. HTTP/2 needs none: its flow control leaves the socket readable.
 
 const (
-	// uploadBufferSize is SO_RCVBUF during an upload. The kernel doubles it for its own
-	// overhead. Autotuning would let each stalled upload keep up to tcp_rmem's 6 to 32 MiB.
-	uploadBufferSize = 256 << 10
+	// uploadBufferSize is SO_RCVBUF after autotunedUploadSize body bytes. The kernel doubles it.
+	// Autotuning follows the read rate up to tcp_rmem, and a stall would fill all of that.
+	// Setting it earlier would enlarge the buffers of uploads whose app never reads.
+	uploadBufferSize    = 256 << 10
+	autotunedUploadSize = 1 << 20
 	// An upload counts against Config.MaxStalledUploads after this part of Config.UploadStallTimeout.
 	stallThresholdDivisor = 12
 )
@@ -30,6 +32,7 @@ type upload struct {
 	// timer runs while isLeased and isPaused.
 	timer       reactor.Timer
 	stallCharge quota.Charge
+	byteCount   int32 // over all requests of the connection, until autotunedUploadSize
 	isLeased    bool
 	isPaused    bool // the exchange accepts no more of the body
 }
@@ -37,14 +40,19 @@ type upload struct {
 // uploadTimerHandler is a connection in its role as the handler of upload.timer.
 type uploadTimerHandler connection
 
-func (c *connection) limitReceiveBuffer() {
-	_ = unix.SetsockoptInt(c.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, uploadBufferSize) // fails only for a closed socket
+func (c *connection) countUploadedBytes(byteCount int) {
+	if c.upload.byteCount >= autotunedUploadSize {
+		return
+	}
+	c.upload.byteCount += int32(byteCount)
+	if c.upload.byteCount >= autotunedUploadSize {
+		_ = unix.SetsockoptInt(c.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, uploadBufferSize) // fails only for a closed socket
+	}
 }
 
 func (c *connection) startUpload() {
 	if !c.body.IsDone() {
 		c.upload.isLeased = true
-		c.limitReceiveBuffer()
 		c.restartUploadTimer()
 	}
 }

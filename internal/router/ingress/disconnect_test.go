@@ -116,7 +116,8 @@ func (s uploadScript) testEveryOffset(t *testing.T) {
 			_, _ = io.Copy(io.Discard, reader)
 		}
 	})
-	for offset := 0; !s.disconnectAt(t, f, offset, appCalls); offset++ {
+	for offset, isComplete := 0, false; !isComplete; offset++ {
+		isComplete = s.disconnectAt(t, f, offset, appCalls)
 	}
 	require.GreaterOrEqual(t, f.appCalls.Load(), int64(len(s.body)))
 }

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
+	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
@@ -152,18 +152,11 @@ func TestStalledUploadKeepsLittleSocketMemory(t *testing.T) {
 	}, func(f *fixture) { f.options.UploadStallTimeout = 4 * time.Second })
 	client := f.startEndlessUpload("app")
 	<-hasStalled
-	system, err := procfs.NewDefaultFS()
+	output, err := exec.CommandContext(t.Context(), "ss", "-tmn", "src", client.RemoteAddr().String(), "dst", client.LocalAddr().String()).Output()
 	require.NoError(t, err)
-	var queuedBytes uint64
-	require.Eventually(t, func() bool {
-		sockets, _ := system.NetTCP()
-		previousBytes := queuedBytes
-		for _, socket := range sockets {
-			if int(socket.LocalPort) == client.RemoteAddr().(*net.TCPAddr).Port && int(socket.RemPort) == client.LocalAddr().(*net.TCPAddr).Port {
-				queuedBytes = socket.RxQueue
-			}
-		}
-		return queuedBytes > 0 && queuedBytes == previousBytes
-	}, waitTimeout, 300*time.Millisecond)
-	require.LessOrEqual(t, queuedBytes, uint64(512<<10))
+	_, receiveBufferText, _ := strings.Cut(string(output), ",rb")
+	var receiveBufferSize int
+	_, err = fmt.Sscanf(receiveBufferText, "%d", &receiveBufferSize)
+	require.NoError(t, err, "%s", output)
+	require.LessOrEqual(t, receiveBufferSize, 512<<10)
 }

@@ -19,8 +19,7 @@ type ClientConfig struct {
 
 // ClientHandler receives the events of a Client.
 type ClientHandler interface {
-	// OnConnected precedes the first frame sent. If it calls Close, for example
-	// because the incarnation is fenced, the open streams get OnRejected.
+	// OnConnected precedes the first frame sent. If it calls Close, the open streams get OnRejected.
 	OnConnected(host Hello)
 	// OnSilent reports that a stream has no lease yet, and that the host has
 	// answered nothing, not even a ping, for Timeouts.Silence. It ends nothing.
@@ -79,8 +78,8 @@ func (c *Client) completeDial(handshake *Handshake, err error) {
 		c.closeWithError(err)
 		return
 	}
-	if c.peer = handshake.Peer; !c.isClosed {
-		c.handler.OnConnected(c.peer)
+	if !c.isClosed {
+		c.handler.OnConnected(handshake.Peer)
 	}
 	if c.isClosed {
 		_ = handshake.Conn.NetConn().Close()

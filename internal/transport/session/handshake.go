@@ -18,11 +18,10 @@ const (
 
 // helloHeader precedes the node name in the first message of each side.
 type helloHeader struct {
-	Magic       [len(helloMagic)]byte
-	Version     uint16
-	Incarnation uint64
-	LoopIndex   uint16
-	NameLength  uint16
+	Magic      [len(helloMagic)]byte
+	Version    uint16
+	LoopIndex  uint16
+	NameLength uint16
 }
 
 // Handshake is an authenticated connection that no loop has adopted yet.
@@ -51,7 +50,7 @@ func performHandshake(ctx context.Context, conn *tls.Conn, local Hello, loopInde
 }
 
 func exchangeHellos(conn io.ReadWriter, local Hello, loopIndex int) (*Handshake, error) {
-	header := helloHeader{Version: version.Protocol, Incarnation: local.Incarnation, LoopIndex: uint16(loopIndex), NameLength: uint16(len(local.Name))}
+	header := helloHeader{Version: version.Protocol, LoopIndex: uint16(loopIndex), NameLength: uint16(len(local.Name))}
 	copy(header.Magic[:], helloMagic)
 	message, err := binary.Append(nil, binary.BigEndian, header)
 	if err != nil {
@@ -68,5 +67,5 @@ func exchangeHellos(conn io.ReadWriter, local Hello, loopIndex int) (*Handshake,
 	}
 	name := make([]byte, header.NameLength)
 	_, err = io.ReadFull(conn, name)
-	return &Handshake{Peer: Hello{Name: string(name), Incarnation: header.Incarnation}, PeerLoopIndex: int(header.LoopIndex)}, err
+	return &Handshake{Peer: Hello{Name: string(name)}, PeerLoopIndex: int(header.LoopIndex)}, err
 }

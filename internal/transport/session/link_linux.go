@@ -33,7 +33,6 @@ type link struct {
 	owner   linkOwner
 	conn    *reactor.Conn  // nil while a Client connects
 	unsent  reactor.Buffer // frames written while conn is nil
-	peer    Hello
 	streams map[uint32]*stream
 	// congested lists the streams that wait for the connection to drain.
 	congested     []*stream
@@ -61,9 +60,6 @@ func (l *link) adopt(handshake *Handshake) (err error) {
 
 // Loop returns the loop that the session belongs to.
 func (l *link) Loop() *reactor.Loop { return l.loop }
-
-// Peer returns the other side's hello, once the handshake has completed.
-func (l *link) Peer() Hello { return l.peer }
 
 // StreamCount returns the number of open streams.
 func (l *link) StreamCount() int { return len(l.streams) }

@@ -24,10 +24,9 @@ import (
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
-// Hello identifies one process of a node.
+// Hello identifies a node.
 type Hello struct {
-	Name        string
-	Incarnation uint64
+	Name string
 }
 
 // RequestID is the binary form of the Cirrus-Request-Id header, which shows it in hexadecimal.
@@ -72,7 +71,7 @@ type Leased struct {
 // Retry tells a router what to do after a Rejection.
 type Retry uint8
 
-// The values of Retry. They travel in frames, so a change needs a new protocolVersion.
+// The values of Retry. They travel in frames, so a change needs a new version.Protocol.
 const (
 	// RetryNever refuses the request with the Rejection's code.
 	RetryNever Retry = iota
@@ -98,7 +97,7 @@ type Rejection struct {
 // BodyFraming says how the host frames a request's DATA for the app.
 type BodyFraming uint8
 
-// The values of BodyFraming. They travel in frames, so a change needs a new protocolVersion.
+// The values of BodyFraming. They travel in frames, so a change needs a new version.Protocol.
 const (
 	// BodyNone means that the head is the whole request: no DATA or END follows.
 	BodyNone BodyFraming = iota

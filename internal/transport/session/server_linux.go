@@ -39,7 +39,6 @@ func Accept(ctx context.Context, conn net.Conn, config *tls.Config, local Hello)
 func Serve(loop *reactor.Loop, handshake *Handshake, timeouts Timeouts, handler ServerHandler) (*Server, error) {
 	server := &Server{handler: handler}
 	server.initialize(loop, server, timeouts)
-	server.peer = handshake.Peer
 	if err := server.adopt(handshake); err != nil {
 		return nil, err
 	}

@@ -82,8 +82,8 @@ type sessionPair struct {
 }
 
 var (
-	hostHello   = Hello{Name: "host-0", Incarnation: 7}
-	routerHello = Hello{Name: "router-0", Incarnation: 9}
+	hostHello   = Hello{Name: "host-0"}
+	routerHello = Hello{Name: "router-0"}
 	testAcquire = Acquire{Service: "hello", Revision: 300, RejectsSuperseded: true, MayDeferLeased: true}
 	testLeased  = Leased{Revision: 300, Instance: "i-1", IsSuperseded: true, Holders: []string{"a", "b"}, WakeDuration: time.Second}
 	noSilence   = Timeouts{Silence: time.Hour}
