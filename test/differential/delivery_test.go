@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -35,7 +36,7 @@ func uploadAfterHTTP1Response(t *testing.T, connection *harness.Connection, serv
 	require.NoError(t, connection.Close())
 }
 
-// uploadAfterHTTP2Response sends the body, in one frame, after the response's END_STREAM.
+// uploadAfterHTTP2Response sends the body after the response's END_STREAM, and then closes the connection.
 func uploadAfterHTTP2Response(t *testing.T, connection *harness.Connection, service, target string, size int) {
 	var block bytes.Buffer
 	encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(connection, connection)
@@ -45,12 +46,21 @@ func uploadAfterHTTP2Response(t *testing.T, connection *harness.Connection, serv
 	fmt.Fprint(connection, http2.ClientPreface)
 	require.NoError(t, framer.WriteSettings())
 	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}))
-	for hasEnded := false; !hasEnded; {
+	windows, hasEnded := map[uint32]int{0: 65535, 1: 65535}, false // by stream
+	for size > 0 {
+		if frameSize := min(size, windows[0], windows[1], 16<<10); hasEnded && frameSize > 0 {
+			size, windows[0], windows[1] = size-frameSize, windows[0]-frameSize, windows[1]-frameSize
+			require.NoError(t, framer.WriteData(1, size == 0, make([]byte, frameSize)))
+			continue
+		}
 		frame, err := framer.ReadFrame()
 		require.NoError(t, err)
-		hasEnded = frame.Header().StreamID == 1 && frame.Header().Flags.Has(http2.FlagDataEndStream)
+		hasEnded = hasEnded || frame.Header().StreamID == 1 && frame.Header().Flags.Has(http2.FlagDataEndStream)
+		if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate {
+			windows[update.StreamID] += int(update.Increment)
+		}
 	}
-	require.NoError(t, framer.WriteData(1, true, make([]byte, size)))
+	require.NoError(t, connection.Conn.(*net.TCPConn).CloseWrite())
 }
 
 func TestAppThatAnswersFirstReceivesTheWholeUpload(t *testing.T) {
@@ -63,7 +73,8 @@ func TestAppThatAnswersFirstReceivesTheWholeUpload(t *testing.T) {
 		}{
 			"http1-small": {uploadAfterHTTP1Response, 2 << 10},
 			"http1-large": {uploadAfterHTTP1Response, 16 << 20},
-			"http2":       {uploadAfterHTTP2Response, 2 << 10},
+			"http2-small": {uploadAfterHTTP2Response, 2 << 10},
+			"http2-large": {uploadAfterHTTP2Response, 16 << 20},
 		} {
 			t.Run(service+"/"+name, func(t *testing.T) {
 				connection := harness.Connect(t, cluster.GetNode("router-0"))

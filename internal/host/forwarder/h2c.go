@@ -206,8 +206,12 @@ func (c *h2cConn) OnError(err error) {
 }
 
 func (c *h2cConn) finishExchange() {
+	if c.isEndReported && c.hasRequestEnded {
+		c.startLingering()
+	}
+	isReusable := !c.isClosed && !c.hasGoAway && c.streamID < math.MaxInt32 && !c.conn.HasPendingInput() && c.unconsumedBytes == 0
 	trailers := c.responseTrailers
 	c.requestBody.Reset()
 	c.h2cStream = h2cStream{}
-	c.completeExchange(trailers, !c.hasGoAway && c.streamID < math.MaxInt32 && !c.conn.HasPendingInput() && c.unconsumedBytes == 0)
+	c.completeExchange(trailers, isReusable)
 }

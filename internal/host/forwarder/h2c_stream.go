@@ -150,7 +150,7 @@ func (c *h2cConn) advanceStream() {
 	case c.isRequestClosed && c.unconsumedBytes == 0:
 		c.finishExchange()
 	case !c.isEndReported:
-		c.exchange.stream.EndEarly(c.responseTrailers)
+		c.exchange.endResponseEarly(c.responseTrailers)
 		c.isEndReported, c.responseTrailers = true, nil
 	}
 }

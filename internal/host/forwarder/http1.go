@@ -192,7 +192,8 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 }
 
 func (c *http1Conn) isUploading() bool {
-	return c.framing != session.BodyUpgrade && (!c.hasRequestEnded || c.conn.Buffered() > 0)
+	hasBody := c.framing == session.BodySized || c.framing == session.BodyChunked
+	return hasBody && (!c.hasRequestEnded || c.conn.Buffered() > 0)
 }
 
 func (c *http1Conn) endResponse() {
@@ -201,7 +202,7 @@ func (c *http1Conn) endResponse() {
 		return
 	}
 	c.phase, c.mustClose = phaseUpload, true
-	c.exchange.stream.EndEarly(c.body.Trailers())
+	c.exchange.endResponseEarly(c.body.Trailers())
 	c.conn.ResumeRead()
 }
 
@@ -212,7 +213,7 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
-	isReusable := !c.mustClose && !c.conn.HasPendingInput()
+	isReusable := !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
 	c.http1Relay = http1Relay{}
 	c.completeExchange(trailers, isReusable)
 }

@@ -78,3 +78,26 @@ func TestH2CAppThatAnswersFirstStillReceivesTheBody(t *testing.T) {
 	upload.waitForEnd().requireComplete(t, "")
 	require.EqualValues(t, size, <-receivedSizes)
 }
+
+func TestClientThatLeavesAfterAnAnsweredUploadLosesNoByte(t *testing.T) {
+	const size = 1 << 20 // above the socket buffers
+	f := newFixture(t, ProtocolHTTP1)
+	upload := f.startCall("app", chunkedHead)
+	conn, err := f.instance.listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	request, err := http.ReadRequest(bufio.NewReader(conn))
+	require.NoError(t, err)
+	_, _ = io.WriteString(conn, okResponse)
+	upload.waitForEarlyEnd()
+	f.routerLoop.Call(func() {
+		upload.stream.Write(make([]byte, size))
+		upload.stream.End(nil)
+		upload.stream.Reset()
+	})
+	f.waitForPong()
+	receivedSize, err := io.Copy(io.Discard, request.Body)
+	require.NoError(t, err)
+	require.EqualValues(t, size, receivedSize)
+	f.requireOutcome(OutcomeCompleted)
+}

@@ -130,7 +130,16 @@ func (s *stream) forwardBody() {
 		s.releaseWindows(size)
 	}
 	if s.acceptsBody && s.isRequestEnded {
-		s.acceptsBody = false
+		s.acceptsBody, s.isBodyForwarded = false, true
+		s.relay.endBody(s.requestTrailers)
+	}
+}
+
+// flushAnsweredUpload forwards the rest of a complete request despite flow control.
+// A client that has the whole response may close its connection, and expects no loss.
+func (s *stream) flushAnsweredUpload() {
+	if s.isEndWritten && s.isRequestEnded && !s.isBodyForwarded {
+		s.relay.writeBody(s.requestData.Bytes())
 		s.relay.endBody(s.requestTrailers)
 	}
 }

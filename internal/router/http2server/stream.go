@@ -52,6 +52,7 @@ type stream struct {
 	isEndWritten     bool // END_STREAM has been sent
 	isRequestEnded   bool // END_STREAM has arrived
 	acceptsBody      bool // the exchange awaits more of the request body
+	isBodyForwarded  bool // the exchange has all of the request
 	isFirst          bool // its lease will pin its service
 	isHeadMethod     bool
 	isInSendQueue    bool
@@ -87,6 +88,7 @@ func (s *stream) close() {
 	c := s.connection
 	delete(c.streams, s.id)
 	if s.response == responseOpen {
+		s.flushAnsweredUpload()
 		s.relay.cancel()
 	}
 	s.response = responseSent

@@ -1,0 +1,36 @@
+package instances
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/host/forwarder"
+)
+
+func TestSilenceCountsAsAHangOnlyWithEnoughEvidence(t *testing.T) {
+	const never = time.Hour
+	for name, test := range map[string]struct {
+		silence forwarder.Silence
+		isBusy  bool
+		// responseInterval is the time between late responses, each of which starts a new silence.
+		responseInterval, expected time.Duration
+	}{
+		"deadlock":                     {forwarder.Silence{TimeoutCount: 5, IgnoresClose: true}, false, never, minDeadlockDuration},
+		"endless computation":          {forwarder.Silence{TimeoutCount: 30, IgnoresClose: true}, true, never, maxSilenceDuration},
+		"stalled asynchronous handler": {forwarder.Silence{TimeoutCount: 30}, false, never, maxSilenceDuration},
+		"few timeouts":                 {forwarder.Silence{TimeoutCount: 4, IgnoresClose: true}, false, never, never},
+		"abandoned long polls":         {forwarder.Silence{TimeoutCount: 19}, false, never, never},
+		"slow app":                     {forwarder.Silence{TimeoutCount: 1000, IgnoresClose: true}, false, 14 * time.Second, never},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var health healthState
+			elapsed := healthCheckInterval
+			for ; elapsed < never && !health.addSilenceSample(test.silence, func() bool { return test.isBusy }); elapsed += healthCheckInterval {
+				test.silence.Number = int64(elapsed / test.responseInterval)
+			}
+			require.Equal(t, test.expected, elapsed)
+		})
+	}
+}
