@@ -61,12 +61,19 @@ func benchmarkServer(b *testing.B, command []string) {
 // BenchmarkGuard reports the time of MADV_DONTNEED on one page, in a restored app.
 // In mode Eager the guard lets each call continue; in mode Mapped it converts.
 func BenchmarkGuard(b *testing.B) {
-	saved := bootApp(b, "/usr/bin/python3", "state.py", "report_discard_time").saveImage()
-	for name, mode := range map[string]plan.Mode{"continue": plan.Eager, "convert": plan.Mapped} {
+	for name, call := range map[string]struct {
+		scenario string
+		mode     plan.Mode
+	}{
+		"continue":  {"report_discard_time", plan.Eager},
+		"convert":   {"report_discard_time", plan.Mapped},
+		"cpu-clock": {"report_cpu_clock_time", plan.Mapped},
+	} {
+		saved := bootApp(b, "/usr/bin/python3", "state.py", call.scenario).saveImage()
 		b.Run(name, func(b *testing.B) {
 			var total float64
 			for b.Loop() {
-				s := restoreImage(b, saved, mode)
+				s := restoreImage(b, saved, call.mode)
 				nanoseconds, err := strconv.ParseFloat(s.getBody("/check"), 64)
 				require.NoError(b, err)
 				total += nanoseconds

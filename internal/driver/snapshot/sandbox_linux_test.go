@@ -78,6 +78,8 @@ type sandbox struct {
 	output  *os.File
 	sockets []int // unconnected, in the sandbox's network namespace
 	stop    func()
+
+	pauseGuard func() func()
 }
 
 // startSandbox returns a sandbox to which requestCount requests can be sent.
@@ -106,6 +108,7 @@ func startSandbox(tb testing.TB, requestCount int) *sandbox {
 	s.pid = command.Process.Pid
 	guard, err := restore.Initialize(ctx, channel, s.pid)
 	require.NoError(tb, err)
+	s.pauseGuard = guard.Pause
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		_ = command.Wait()
@@ -235,7 +238,7 @@ func bootApp(tb testing.TB, arguments ...string) *sandbox {
 }
 
 func (s *sandbox) newCheckpointOptions() checkpoint.Options {
-	return checkpoint.Options{InitPID: s.pid, Port: appPort, Path: filepath.Join(s.tb.TempDir(), "image"), ScratchDirectories: scratchDirectories}
+	return checkpoint.Options{InitPID: s.pid, Port: appPort, Path: filepath.Join(s.tb.TempDir(), "image"), ScratchDirectories: scratchDirectories, PauseGuard: s.pauseGuard}
 }
 
 func (s *sandbox) saveImageWith(options checkpoint.Options) *image.Image {

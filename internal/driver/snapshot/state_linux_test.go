@@ -29,6 +29,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 	for _, name := range []string{
 		"process_tree", "shared_memory", "files", "pipes_and_events", "unix_sockets",
 		"internet_sockets", "signals", "timers", "threads_and_attributes",
+		"client_connection", "file_metadata", "guard_pages", "cpu_time",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -65,6 +66,16 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 		"stopped_process":       "a process that a signal has stopped",
 		"reserved_mapping":      "that restores reserve",
 		"reserved_tid_address":  "which restores reserve",
+		"tcp_connection":        "a TCP connection to 127.0.0.1:9000 cannot be saved",
+		"unaccepted_connection": "an unaccepted TCP connection on port 9000",
+		"unix_connection":       "a connection through a named Unix socket",
+		"renamed_socket":        `"/tmp/socket" was renamed or deleted`,
+		"unread_datagram":       "an unread UDP datagram",
+		"multicast_membership":  "the membership of a multicast group",
+		"socket_filter":         "a socket with a BPF filter",
+		"alarm":                 "a pending alarm",
+		"locked_memory":         "memory locked with mlock",
+		"scheduling_policy":     "scheduling policy 5",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -75,6 +86,31 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 			require.ErrorIs(t, err, image.ErrCorrupt)
 		})
 	}
+}
+
+func TestUnsupportedStateOfOptionalKernelFeaturesIsNamed(t *testing.T) {
+	t.Parallel()
+	for name, expected := range map[string]string{
+		"cpu_affinity":       "a thread with the CPU affinity",
+		"extended_attribute": `the extended attribute "user.key" of "/tmp/file"`,
+		"landlock_ruleset":   "a Landlock ruleset",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			booted := bootScenario(t, "create_"+name)
+			if booted.getBody("/check") == "unavailable" {
+				t.Skip("this machine cannot create the state")
+			}
+			require.ErrorContains(t, checkpoint.Save(booted.ctx, booted.newCheckpointOptions()), expected)
+		})
+	}
+}
+
+func TestTimersAndWaitsCountTheTimeAsleep(t *testing.T) {
+	t.Parallel()
+	saved := bootScenario(t, "check_expiry").saveImage()
+	saved.Realtime -= int64(6 * time.Hour)
+	require.Equal(t, "ok", restoreImage(t, saved, plan.Mapped).getBody("/check"))
 }
 
 func TestSaveReportsLimitsAndCancellation(t *testing.T) {
@@ -98,7 +134,8 @@ func TestSaveReportsLimitsAndCancellation(t *testing.T) {
 func TestMonotonicClockContinuesAndWallClockIsCurrent(t *testing.T) {
 	t.Parallel()
 	saved := bootScenario(t, "report_clocks").saveImage()
-	// The image is restored as if it came from a host with another uptime.
+	// The image is restored as if it came from a host with another uptime, whose wall clock is ahead.
+	saved.Realtime += int64(time.Hour)
 	for _, monotonic := range []time.Duration{time.Second, 1000 * 24 * time.Hour} {
 		saved.Monotonic = int64(monotonic)
 		start := time.Now()

@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
@@ -52,6 +53,8 @@ type Options struct {
 	// ScratchDirectories are paths in the sandbox whose contents are saved. They
 	// must exist and be empty at a restore.
 	ScratchDirectories []string
+	// PauseGuard is Pause of the sandbox's guard, if it has one. A thread can have only one tracer.
+	PauseGuard func() (resume func())
 	// WhileStopped, if set, runs before memory is saved. Every restore applies
 	// the patches that it returns.
 	WhileStopped func([]StoppedProcess) ([]image.Patch, error)
@@ -76,6 +79,7 @@ type saver struct {
 	root       *os.Root // the sandbox's root directory
 	rootPrefix string   // what /proc prepends to paths below it
 	initStatus *procfs.Fields
+	initStat   *procfs.Stat
 
 	inodeByPath   map[string]int
 	unlinkedInode map[procfs.FileID]int
@@ -84,6 +88,9 @@ type saver struct {
 	mappingCount  int
 	watchCount    int
 	queuedBytes   int
+
+	clocksReadAt   time.Time
+	relativeTimers []relativeTimer
 }
 
 // Save stops the app, writes its image and kills it. The caller then kills and
@@ -113,7 +120,8 @@ func Save(ctx context.Context, options Options) error {
 	defer s.releaseResources()
 	for _, step := range []func() error{
 		s.openSandbox, s.stopAndRunCallbacks, s.saveScratchDirectories,
-		s.saveDescriptors, s.saveProcesses, s.finishImage,
+		s.saveDescriptors, s.checkMulticastGroups, s.saveProcesses,
+		s.markTimerThreads, s.convertTimersToDeadlines, s.finishImage,
 	} {
 		if err := step(); ctx.Err() != nil {
 			return fmt.Errorf("checkpoint: %w", context.Cause(ctx))
@@ -126,6 +134,9 @@ func Save(ctx context.Context, options Options) error {
 
 func (s *saver) openSandbox() (err error) {
 	if s.initStatus, err = procfs.ReadFields(s.InitPID, "status"); err != nil {
+		return err
+	}
+	if s.initStat, err = procfs.ReadStat(s.InitPID); err != nil {
 		return err
 	}
 	if s.initStatus.GetInt("NSpid") != image.InitPID {

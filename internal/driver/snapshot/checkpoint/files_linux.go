@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,6 +38,8 @@ func (s *saver) saveFile(index int, inherited map[int]int) (err error) {
 		file.Kind, file.Inode, file.Position = image.FileInode, s.internPath(open.path), int64(open.info.GetInt("pos"))
 		if strings.HasPrefix(open.path, "/proc/") {
 			file.Kind = image.FileProc
+		} else if fileType == unix.S_IFREG {
+			err = checkDatabaseFile(open, flags)
 		}
 	case fileType == unix.S_IFREG && open.status.Nlink == 0:
 		file.Kind, file.Position = image.FileInode, int64(open.info.GetInt("pos"))
@@ -74,7 +75,7 @@ func (s *saver) saveAnonymousFile(open *openFile, file *image.File) error {
 		file.Kind = image.FileEpoll
 		return s.saveWatches(open, file)
 	case "timerfd":
-		return saveTimerFile(open, file)
+		return s.saveTimerFile(open, file)
 	case "pidfd":
 		if file.Kind = image.FileProcess; slices.Contains(open.info.GetAll("Pid"), "-1") {
 			return nil
@@ -96,7 +97,7 @@ func (s *saver) saveAnonymousFile(open *openFile, file *image.File) error {
 	return nil
 }
 
-func saveTimerFile(open *openFile, file *image.File) (err error) {
+func (s *saver) saveTimerFile(open *openFile, file *image.File) (err error) {
 	// timerfd_gettime also brings the tick count of a periodic timer up to date.
 	var setting unix.ItimerSpec
 	if err := unix.TimerfdGettime(open.descriptor, &setting); err != nil {
@@ -107,11 +108,7 @@ func saveTimerFile(open *openFile, file *image.File) (err error) {
 	}
 	file.Kind, file.Clock, file.Count = image.FileTimer, open.info.GetInt("clockid"), open.info.GetNumber("ticks", 10)
 	file.Setting = image.TimerSetting{setting.Interval.Sec, setting.Interval.Nsec, setting.Value.Sec, setting.Value.Nsec}
-	// The wall clock advances while the app sleeps, so such a deadline stays absolute.
-	if flags := int(open.info.GetNumber("settime flags", 8)); file.Clock == unix.CLOCK_REALTIME && flags&unix.TFD_TIMER_ABSTIME != 0 && file.Setting.IsArmed() {
-		deadline := time.Now().Add(time.Duration(setting.Value.Nano()))
-		file.TimerFlags, file.Setting[2], file.Setting[3] = flags, deadline.Unix(), int64(deadline.Nanosecond())
-	}
+	file.TimerFlags = s.registerTimer(file.Clock, &file.Setting) | int(open.info.GetNumber("settime flags", 8))&unix.TFD_TIMER_CANCEL_ON_SET
 	return nil
 }
 

@@ -84,8 +84,10 @@ func (s *saver) saveDirectory(directory string, firstLinks map[procfs.FileID]str
 		return err
 	}
 	names, err := file.Readdirnames(maxInodeCount + 1)
-	file.Close()
-	if err != nil && !errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	if err := errors.Join(err, checkExtendedAttributes(file, directory), file.Close()); err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -101,13 +103,13 @@ func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string)
 		return newUnsupportedError("more than %d files, or a path of more than %d bytes,", maxInodeCount, unix.PathMax-1)
 	}
 	info, err := s.root.Lstat("." + entryPath)
-	if err != nil || info.Mode().Type() == fs.ModeSocket { // bind recreates a socket's entry
+	if err != nil {
 		return err
 	}
 	status := info.Sys().(*syscall.Stat_t)
 	index := s.internPath(entryPath)
 	inode := &s.state.Inodes[index]
-	inode.Mode, inode.ModTime = status.Mode&permissionBits, info.ModTime().UnixNano()
+	inode.Mode, inode.ModTime, inode.AccessTime = status.Mode&permissionBits, status.Mtim.Nano(), status.Atim.Nano()
 	id := procfs.FileID{Device: status.Dev, Inode: status.Ino}
 	if first, found := firstLinks[id]; found && !info.IsDir() {
 		inode.Kind, inode.Target = image.InodeHardLink, first
@@ -126,6 +128,9 @@ func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string)
 	case fs.ModeNamedPipe:
 		inode.Kind = image.InodeFIFO
 		return nil
+	case fs.ModeSocket:
+		inode.Kind = image.InodeSocket
+		return nil
 	case 0:
 		file, err := s.root.Open("." + entryPath)
 		if err != nil {
@@ -133,7 +138,7 @@ func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string)
 		}
 		defer file.Close()
 		inode.Kind, inode.Size = image.InodeRegular, uint64(info.Size())
-		return s.writeFileContent(inode, file)
+		return errors.Join(checkExtendedAttributes(file, entryPath), s.writeFileContent(inode, file))
 	}
 	return newUnsupportedError("the device node %q", entryPath)
 }
@@ -150,7 +155,8 @@ func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
 	defer file.Close()
 	inode := image.Inode{
 		Kind: image.InodeUnlinked, Path: open.path,
-		Mode: open.status.Mode & permissionBits, Size: uint64(open.status.Size), ModTime: open.status.Mtim.Nano(),
+		Mode: open.status.Mode & permissionBits, Size: uint64(open.status.Size),
+		ModTime: open.status.Mtim.Nano(), AccessTime: open.status.Atim.Nano(),
 	}
 	if strings.HasPrefix(open.path, "/memfd:") {
 		if inode.Seals, err = unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); err != nil {

@@ -26,6 +26,7 @@ var (
 	unsupportedByName = map[string]string{
 		"ht": "hugetlb memory", "io": "device memory", "pf": "device memory", "ss": "a shadow stack",
 		"um": "userfaultfd memory", "uw": "userfaultfd memory", "ui": "userfaultfd memory",
+		"lo": "memory locked with mlock", "sl": "memory sealed with mseal",
 	}
 )
 
@@ -59,7 +60,7 @@ func mergeMappings(first, next *image.Mapping) bool {
 		first.Protection != next.Protection || first.Flags != next.Flags || first.Advice != next.Advice {
 		return false
 	}
-	first.End = next.End
+	first.End, first.GuardPages = next.End, append(first.GuardPages, next.GuardPages...)
 	for _, segment := range next.Segments {
 		first.Segments = image.AppendSegment(first.Segments, segment)
 	}

@@ -79,7 +79,8 @@ func (s *saver) saveProcess(p *process) error {
 	// Timers precede signals, so that an expiry between the two is not lost.
 	for _, step := range []func(*process) error{
 		s.saveClocks, s.saveAttributes, s.saveLimits,
-		(*process).saveLayout, s.saveThreads, (*process).saveTimers, (*process).saveSignals,
+		(*process).saveLayout, s.saveThreads, (*process).saveCPUTimes, s.countWaitingThreads,
+		s.saveTimers, (*process).saveSignals, (*process).checkLandlock,
 	} {
 		if err := step(p); err != nil {
 			return err
@@ -140,18 +141,6 @@ func (p *process) prepareInjection(areas []procfs.Area) error {
 	if errors.Is(err, unix.EEXIST) {
 		return newUnsupportedError("memory at the reserved address %#x", outputAddress)
 	}
-	return err
-}
-
-func (s *saver) saveClocks(p *process) error {
-	if p.PID != image.RootPID {
-		return nil
-	}
-	var monotonic, boottime unix.Timespec
-	err := errors.Join(
-		p.queryKernel(p.threads[0], &monotonic, unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC, outputAddress),
-		p.queryKernel(p.threads[0], &boottime, unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, outputAddress))
-	s.state.Monotonic, s.state.Boottime = monotonic.Nano(), boottime.Nano()
 	return err
 }
 

@@ -88,37 +88,3 @@ func (p *process) findPendingHandler(thread *image.Thread) *image.SignalAction {
 	}
 	return nil
 }
-
-// resolveInterruptedSyscall does what the kernel would do on the return from the
-// stop: it rewinds to the syscall instruction, or makes the call fail with EINTR
-// if a handler is about to run.
-func resolveInterruptedSyscall(registers *image.Registers, handler *image.SignalAction) {
-	const (
-		restartIfFlagged, restartAlways, restartIfNoHandler, restartBlock = 512, 513, 514, 516 // ERESTART*
-		flagRestart                                                       = 0x10000000         // SA_RESTART
-	)
-	if int64(registers.Orig_rax) < 0 {
-		return
-	}
-	restart := handler == nil
-	switch unix.Errno(-registers.Rax) {
-	case restartAlways:
-		restart = true
-	case restartIfFlagged:
-		restart = restart || handler.Flags&flagRestart != 0
-	case restartIfNoHandler:
-	case restartBlock:
-		// The kernel's record of the original call is not available.
-		restart = restart && registers.Orig_rax != unix.SYS_RESTART_SYSCALL
-	case unix.EINTR:
-		// Our stop alone interrupted these calls, so hide it.
-		restart = restart && slices.Contains([]uint64{unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT}, registers.Orig_rax)
-	default:
-		return
-	}
-	if restart {
-		registers.Rax, registers.Rip = registers.Orig_rax, registers.Rip-2
-	} else {
-		registers.Rax = ^uint64(unix.EINTR - 1)
-	}
-}

@@ -4,42 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"path"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
-	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
-
-// savedSocketOptions lists options whose default is zero, by level.
-var savedSocketOptions = []struct {
-	level int
-	names []int
-}{
-	{unix.SOL_SOCKET, []int{
-		unix.SO_REUSEADDR, unix.SO_REUSEPORT, unix.SO_KEEPALIVE, unix.SO_BROADCAST, unix.SO_OOBINLINE,
-		unix.SO_PASSCRED, unix.SO_LINGER, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO, unix.SO_TIMESTAMP,
-	}},
-	{unix.SOL_TCP, []int{unix.TCP_NODELAY, unix.TCP_CORK, unix.TCP_DEFER_ACCEPT, unix.TCP_USER_TIMEOUT}},
-	{unix.SOL_IP, []int{unix.IP_PKTINFO, unix.IP_RECVERR, unix.IP_TOS, unix.IP_FREEBIND}},
-	{unix.SOL_IPV6, []int{unix.IPV6_V6ONLY, unix.IPV6_RECVPKTINFO, unix.IPV6_RECVERR}},
-}
-
-func readSocketOptions(descriptor int) (options []image.SocketOption) {
-	for _, group := range savedSocketOptions {
-		for _, name := range group.names {
-			value := make([]byte, 16)
-			size := uint32(len(value))
-			// An option that does not apply to the socket fails, and is skipped.
-			_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), uintptr(group.level), uintptr(name), uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)
-			if errno == 0 && !procfs.IsZero(value) {
-				options = append(options, image.SocketOption{Level: group.level, Name: name, Value: value[:size]})
-			}
-		}
-	}
-	return options
-}
 
 // readSocketAddress returns the result of getsockname or getpeername, or nil.
 func readSocketAddress(syscallNumber uintptr, descriptor int) []byte {
@@ -63,71 +34,86 @@ func (s *saver) saveSocket(open *openFile, file *image.File) error {
 	file.Kind = image.FileSocket
 	file.Socket = image.Socket{
 		Family: family, Type: socketType, Listening: values[3] != 0,
-		Options:     readSocketOptions(open.descriptor),
+		Options:     readSocketOptions(open.descriptor, socketType),
 		Address:     readSocketAddress(unix.SYS_GETSOCKNAME, open.descriptor),
 		PeerAddress: readSocketAddress(unix.SYS_GETPEERNAME, open.descriptor),
 	}
 	switch {
+	case hasSocketFilter(open.descriptor):
+		return newUnsupportedError("a socket with a BPF filter")
 	case family == unix.AF_UNIX:
 		return s.saveUnixSocket(open, file)
 	case family == unix.AF_NETLINK:
 		return newUnsupportedError("a netlink socket")
 	case (family == unix.AF_INET || family == unix.AF_INET6) &&
 		(protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_MPTCP || protocol == unix.IPPROTO_UDP):
-		return saveInternetSocket(open, file)
+		return s.saveInternetSocket(open, file)
 	}
 	return newUnsupportedError("a socket of family %d, type %d and protocol %d", family, socketType, protocol)
 }
 
-// saveInternetSocket saves a TCP or UDP socket. MPTCP is restored as TCP.
-func saveInternetSocket(open *openFile, file *image.File) error {
-	socket := &file.Socket
-	if socket.Type == unix.SOCK_STREAM && !socket.Listening {
-		info, err := unix.GetsockoptTCPInfo(open.descriptor, unix.SOL_TCP, unix.TCP_INFO)
-		if err != nil {
-			return fmt.Errorf("getsockopt TCP_INFO: %w", err)
-		}
-		if info.State != unix.BPF_TCP_CLOSE || info.Segs_out > 0 || info.Segs_in > 0 {
-			file.Kind, file.Socket = image.FileConnection, image.Socket{Family: socket.Family, Type: socket.Type}
-			return nil
+// pollSocket returns the socket's POLLIN and POLLRDHUP events.
+func pollSocket(descriptor int) (int16, error) {
+	events := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
+	for {
+		if _, err := unix.Poll(events, 0); err == nil {
+			return events[0].Revents, nil
+		} else if !errors.Is(err, unix.EINTR) {
+			return 0, fmt.Errorf("poll: %w", err)
 		}
 	}
-	switch local := image.ParseInternetAddress(socket.Address); {
-	case local.Port() == 0:
-		socket.Address = nil
-	case !local.Addr().IsLoopback():
-		clear(socket.Address[4:]) // each sandbox has its own external address
-	}
-	return nil
 }
 
 func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 	const unnamedSize = 2
 	socket := &file.Socket
-	if socket.PeerAddress != nil && (socket.Type != unix.SOCK_DGRAM || len(socket.PeerAddress) == unnamedSize) {
+	socket.Directory, _, _ = s.readPathLink(open.owner.hostPID, "cwd") // saveAttributes reports a failure
+	switch {
+	case socket.PeerAddress != nil && (socket.Type != unix.SOCK_DGRAM || len(socket.PeerAddress) == unnamedSize):
+		// A socket pair would have neither the names nor the peer credentials of a connection.
+		if len(socket.Address) > unnamedSize || len(socket.PeerAddress) > unnamedSize {
+			return newUnsupportedError("a connection through a named Unix socket")
+		}
 		file.Kind, file.Peer = image.FileSocketPair, image.NoIndex
 		socket.Address, socket.PeerAddress = nil, nil
-	} else if len(socket.Address) == unnamedSize {
+	case len(socket.Address) == unnamedSize:
 		socket.Address = nil
-	}
-	socket.Directory, _, _ = s.readPathLink(open.owner.hostPID, "cwd") // saveAttributes reports a failure
-
-	events := []unix.PollFd{{Fd: int32(open.descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
-	for {
-		if _, err := unix.Poll(events, 0); err == nil {
-			break
-		} else if !errors.Is(err, unix.EINTR) {
-			return fmt.Errorf("poll: %w", err)
+	case socket.Address[unnamedSize] != 0: // not in the abstract namespace
+		if err := s.checkSocketPath(socket.Directory, unix.ByteSliceToString(socket.Address[unnamedSize:])); err != nil {
+			return err
 		}
 	}
-	socket.ReadShutdown = events[0].Revents&unix.POLLRDHUP != 0
-	if events[0].Revents&unix.POLLIN == 0 {
-		return nil
+	events, err := pollSocket(open.descriptor)
+	socket.ReadShutdown = events&unix.POLLRDHUP != 0
+	if err != nil || events&unix.POLLIN == 0 {
+		return err
 	}
 	if file.Kind != image.FileSocketPair {
 		return newUnsupportedError("an unaccepted connection or unread datagram on a named Unix socket")
 	}
 	return s.drainSocket(open, file)
+}
+
+// checkSocketPath fails unless the name that a socket was bound to, which a restore binds again, is still a socket.
+func (s *saver) checkSocketPath(directory, name string) error {
+	if !path.IsAbs(name) {
+		name = path.Join(directory, name)
+	}
+	root, err := s.root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	var status unix.Stat_t
+	// Unlike os.Root, RESOLVE_IN_ROOT follows absolute links such as /dev/shm.
+	descriptor, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT})
+	if err == nil {
+		err = errors.Join(unix.Fstat(descriptor, &status), unix.Close(descriptor))
+	}
+	if err != nil || status.Mode&unix.S_IFMT != unix.S_IFSOCK {
+		return newUnsupportedError("a Unix socket whose path %q was renamed or deleted", name)
+	}
+	return nil
 }
 
 func (s *saver) drainSocket(open *openFile, file *image.File) error {
@@ -180,23 +166,6 @@ func (s *saver) matchSocketPairs() error {
 			}
 			files[index].Peer, files[peer].Peer = peer, index
 		}
-	}
-	return nil
-}
-
-// selectListener chooses the socket that the host connects to, preferring IPv4.
-func (s *saver) selectListener() error {
-	s.state.Listener = image.NoIndex
-	for index := range s.state.Files {
-		socket := &s.state.Files[index].Socket
-		if address := socket.DialAddress(); socket.Listening && socket.Family != unix.AF_UNIX && int(address.Port()) == s.Port {
-			if s.state.Listener = index; address.Addr().Is4() {
-				break
-			}
-		}
-	}
-	if s.state.Listener == image.NoIndex {
-		return fmt.Errorf("the app has no TCP listener on port %d", s.Port)
 	}
 	return nil
 }

@@ -64,6 +64,9 @@ func (s *saver) saveThread(p *process, traced *tracee.Thread, thread *image.Thre
 	if status.GetInt("Seccomp_filters") > s.initStatus.GetInt("Seccomp_filters") {
 		return newUnsupportedError("a seccomp filter that the app installed")
 	}
+	if err := s.checkScheduling(status, stat); err != nil {
+		return err
+	}
 	thread.ID, thread.Name, thread.Nice = status.GetInt("NSpid"), strings.TrimSuffix(name, "\n"), int(stat.Numbers[niceField])
 
 	var listSize uint64
@@ -96,11 +99,15 @@ func saveExtendedState(traced *tracee.Thread, thread *image.Thread) error {
 	return nil
 }
 
-func (p *process) saveTimers() error {
+func (s *saver) saveTimers(p *process) error {
 	for which := range p.IntervalTimers {
 		if err := p.queryKernel(p.threads[0], &p.IntervalTimers[which], unix.SYS_GETITIMER, uint64(which), outputAddress); err != nil {
 			return err
 		}
+	}
+	// It has no absolute form, so it could not count the time asleep.
+	if p.IntervalTimers[unix.ITIMER_REAL] != (image.TimerSetting{}) {
+		return newUnsupportedError("a pending alarm or ITIMER_REAL timer")
 	}
 	fields, err := procfs.ReadFields(p.hostPID, "timers")
 	if err != nil {
@@ -123,6 +130,7 @@ func (p *process) saveTimers() error {
 		if err := p.queryKernel(p.threads[0], &timer.Setting, unix.SYS_TIMER_GETTIME, uint64(timer.ID), outputAddress); err != nil {
 			return err
 		}
+		timer.Flags = s.registerTimer(timer.Clock, &timer.Setting)
 	}
 	return nil
 }

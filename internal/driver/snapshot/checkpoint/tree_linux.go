@@ -22,6 +22,9 @@ type process struct {
 
 	memory         *procfs.Memory
 	syscallAddress uint64
+
+	acceptingThreadCount int // threads that wait for a connection on the app's port
+	timerThreadCount     int // see countWaitingThreads
 }
 
 // wrapError prefixes a non-nil err with the process's pid and name.
@@ -35,6 +38,9 @@ func (p *process) wrapError(err error) error {
 // stopTree stops every descendant of init. Running processes fork, exit and get
 // new parents during a traversal, so it repeats until two agree.
 func (s *saver) stopTree() error {
+	if s.PauseGuard != nil {
+		defer s.PauseGuard()()
+	}
 	known := map[int]*process{}
 	var previous []int
 	for {

@@ -16,7 +16,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// blockedCall is an madvise or mremap call that waits for the guard.
+// blockedCall is a system call that waits for the guard.
 type blockedCall struct {
 	notification
 	listener uintptr
@@ -26,13 +26,20 @@ type blockedCall struct {
 	// What must happen before the call executes.
 	regions []region      // to convert, in a restored process
 	gaps    []image.Range // to reserve, in any other process
+
+	// cpuTimeOffsets are added to the call's output. Only times has a second one, for the children.
+	cpuTimeOffsets [2]image.CPUTime
 }
 
 // handle completes the call. If that is impossible, it kills the process and
 // returns the cause: runtimes ignore madvise errors and would use stale memory.
 func (c *blockedCall) handle() error {
-	err := retryWhileExhausted(c.inspectAddressSpace)
-	if err == nil && len(c.regions) == 0 && len(c.gaps) == 0 {
+	inspect := c.findCPUTimeOffset
+	if c.number == unix.SYS_MADVISE || c.number == unix.SYS_MREMAP {
+		inspect = c.inspectAddressSpace
+	}
+	err := retryWhileExhausted(inspect)
+	if err == nil && len(c.regions) == 0 && len(c.gaps) == 0 && !c.hasCPUTimeOffset() {
 		_ = c.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
 		return nil
 	}
@@ -83,7 +90,7 @@ func (c *blockedCall) allowsConcurrentAccess() bool {
 	if c.number == unix.SYS_MREMAP {
 		return c.arguments[3]&unix.MREMAP_MAYMOVE == 0
 	}
-	return !c.discardsContent()
+	return c.number == unix.SYS_MADVISE && !c.discardsContent()
 }
 
 func (c *blockedCall) getAddresses() image.Range {
@@ -170,6 +177,9 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread) (err error) {
 		return nil
 	}
 	thread.Registers.Rax, err = thread.Syscall(syscallvm.SyscallAddress, int(c.number), c.arguments[:]...)
+	if err == nil && c.hasCPUTimeOffset() {
+		c.addCPUTimeOffset()
+	}
 	if errno, isErrno := errors.AsType[unix.Errno](err); isErrno && errno != unix.ESRCH {
 		thread.Registers.Rax, err = -uint64(errno), nil
 	}

@@ -3,6 +3,7 @@ package guard
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -15,15 +16,23 @@ import (
 // memory is anonymous. All but MADV_WIPEONFORK discard the content.
 var guardedAdvice = []uint32{unix.MADV_DONTNEED, unix.MADV_FREE, unix.MADV_DONTNEED_LOCKED, image.AdviceGuardInstall, unix.MADV_WIPEONFORK}
 
-// assembleFilter returns a filter that reports mremap, guardedAdvice and the calls
-// of Machine, except when the stub's code makes the call.
+// assembleFilter returns a filter that reports mremap, guardedAdvice, the calls of Machine
+// and those that read CPU time, except when the stub's code makes the call.
 func assembleFilter() ([]byte, error) {
-	const numberOffset, addressHighOffset, adviceOffset = 0, 12, 32 // in struct seccomp_data
+	const numberOffset, addressHighOffset, clockOffset, adviceOffset = 0, 12, 16, 32 // in struct seccomp_data
+	// The jumps lead to the first two instructions after the count comparisons of the advice.
 	count := uint8(len(guardedAdvice))
 	instructions := []bpf.Instruction{
 		bpf.LoadAbsolute{Off: numberOffset, Size: 4},
-		bpf.JumpIf{Val: unix.SYS_SCHED_GETAFFINITY, SkipTrue: count + 5},
-		bpf.JumpIf{Val: unix.SYS_SYSINFO, SkipTrue: count + 4},
+		bpf.JumpIf{Val: unix.SYS_SCHED_GETAFFINITY, SkipTrue: count + 12},
+		bpf.JumpIf{Val: unix.SYS_SYSINFO, SkipTrue: count + 11},
+		bpf.JumpIf{Val: unix.SYS_GETRUSAGE, SkipTrue: count + 10},
+		bpf.JumpIf{Val: unix.SYS_TIMES, SkipTrue: count + 9},
+		bpf.JumpIf{Val: unix.SYS_CLOCK_GETTIME, SkipFalse: 4},
+		bpf.LoadAbsolute{Off: clockOffset, Size: 4},
+		bpf.JumpIf{Val: unix.CLOCK_PROCESS_CPUTIME_ID, SkipTrue: count + 6},
+		bpf.JumpIf{Val: unix.CLOCK_THREAD_CPUTIME_ID, SkipTrue: count + 5},
+		bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: math.MaxInt32, SkipTrue: count + 4, SkipFalse: count + 3},
 		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipTrue: count + 3},
 		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: count + 1},
 		bpf.LoadAbsolute{Off: adviceOffset, Size: 4},

@@ -1,5 +1,5 @@
 // Package guard makes memory that is mapped from an image behave like the
-// anonymous memory that it replaces.
+// anonymous memory that it replaces, and keeps CPU time from running backwards.
 //
 // On a private file mapping, MADV_DONTNEED brings back the file's bytes instead
 // of zeros, MADV_FREE and MADV_WIPEONFORK fail, and mremap growth exposes the
@@ -7,6 +7,9 @@
 // which first converts the affected range to anonymous memory. The guard
 // protects an app's correctness and is not a security boundary: an app that
 // evades it can read only its own image.
+//
+// The kernel starts the CPU time of a restored process at zero. The filter therefore
+// also reports the calls that read it, and the host adds the time at the checkpoint.
 package guard
 
 import (
@@ -14,6 +17,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -29,6 +33,9 @@ type Guard struct {
 	listener *os.File
 	done     chan struct{}
 	machine  atomic.Pointer[Machine]
+
+	mutex               sync.Mutex // held from the receipt of a call until its completion
+	lastReservingThread uint32
 }
 
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
@@ -68,36 +75,51 @@ func (g *Guard) Close() error {
 	return err
 }
 
+// Pause waits for the call in progress, and keeps the guard from using ptrace until resume is called.
+func (g *Guard) Pause() (resume func()) {
+	g.mutex.Lock()
+	return g.mutex.Unlock
+}
+
 func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	defer close(g.done)
-	var lastReservingThread uint32
 	_ = poller.Read(func(listener uintptr) (finished bool) {
 		for {
-			// The receive ioctl ignores O_NONBLOCK, so poll first.
-			events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-			if _, err := unix.Poll(events, 0); err != nil || events[0].Revents&unix.POLLERR != 0 {
-				continue // both mean that a signal interrupted the call
-			}
-			if events[0].Revents&unix.POLLIN == 0 {
-				return events[0].Revents&unix.POLLHUP != 0
-			}
-			call := &blockedCall{listener: listener}
-			if issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
-				continue // a signal interrupted the app's call
-			}
-			if call.isMachineQuery() {
-				g.answerMachineQuery(call)
-				continue
-			}
-			call.mayReserve = call.threadID != lastReservingThread
-			if err := call.handle(); err != nil {
-				slog.Warn("memory guard killed a process", "thread_id", call.threadID, "syscall", call.number, "error", err)
-			}
-			if len(call.gaps) > 0 {
-				lastReservingThread = call.threadID
+			if events := g.serveNextCall(listener); events&(unix.POLLIN|unix.POLLERR) == 0 {
+				return events&unix.POLLHUP != 0
 			}
 		}
 	})
+}
+
+// serveNextCall completes a call if one is waiting. It returns the listener's poll
+// events, in which POLLERR means that a signal interrupted the poll.
+func (g *Guard) serveNextCall(listener uintptr) (events int16) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	// The receive ioctl ignores O_NONBLOCK, so poll first.
+	request := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+	if _, err := unix.Poll(request, 0); err != nil {
+		return unix.POLLERR
+	}
+	events = request[0].Revents
+	call := &blockedCall{listener: listener}
+	// The ioctl fails if a signal has interrupted the app's call.
+	if events&unix.POLLIN == 0 || issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
+		return events
+	}
+	if call.isMachineQuery() {
+		g.answerMachineQuery(call)
+		return events
+	}
+	call.mayReserve = call.threadID != g.lastReservingThread
+	if err := call.handle(); err != nil {
+		slog.Warn("memory guard killed a process", "thread_id", call.threadID, "syscall", call.number, "error", err)
+	}
+	if len(call.gaps) > 0 {
+		g.lastReservingThread = call.threadID
+	}
+	return events
 }
 
 // notification is the kernel's struct seccomp_notif.

@@ -17,20 +17,22 @@ const (
 	InodeSymlink
 	InodeHardLink
 	InodeFIFO
+	InodeSocket
 	InodeUnlinked // a deleted file, a memfd or shared anonymous memory
 )
 
 // Inode is a file system object that the app has open, has mapped, or created in
 // a scratch directory.
 type Inode struct {
-	Kind     InodeKind
-	Path     string
-	Target   string // of a link
-	Mode     uint32
-	Size     uint64
-	ModTime  int64 // nanoseconds since the Unix epoch
-	Seals    int
-	Segments []Segment // the content; the rest is zero
+	Kind       InodeKind
+	Path       string
+	Target     string // of a link
+	Mode       uint32
+	Size       uint64
+	ModTime    int64 // nanoseconds since the Unix epoch
+	AccessTime int64
+	Seals      int
+	Segments   []Segment // the content; the rest is zero
 }
 
 // Descriptor is one entry of a process's descriptor table.
@@ -75,7 +77,7 @@ const (
 	FileProcess                    // Number: the pid of a pidfd, or 0 if it has been reaped
 	FileSocket                     // Socket: unconnected, listening or datagram
 	FileSocketPair                 // Socket, Queue; Peer, or NoIndex if it is closed
-	FileConnection                 // Socket: a TCP connection, restored as reset
+	FileConnection                 // Socket: a connection from the host to the app's port, restored as reset
 )
 
 // File is an open file description, which descriptors may share.
@@ -116,6 +118,7 @@ type Socket struct {
 	Address, PeerAddress        []byte // struct sockaddr; empty if unbound or unconnected
 	Directory                   string // against which an AF_UNIX path is resolved
 	Listening                   bool
+	Backlog                     int // of a TCP listener
 	ReadShutdown, WriteShutdown bool
 }
 

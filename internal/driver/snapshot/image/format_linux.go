@@ -19,7 +19,7 @@ import (
 // Version identifies the file format together with the stub's instruction set
 // and the conventions between a restore and the stored program. A change to any
 // of them needs a new version.
-const Version = 2
+const Version = 3
 
 const headerSize = PageSize
 
@@ -43,15 +43,16 @@ type header struct {
 
 // Summary is the part of the state that the host needs to start a restore.
 type Summary struct {
-	Monotonic, Boottime int64
-	Listener            Socket
+	Clocks
+	Stages   Stages
+	Listener Socket
 	// DescriptorLimit is above every descriptor number that the app uses.
 	DescriptorLimit int
 }
 
 // Summarize returns the summary of a valid state.
 func (s *State) Summarize() Summary {
-	summary := Summary{Monotonic: s.Monotonic, Boottime: s.Boottime, Listener: s.Files[s.Listener].Socket}
+	summary := Summary{Clocks: s.Clocks, Stages: s.summarizeStages(), Listener: s.Files[s.Listener].Socket}
 	for index := range s.Processes {
 		for _, descriptor := range s.Processes[index].Descriptors {
 			summary.DescriptorLimit = max(summary.DescriptorLimit, descriptor.Number+1)

@@ -27,7 +27,7 @@ type Image struct {
 // Metadata is what a restore needs to know before it reads the file. A host
 // keeps one for each dormant snapshot, so all else stays in the file.
 type Metadata struct {
-	Monotonic, Boottime int64
+	Clocks
 
 	// shared has no clock values, so that most images have an equal one.
 	shared      *Summary
@@ -64,11 +64,11 @@ func Open(path string) (*Image, error) {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	metadata := &Metadata{
-		Monotonic: summary.Monotonic, Boottime: summary.Boottime,
+		Clocks:     summary.Clocks,
 		headerHash: hashHeader(fields), workingSetStart: uint32(fields.WorkingSet.Start / PageSize),
 		programStart: uint32(fields.Program.Start / PageSize), programEnd: uint32(fields.Program.End / PageSize),
 	}
-	summary.Monotonic, summary.Boottime = 0, 0
+	summary.Clocks = Clocks{}
 	metadata.shared = intern.ShareValue(summary)
 	metadata.fileVersion.Store(fileversion.Compute(&status))
 	return &Image{path, metadata}, nil
@@ -186,7 +186,7 @@ func (i *Image) OpenAttachment() (Attachment, error) {
 // Summary returns the summary, whose slices the caller must not modify.
 func (m *Metadata) Summary() *Summary {
 	summary := *m.shared
-	summary.Monotonic, summary.Boottime = m.Monotonic, m.Boottime
+	summary.Clocks = m.Clocks
 	return &summary
 }
 

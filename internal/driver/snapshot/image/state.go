@@ -15,11 +15,16 @@ const RootPID = 2
 // NoIndex is an absent index into one of the tables of a State.
 const NoIndex = -1
 
+// Clocks are the values of the app's clocks at the checkpoint, in nanoseconds.
+type Clocks struct{ Monotonic, Boottime, Realtime int64 }
+
+// CPUTime is the CPU time of a process or thread, in nanoseconds.
+type CPUTime struct{ User, System int64 }
+
 // State describes a stopped process tree. All pids are those of the app's pid
 // namespace, and all paths are those of its root directory.
 type State struct {
-	Monotonic int64 // CLOCK_MONOTONIC in nanoseconds
-	Boottime  int64 // CLOCK_BOOTTIME in nanoseconds
+	Clocks
 
 	Processes []Process // a parent precedes its children
 	Files     []File
@@ -66,6 +71,9 @@ type Process struct {
 	Timers         []Timer         // sorted by ID
 
 	Threads []Thread // the leader is first
+	// HasTimerThread is set if a timer that expires during sleep could race with the first request.
+	HasTimerThread           bool
+	CPUTime, ChildrenCPUTime CPUTime
 
 	// The recorded working set, which a restore faults in before the app runs.
 	ReadSet, WriteSet []Range
@@ -100,6 +108,7 @@ func (s TimerSetting) IsArmed() bool { return s[2] != 0 || s[3] != 0 }
 type Timer struct {
 	ID, Clock, Notify, Signal, ThreadID int
 	Value                               uint64
+	Flags                               int // of timer_settime
 	Setting                             TimerSetting
 }
 
@@ -115,6 +124,7 @@ type Thread struct {
 	PendingSignals    []SignalInfo
 	ParentDeathSignal int
 	Nice              int
+	CPUTime           CPUTime
 	ClearTIDAddress   uint64
 	RobustList        uint64
 	RseqAddress       uint64

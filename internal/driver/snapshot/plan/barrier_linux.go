@@ -19,9 +19,11 @@ const (
 var (
 	barrierCount     = syscallvm.Address(BarrierAddress) // threads that have yet to arrive
 	barrierComplete  = barrierCount.Add(4)               // set by the last one, for the root process
-	barrierReleased  = barrierCount.Add(8)               // set by the root process, for all other threads
-	initUnprivileged = barrierCount.Add(12)              // set by init, for the root process
+	initUnprivileged = barrierCount.Add(8)               // set by init, for the root process
 )
+
+// getReleaseFlag returns the variable that the root process sets for the threads of a resume stage.
+func getReleaseFlag(stage int) syscallvm.Value { return barrierCount.Add(64 + 4*stage) }
 
 func (c *compiler) wakeWaiters(flag syscallvm.Value, scope int) {
 	c.Call("wake threads", unix.SYS_FUTEX, flag, futexWake|scope, wakeFanOut)
@@ -56,5 +58,24 @@ func (c *compiler) releaseBarrier() {
 	c.waitForFlag(barrierComplete, futexShared)
 	c.Reply()
 	c.closeDescriptor(syscallvm.Control())
-	c.setFlag(barrierReleased, futexShared)
+	for stage := range c.stages.Last {
+		c.setFlag(getReleaseFlag(stage), futexShared)
+		c.CallOptional("wait for the host to release a stage", unix.SYS_READ, c.descriptors.ReleasePipe, c.Buffer(1), 1)
+	}
+	if c.stages.NeedHost() {
+		c.closeDescriptor(c.descriptors.ReleasePipe)
+	}
+	c.setFlag(getReleaseFlag(c.stages.Last), futexShared)
+}
+
+// returnStageDescriptors sends the host the write end of the release pipe, and the
+// sandbox's /proc, in which it sees when a stage is idle.
+func (c *compiler) returnStageDescriptors() {
+	ends := c.Buffer(8)
+	c.Call("create the release pipe", unix.SYS_PIPE2, ends, 0)
+	c.moveDescriptor(ends.Load(), c.descriptors.ReleasePipe)
+	writer, directory := ends.Add(4).Load(), c.CallResult("open /proc", unix.SYS_OPEN, "/proc", unix.O_PATH)
+	c.Return(writer, directory)
+	c.closeDescriptor(writer)
+	c.closeDescriptor(directory)
 }

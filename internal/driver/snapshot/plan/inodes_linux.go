@@ -35,6 +35,8 @@ func (c *compiler) createInodes() {
 			c.Call(description, unix.SYS_LINK, inode.Target, inode.Path)
 		case image.InodeFIFO:
 			c.Call(description, unix.SYS_MKNODAT, unix.AT_FDCWD, inode.Path, unix.S_IFIFO|0o600, 0)
+		case image.InodeSocket: // createSocket replaces it if a socket is bound to it
+			c.Call(description, unix.SYS_MKNODAT, unix.AT_FDCWD, inode.Path, unix.S_IFSOCK|0o600, 0)
 		case image.InodeRegular:
 			descriptor := c.CallResult(description, unix.SYS_OPEN, inode.Path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
 			c.writeContent(description, descriptor, inode)
@@ -50,19 +52,26 @@ func (c *compiler) createInodes() {
 			c.moveDescriptor(descriptor, c.unlinkedInodes[index])
 		}
 	}
-	// A directory may be read-only, and its entries change its time, so it is last.
+}
+
+// restoreInodeAttributes follows createFiles, which binds sockets and fills FIFOs.
+// A directory may deny access to its entries, so it follows them.
+func (c *compiler) restoreInodeAttributes() {
 	for _, inode := range slices.Backward(c.state.Inodes) {
-		if inode.Kind == image.InodeDirectory || inode.Kind == image.InodeRegular || inode.Kind == image.InodeFIFO {
-			description := fmt.Sprintf("set the attributes of %q", inode.Path)
+		description := fmt.Sprintf("set the attributes of %q", inode.Path)
+		switch inode.Kind {
+		case image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket:
 			c.Call(description, unix.SYS_CHMOD, inode.Path, inode.Mode)
-			c.Call(description, unix.SYS_UTIMENSAT, unix.AT_FDCWD, inode.Path, c.encodeFileTimes(&inode), 0)
+			fallthrough
+		case image.InodeSymlink:
+			c.Call(description, unix.SYS_UTIMENSAT, unix.AT_FDCWD, inode.Path, c.encodeFileTimes(&inode), unix.AT_SYMLINK_NOFOLLOW)
 		}
 	}
 }
 
 func (c *compiler) encodeFileTimes(inode *image.Inode) syscallvm.Value {
-	modTime := unix.NsecToTimespec(inode.ModTime)
-	return c.Words(0, unix.UTIME_OMIT, modTime.Sec, modTime.Nsec)
+	accessTime, modTime := unix.NsecToTimespec(inode.AccessTime), unix.NsecToTimespec(inode.ModTime)
+	return c.Words(accessTime.Sec, accessTime.Nsec, modTime.Sec, modTime.Nsec)
 }
 
 func (c *compiler) writeContent(description string, descriptor syscallvm.Value, inode *image.Inode) {

@@ -55,12 +55,12 @@ const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
-type Descriptors struct{ Control, Image, Listener int }
+type Descriptors struct{ Control, ReleasePipe, Image, Listener int }
 
 // AssignDescriptors returns the descriptor numbers for the program of an image.
 func AssignDescriptors(summary *image.Summary) Descriptors {
 	first := max(summary.DescriptorLimit, 2*image.InheritedDescriptorLimit)
-	return Descriptors{Control: first, Image: first + 1, Listener: first + 2}
+	return Descriptors{Control: first, ReleasePipe: first + 1, Image: first + 2, Listener: first + 3}
 }
 
 // ErrnoChangedFile is the errno with which a program fails when a system file
@@ -80,6 +80,8 @@ type compiler struct {
 	unlinkedInodes map[int]int  // inode index -> staging descriptor
 	usedIDs        map[int]bool // of processes, groups, sessions and threads
 	threadTrees    map[*image.Process]*threadTree
+	stages         image.Stages
+	stageByPID     map[int]int
 }
 
 // Compile returns the program for a valid state. The result depends only on the
@@ -90,7 +92,7 @@ func Compile(state *image.State, mode Mode) *syscallvm.Program {
 		Program: syscallvm.NewProgram(), state: state, mode: mode, descriptors: AssignDescriptors(&summary),
 		children: map[int][]*image.Process{}, entryPoints: map[*image.Process]syscallvm.Value{},
 		watched: map[int]bool{}, unlinkedInodes: map[int]int{}, usedIDs: map[int]bool{},
-		threadTrees: map[*image.Process]*threadTree{},
+		threadTrees: map[*image.Process]*threadTree{}, stages: summary.Stages, stageByPID: state.AssignResumeStages(),
 	}
 	for index := range state.Processes {
 		process := &state.Processes[index]
@@ -158,8 +160,12 @@ func (c *compiler) compileStart() {
 		}
 	}
 	c.Store(barrierCount, threadCount)
+	if c.stages.NeedHost() {
+		c.returnStageDescriptors()
+	}
 	c.createInodes()
 	c.createFiles()
+	c.restoreInodeAttributes()
 	var root *image.Process
 	for _, child := range c.children[image.InitPID] {
 		if child.PID == image.RootPID {

@@ -62,6 +62,7 @@ func (c *compiler) compileProcess(process *image.Process) {
 		return
 	}
 	c.restoreAttributes(process)
+	c.publishCPUTimes(process)
 
 	// The other threads are created while the leader maps memory.
 	threads, memoryMapped := c.threadTrees[process], c.Buffer(4)
@@ -76,7 +77,7 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	if process.PID != image.RootPID {
-		c.closeDescriptor(syscallvm.Control())
+		c.closeDescriptors(c.descriptors.Control, c.descriptors.ReleasePipe)
 	}
 	for index := range threads.ids {
 		if index > 0 {
@@ -111,7 +112,7 @@ func (c *compiler) finishThread(process *image.Process, index int, memoryMapped 
 	if index == 0 && process.PID == image.RootPID {
 		c.releaseBarrier()
 	}
-	c.resumeThread(&process.Threads[index])
+	c.resumeThread(&process.Threads[index], c.stageByPID[process.PID])
 }
 
 func (c *compiler) exitWithStatus(pid int, status unix.WaitStatus) {
@@ -155,10 +156,6 @@ func (c *compiler) encodeTimerSetting(setting image.TimerSetting) syscallvm.Valu
 
 func (c *compiler) restoreTimers(process *image.Process) {
 	for which, setting := range process.IntervalTimers {
-		if !setting.IsArmed() && which == unix.ITIMER_REAL {
-			// A periodic timer reads as disarmed while its signal is pending.
-			setting[2], setting[3] = setting[0], setting[1]
-		}
 		if setting.IsArmed() {
 			c.Call("setitimer", unix.SYS_SETITIMER, which, c.encodeTimerSetting(setting), 0)
 		}
@@ -173,6 +170,6 @@ func (c *compiler) restoreTimers(process *image.Process) {
 		c.Call("timer_delete", unix.SYS_TIMER_DELETE, id.Load())
 		c.Jump(create)
 		c.Bind(created)
-		c.Call("timer_settime", unix.SYS_TIMER_SETTIME, timer.ID, 0, c.encodeTimerSetting(timer.Setting), 0)
+		c.Call("timer_settime", unix.SYS_TIMER_SETTIME, timer.ID, timer.Flags, c.encodeTimerSetting(timer.Setting), 0)
 	}
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
@@ -8,7 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
-// ListenBacklog replaces the app's own backlog, because every request that waits
+// ListenBacklog replaces the backlog on the app's port, because every request that waits
 // for a restore connects before the app accepts the first.
 const ListenBacklog = 4096
 
@@ -43,7 +44,7 @@ func (c *compiler) createSocket(index int) {
 		c.Call("bind a socket", unix.SYS_BIND, target, socket.Address, len(socket.Address))
 	}
 	if socket.Listening {
-		c.Call("listen", unix.SYS_LISTEN, target, ListenBacklog)
+		c.Call("listen", unix.SYS_LISTEN, target, cmp.Or(socket.Backlog, ListenBacklog))
 	}
 }
 

@@ -112,9 +112,9 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 	}
 }
 
-// resumeThread waits for the whole tree and then enters the app.
-func (c *compiler) resumeThread(thread *image.Thread) {
-	c.waitForFlag(barrierReleased, futexShared)
+// resumeThread waits for the whole tree and for the release of stage, and then enters the app.
+func (c *compiler) resumeThread(thread *image.Thread, stage int) {
+	c.waitForFlag(getReleaseFlag(stage), futexShared)
 	if thread.RseqAddress != 0 {
 		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)
 	}

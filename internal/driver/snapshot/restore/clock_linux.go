@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +24,9 @@ var getOwnOffsets = sync.OnceValues(func() (offsets [2]unix.Timespec, err error)
 })
 
 // formatTimeOffsets returns the content of timens_offsets with which the app's
-// monotonic clocks continue from the checkpoint. Runtimes abort when these go
-// backwards, and fire a backlog of timers when they jump ahead.
+// monotonic clocks have advanced by the time asleep. Only the wall clock can measure
+// that across hosts. If this host's is behind, they continue from the checkpoint,
+// because runtimes abort when a monotonic clock goes backwards.
 func formatTimeOffsets(summary *image.Summary) ([]byte, error) {
 	// The coarse clock lags by up to a tick, and must not go backwards either.
 	var monotonic, boottime unix.Timespec
@@ -32,7 +34,8 @@ func formatTimeOffsets(summary *image.Summary) ([]byte, error) {
 	if err := errors.Join(err, unix.ClockGettime(unix.CLOCK_MONOTONIC_COARSE, &monotonic), unix.ClockGettime(unix.CLOCK_BOOTTIME, &boottime)); err != nil {
 		return nil, fmt.Errorf("read clocks: %w", err)
 	}
-	monotonic = unix.NsecToTimespec(summary.Monotonic - monotonic.Nano() + own[0].Nano())
-	boottime = unix.NsecToTimespec(summary.Boottime - boottime.Nano() + own[1].Nano())
+	timeAsleep := max(time.Now().UnixNano()-summary.Realtime, 0)
+	monotonic = unix.NsecToTimespec(summary.Monotonic + timeAsleep - monotonic.Nano() + own[0].Nano())
+	boottime = unix.NsecToTimespec(summary.Boottime + timeAsleep - boottime.Nano() + own[1].Nano())
 	return fmt.Appendf(nil, "monotonic %d %d\nboottime %d %d\n", monotonic.Sec, monotonic.Nsec, boottime.Sec, boottime.Nsec), nil
 }

@@ -27,11 +27,16 @@ type Target struct {
 	channel     *syscallvm.Channel
 	image       *image.Image
 	mode        plan.Mode
+	stages      image.Stages
 	hasPrologue bool
+
+	settled, resumed chan struct{}
 }
 
 // NewTarget returns the target of a stub that has run the steps of AddPreparation.
-func NewTarget(channel *syscallvm.Channel) *Target { return &Target{channel: channel} }
+func NewTarget(channel *syscallvm.Channel) *Target {
+	return &Target{channel: channel, settled: make(chan struct{}), resumed: make(chan struct{})}
+}
 
 // StartPrologue makes the stub run program, with its capabilities, while the
 // caller goes on to Start. Wait reports its failure. It may be called once.
@@ -44,7 +49,10 @@ func (t *Target) StartPrologue(program *syscallvm.Program, descriptors ...int) e
 // connections at source.ListenAddress in the sandbox's network namespace, and
 // they queue until the app runs. After an error the caller kills pid 1.
 func (t *Target) Start(source *image.Image, options Options) error {
-	t.image, t.mode = source, options.Mode
+	t.image, t.mode, t.stages = source, options.Mode, source.Summary().Stages
+	if t.stages.HeldCount == 0 {
+		close(t.settled)
+	}
 	// If the stub has exited, Wait has the reason.
 	if err := t.sendCommand(options); err != nil && !errors.Is(err, syscallvm.ErrClosed) {
 		return fmt.Errorf("restore: %w", err)
@@ -175,12 +183,20 @@ func (t *Target) isStoredProgram(program *syscallvm.Program) bool {
 // Wait blocks until the restore reports success, which it does before any app
 // code runs. Otherwise it returns the step that failed, and the caller kills pid
 // 1. The error wraps image.ErrIncompatible if a file that the app uses is missing
-// or has changed.
+// or has changed. It may be called once.
 func (t *Target) Wait(ctx context.Context) error {
-	_, err := t.channel.Wait(ctx)
+	descriptors, err := t.channel.Wait(ctx)
 	if err == nil && t.hasPrologue {
-		_, err = t.channel.Wait(ctx)
+		descriptors, err = t.channel.Wait(ctx)
 	}
+	if err == nil && t.stages.NeedHost() {
+		go t.resumeStages(descriptors[0], descriptors[1])
+		return nil
+	}
+	if t.stages.HeldCount > 0 {
+		close(t.settled)
+	}
+	close(t.resumed)
 	if err == nil {
 		return nil
 	}

@@ -13,6 +13,7 @@ import struct
 import sys
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from checks import call_kernel, libc, serve_checks, start_child, wait_for_exit
@@ -169,17 +170,92 @@ def check_unix_sockets():
 
 
 def check_internet_sockets():
-    listener = socket.create_server(("127.0.0.1", 0))
-    connection = socket.create_connection(listener.getsockname())
+    options = [
+        (socket.SOL_SOCKET, socket.SO_RCVBUF, 20000), (socket.SOL_SOCKET, socket.SO_SNDBUF, 30000),
+        (socket.SOL_SOCKET, socket.SO_RCVLOWAT, 3), (socket.SOL_TCP, socket.TCP_KEEPIDLE, 11),
+        (socket.SOL_TCP, socket.TCP_KEEPINTVL, 12), (socket.SOL_TCP, socket.TCP_KEEPCNT, 13), (socket.SOL_IP, socket.IP_TTL, 14),
+    ]
+
+    def describe_listener():
+        backlog = listener.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 32)[28:]
+        return backlog, [listener.getsockopt(level, name) for level, name, _ in options]
+
+    listener = socket.create_server(("127.0.0.1", 0), backlog=7)
+    for option in options:
+        listener.setsockopt(*option)
+    expected = describe_listener()
     receiver, sender = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
     receiver.bind(("127.0.0.1", 0))
     sender.connect(receiver.getsockname())
     yield
-    assert select.select([connection], [], [], 0)[0]
-    assert (get_errno(connection.recv, 1), get_errno(connection.send, b"x")) == (errno.ECONNRESET, errno.EPIPE)
+    assert describe_listener() == expected
     socket.create_connection(listener.getsockname())
     sender.send(b"datagram")
     assert receiver.recv(99) == b"datagram"
+
+
+def check_client_connection():
+    with socket.create_server(("127.0.0.2", 8080)) as listener, socket.create_connection(listener.getsockname()):
+        connection, _ = listener.accept()
+    yield
+    assert select.select([connection], [], [], 0)[0]
+    assert (get_errno(connection.recv, 1), get_errno(connection.send, b"x")) == (errno.ECONNRESET, errno.EPIPE)
+
+
+def check_file_metadata():
+    def describe_files():
+        return [(status.st_mode, status.st_atime, status.st_mtime) for status in map(os.lstat, paths)]
+
+    paths = [f"/tmp/directory/{name}" for name in ("file", "link", "bound", "stale", "")]
+    os.mkdir(paths[4])
+    Path(paths[0]).write_text("content")
+    os.symlink("file", paths[1])
+    _listener = socket.create_server(paths[2], family=socket.AF_UNIX)
+    os.chmod(paths[2], 0o600)
+    socket.create_server(paths[3], family=socket.AF_UNIX).close()
+    os.chmod(paths[4], 0o1500)
+    for index, path in enumerate(paths):
+        os.utime(path, (1000 + index, 2000 + index), follow_symlinks=False)
+    expected = describe_files()
+    yield
+    assert describe_files() == expected
+
+
+def check_guard_pages():
+    # MADV_DONTDUMP divides the region into two areas, which the checkpoint merges.
+    region = call_kernel(9, 0, 4 * 4096, 3, 0x22, -1, 0)  # mmap
+    call_kernel(28, region + 2 * 4096, 2 * 4096, mmap.MADV_DONTDUMP)
+    call_kernel(28, region + 3 * 4096, 4096, 102)  # MADV_GUARD_INSTALL, where the kernel has it
+    expected = call_kernel(318, region + 3 * 4096, 1, 0)  # getrandom
+    yield
+    assert call_kernel(318, region + 3 * 4096, 1, 0) == expected
+
+
+def check_cpu_time():
+    def use_cpu():
+        while time.thread_time() < 0.1:
+            pass
+
+    def read_cpu_times():
+        clocks = [time.process_time(), time.thread_time(), time.clock_gettime(time.pthread_getcpuclockid(worker.ident or 0))]
+        usages = [resource.getrusage(who)[:2] for who in (resource.RUSAGE_SELF, resource.RUSAGE_THREAD, resource.RUSAGE_CHILDREN)]
+        return [*clocks, *os.times()[:4], *(value for usage in usages for value in usage)]
+
+    def run_worker():
+        use_cpu()
+        has_finished.set()
+        signal.pause()
+
+    has_finished, worker = threading.Event(), threading.Thread(target=run_worker)
+    wait_for_exit(start_child(use_cpu))
+    use_cpu()
+    worker.start()
+    has_finished.wait()
+    before = read_cpu_times()
+    yield
+    after = read_cpu_times()
+    assert all(first <= second < first + 5 for first, second in zip(before, after)), (before, after)
+    assert wait_for_exit(start_child(lambda: int(time.process_time() >= before[0]))) == 0
 
 
 def check_signals():
@@ -202,7 +278,7 @@ def check_signals():
 def check_timers():
     timer_create, timer_settime, timer_gettime, timer_delete = 222, 223, 224, 226
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-    signal.setitimer(signal.ITIMER_REAL, 1000, 5)
+    signal.setitimer(signal.ITIMER_PROF, 1000, 5)
     periodic = struct.pack("4q", 0, 5_000_000, 0, 1)
     timer = ctypes.c_int()
     for _ in range(3):
@@ -214,8 +290,8 @@ def check_timers():
     libc.timerfd_settime(expired, 0, struct.pack("4q", 0, 0, 0, 1), None)
     select.select([expired], [], [])
     yield
-    remaining, interval = signal.getitimer(signal.ITIMER_REAL)
-    assert 800 < remaining <= 1000 and interval == 5
+    remaining, interval = signal.getitimer(signal.ITIMER_PROF)
+    assert 800 < remaining < 1001 and interval == 5
     assert os.read(expired, 8) == struct.pack("q", 1)
     for _ in range(3):
         assert signal.sigtimedwait([signal.SIGUSR1], 30)
@@ -266,6 +342,31 @@ def check_threads_and_attributes():
     assert (os.umask(0), wiped[:4]) == (0o027, bytes(4))
 
 
+def check_expiry():
+    """Expects to be restored after a sleep of between one and ten hours."""
+    timer_create, timer_settime, hour = 222, 223, 3600
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+    timer = ctypes.c_int()
+    call_kernel(timer_create, time.CLOCK_BOOTTIME, struct.pack("qi52x", 0, signal.SIGUSR1), ctypes.byref(timer))
+    call_kernel(timer_settime, timer.value, 0, struct.pack("4q", 0, 0, hour, 0), 0)
+    timerfds = {timeout: libc.timerfd_create(time.CLOCK_MONOTONIC, 0) for timeout in (hour, 10 * hour)}
+    waits: list[Callable[[int], object]] = [
+        time.sleep, threading.Event().wait, select.epoll().poll,
+        lambda timeout: select.select([], [], [], timeout), lambda timeout: select.poll().poll(timeout * 1000),
+    ]
+    threads = {timeout: [threading.Thread(target=wait, args=[timeout]) for wait in waits] for timeout in timerfds}
+    for timeout, timerfd in timerfds.items():
+        libc.timerfd_settime(timerfd, 0, struct.pack("4q", 0, 0, timeout, 0), None)
+        for thread in threads[timeout]:
+            thread.start()
+    yield
+    assert signal.sigtimedwait([signal.SIGUSR1], 30)
+    assert select.select(timerfds.values(), [], [], 30)[0] == [timerfds[hour]]
+    for expired, pending in zip(*threads.values()):
+        expired.join(10)
+        assert (expired.is_alive(), pending.is_alive()) == (False, True)
+
+
 def report_clocks():
     yield
     yield f"{time.monotonic_ns()} {time.time_ns()}"
@@ -288,9 +389,100 @@ def report_discard_time():
     yield str((time.monotonic_ns() - start) / page_count)
 
 
+def report_cpu_clock_time():
+    call_count = 1000
+    yield
+    start = time.monotonic_ns()
+    for _ in range(call_count):
+        time.process_time()
+    yield str((time.monotonic_ns() - start) / call_count)
+
+
 def create_inotify_watch():
     libc.inotify_add_watch(libc.inotify_init(), b"/tmp", 2)
     yield
+
+
+def create_tcp_connection():
+    listener = socket.create_server(("127.0.0.1", 9000))
+    _ends = socket.create_connection(listener.getsockname()), listener.accept()
+    yield
+
+
+def create_unaccepted_connection():
+    listener = socket.create_server(("127.0.0.1", 9000))
+    socket.create_connection(listener.getsockname()).close()
+    yield
+
+
+def create_unix_connection():
+    listener, client = socket.create_server("/tmp/socket", family=socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+    client.connect("/tmp/socket")
+    _connection = listener.accept()
+    yield
+
+
+def create_renamed_socket():
+    _listener = socket.create_server("/tmp/socket", family=socket.AF_UNIX)
+    os.rename("/tmp/socket", "/tmp/renamed")
+    yield
+
+
+def create_unread_datagram():
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.bind(("127.0.0.1", 0))
+    receiver.sendto(b"datagram", receiver.getsockname())
+    yield
+
+
+def create_multicast_membership():
+    member = socket.socket(type=socket.SOCK_DGRAM)
+    member.setsockopt(socket.SOL_IP, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.2.3") + socket.inet_aton("127.0.0.1"))
+    yield
+
+
+def create_socket_filter():
+    filtered, accept_all = socket.socket(type=socket.SOCK_DGRAM), ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 65535))
+    filtered.setsockopt(socket.SOL_SOCKET, 26, struct.pack("HP", 1, ctypes.addressof(accept_all)))  # SO_ATTACH_FILTER
+    yield
+
+
+def create_alarm():
+    signal.alarm(1000)
+    yield
+
+
+def create_locked_memory():
+    assert call_kernel(149, call_kernel(9, 0, 4096, 3, 0x22, -1, 0), 4096) == 0  # mlock, mmap
+    yield
+
+
+def create_scheduling_policy():
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+    yield
+
+
+def create_cpu_affinity():
+    cpus = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [min(cpus)])
+    yield
+    yield len(cpus) == 1 and "unavailable"
+
+
+def create_extended_attribute():
+    Path("/tmp/file").touch()
+    error_number = get_errno(os.setxattr, "/tmp/file", "user.key", b"value")
+    yield
+    yield error_number and "unavailable"
+
+
+def create_landlock_ruleset():
+    libc.prctl(38, 1, 0, 0, 0)  # PR_SET_NO_NEW_PRIVS
+    ruleset = call_kernel(444, struct.pack("Q", 1), 8, 0)  # landlock_create_ruleset
+    result = call_kernel(446, ruleset, 0)  # landlock_restrict_self
+    libc.close(ruleset)
+    yield
+    yield result and "unavailable"
 
 
 def create_netlink_socket():

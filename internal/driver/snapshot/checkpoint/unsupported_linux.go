@@ -1,0 +1,80 @@
+package checkpoint
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// checkDatabaseFile rejects an open SQLite database. A restore changes device and
+// inode numbers, after which SQLite refuses writes, and no longer recognizes two
+// connections to one file. A new database is an empty file until its first write.
+func checkDatabaseFile(open *openFile, flags int) error {
+	const magic = "SQLite format 3\x00"
+	if open.status.Size == 0 && flags&(unix.O_ACCMODE|unix.O_APPEND) == unix.O_RDWR {
+		return newUnsupportedError("an open, empty database or lock file, whose inode number would change,")
+	}
+	if flags&(unix.O_WRONLY|unix.O_PATH) != 0 {
+		return nil
+	}
+	var header [len(magic)]byte
+	if _, err := unix.Pread(open.descriptor, header[:], 0); err == nil && string(header[:]) == magic {
+		return newUnsupportedError("an open SQLite database, whose inode number would change,")
+	}
+	return nil
+}
+
+// checkExtendedAttributes ignores the labels that a security module gives to every file.
+func checkExtendedAttributes(file *os.File, sandboxPath string) error {
+	size, err := unix.Flistxattr(int(file.Fd()), nil)
+	if err != nil || size == 0 {
+		return err
+	}
+	names := make([]byte, size)
+	if _, err := unix.Flistxattr(int(file.Fd()), names); err != nil {
+		return err
+	}
+	for name := range strings.SplitSeq(string(names), "\x00") {
+		if name != "" && !strings.HasPrefix(name, "security.") {
+			return newUnsupportedError("the extended attribute %q of %q", name, sandboxPath)
+		}
+	}
+	return nil
+}
+
+// checkScheduling takes the status and stat files of a thread.
+func (s *saver) checkScheduling(status *procfs.Fields, stat *procfs.Stat) error {
+	const policyField, affinityKey = 41, "Cpus_allowed_list"
+	if policy := stat.Numbers[policyField]; policy != s.initStat.Numbers[policyField] {
+		return newUnsupportedError("a thread with scheduling policy %d", policy)
+	}
+	if affinity := status.GetAll(affinityKey); !slices.Equal(affinity, s.initStatus.GetAll(affinityKey)) {
+		return newUnsupportedError("a thread with the CPU affinity %s", affinity)
+	}
+	return nil
+}
+
+// checkLandlock rejects a process whose main thread is in a Landlock domain. The
+// kernel does not report that, but limits a thread to 16 layers, so the check adds
+// 16 that forbid only the creation of block devices.
+func (p *process) checkLandlock() error {
+	const maxLayerCount = 16
+	attributes := binary.LittleEndian.AppendUint64(nil, unix.LANDLOCK_ACCESS_FS_MAKE_BLOCK)
+	if _, err := p.memory.WriteAt(attributes, outputAddress); err != nil {
+		return err
+	}
+	ruleset, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_LANDLOCK_CREATE_RULESET, outputAddress, uint64(len(attributes)))
+	for layer := 0; layer < maxLayerCount && err == nil; layer++ {
+		_, err = p.threads[0].Syscall(p.syscallAddress, unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset)
+	}
+	if errors.Is(err, unix.E2BIG) {
+		return newUnsupportedError("a Landlock ruleset")
+	}
+	return nil // after any other error, the app cannot have used Landlock either
+}
