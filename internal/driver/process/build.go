@@ -164,7 +164,9 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		Port:               appPort,
 		Path:               path,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
+		PauseGuard:         box.PauseGuard,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+			manifest.PIDs = nil // of an attempt that a TransientError ended
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}

@@ -17,16 +17,23 @@ import (
 // restoreTimeout bounds a restore, and separately its after-restore hook.
 const restoreTimeout = 30 * time.Second
 
+// restoreOptions are set only for the trials of a build.
+type restoreOptions struct {
+	mode            plan.Mode
+	disablesEgress  bool
+	addedTimeAsleep time.Duration
+}
+
 // Restore implements driver.Driver.
 func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
-	restored, err := d.restoreInstance(ctx, spec, plan.Mapped)
+	restored, err := d.restoreInstance(ctx, spec, restoreOptions{})
 	if err != nil {
 		return nil, err
 	}
 	return restored, nil
 }
 
-func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, mode plan.Mode) (*instance, error) {
+func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
 	source, isOwn := spec.Snapshot.(*snapshot)
 	if !isOwn {
 		return nil, fmt.Errorf("snapshot of type %T was not opened by this driver", spec.Snapshot)
@@ -36,7 +43,7 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 	if source.manifest.Start.Mode == driver.StartBoot {
 		restored, err = d.startFromBootPlan(ctx, spec)
 	} else {
-		restored, err = d.startFromImage(ctx, source, spec, mode)
+		restored, err = d.startFromImage(ctx, source, spec, options)
 	}
 	if err != nil {
 		return nil, err
@@ -51,12 +58,13 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, m
 	return restored, nil
 }
 
-// startFromImage returns a clone whose restore is in progress.
-func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driver.RestoreSpec, mode plan.Mode) (*instance, error) {
+// startFromImage returns a clone that may receive requests. Its restore is still in
+// progress, unless it has timer threads that must run before the first request.
+func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
 	if err := source.layer.addInstance(); err != nil {
 		return nil, err
 	}
-	box, err := d.startSandbox(ctx, source, spec, mode)
+	box, err := d.startSandbox(ctx, source, spec, options)
 	if err != nil {
 		source.layer.removeInstance()
 		return nil, classifyError(err)
@@ -64,7 +72,13 @@ func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driv
 	clone := newInstance(box, source)
 	clone.address = source.metadata.ListenAddress()
 	go clone.supervise(spec.Log, func() error { return box.WaitRestored(restoreTimeout) })
-	return clone, nil
+	select {
+	case <-box.Settled():
+		return clone, nil
+	case <-ctx.Done():
+		clone.Stop(0)
+		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, context.Cause(ctx))
+	}
 }
 
 // admitSandbox returns the pool if the machine has room for one more app.
@@ -75,7 +89,7 @@ func (d *Driver) admitSandbox() (*sandbox.Pool, error) {
 	return d.getPool()
 }
 
-func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, mode plan.Mode) (*sandbox.Sandbox, error) {
+func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*sandbox.Sandbox, error) {
 	pool, err := d.admitSandbox()
 	if err != nil {
 		return nil, err
@@ -84,7 +98,10 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 	if err != nil {
 		return nil, err
 	}
-	if err := box.StartRestore(source.getImage(spec.SnapshotPath), mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+	if options.disablesEgress {
+		box.DisableEgress()
+	}
+	if err := box.StartRestore(source.getImage(spec.SnapshotPath), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
 		box.Discard()
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	if err != nil {
 		return err
 	}
-	return b.runTrial(ctx, b.spec.OutputPath, plan.Mapped, func(trial *instance) error {
+	err = b.runTrial(ctx, b.spec.OutputPath, restoreOptions{}, func(trial *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, trialQuiescenceTimeout)
 		defer cancel()
 		_ = waitUntilQuiescent(ctx, trial.sandbox, shortIdleSampleCount) // only an exit fails the trial
@@ -50,10 +50,14 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	return b.checkLongSleep(ctx)
 }
 
 func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, paths []string) error {
-	return b.runTrial(ctx, checkpointPath, plan.Recording, func(trial *instance) error {
+	return b.runTrial(ctx, checkpointPath, restoreOptions{mode: plan.Recording}, func(trial *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
 		defer cancel()
 		if !hasConfiguredRequest(&b.spec) {
@@ -91,15 +95,16 @@ func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
 }
 
 // runTrial restores the snapshot at path, calls inspect and kills the instance.
-func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspect func(*instance) error) error {
+func (b *build) runTrial(ctx context.Context, path string, options restoreOptions, inspect func(*instance) error) error {
 	source, err := b.driver.openSnapshot(path)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
+	source.metadata.Realtime -= int64(options.addedTimeAsleep)
 	spec := b.newTrialSpec(path)
 	spec.Snapshot = source
-	trial, err := b.driver.restoreInstance(ctx, spec, mode)
+	trial, err := b.driver.restoreInstance(ctx, spec, options)
 	if err != nil {
 		return attributeToApp(err)
 	}
@@ -107,5 +112,6 @@ func (b *build) runTrial(ctx context.Context, path string, mode plan.Mode, inspe
 	if err := trial.waitRestored(ctx); err != nil {
 		return attributeToApp(err)
 	}
+	<-trial.sandbox.Resumed()
 	return inspect(trial)
 }

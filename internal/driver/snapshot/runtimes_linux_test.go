@@ -1,11 +1,14 @@
 package snapshot_test
 
 import (
+	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -36,12 +39,23 @@ func getServerCommand(tb testing.TB, name, heapMiB string) []string {
 	return append(serverCommands[name], heapMiB)
 }
 
+// waitForWorkers avoids the moment at which gunicorn has an open, empty file with a name.
+func waitForWorkers(t *testing.T, booted *sandbox) {
+	require.Eventually(t, func() bool {
+		output, _ := io.ReadAll(io.NewSectionReader(booted.output, 0, 1<<16))
+		return strings.Count(string(output), "Booting worker") == 2
+	}, timeout, time.Millisecond)
+}
+
 func TestUnmodifiedServersSurviveRestoreAndGarbageCollection(t *testing.T) {
 	t.Parallel()
 	for name := range serverCommands {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			booted := bootApp(t, getServerCommand(t, name, "8")...)
+			if name == "gunicorn" {
+				waitForWorkers(t, booted)
+			}
 			bootValue := booted.getBody("/")
 			forEachRestore(t, booted.saveImage(), func(t *testing.T, restored *sandbox) {
 				require.Equal(t, bootValue, restored.getBody("/"))

@@ -16,6 +16,9 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"strings"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,7 +26,7 @@ import (
 const (
 	// opaqueAttribute marks a directory that hides the lower layers' entries.
 	opaqueAttribute = "user.overlay.opaque"
-	opaqueRecord    = "SCHILY.xattr." + opaqueAttribute
+	attributePrefix = "SCHILY.xattr."
 )
 
 // Archive writes the entries of upper, whose files may total maxBytes, to output.
@@ -61,10 +64,18 @@ func buildHeader(upper *os.Root, name string) (*tar.Header, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), Format: tar.FormatPAX}
+	status := info.Sys().(*syscall.Stat_t)
+	header := &tar.Header{
+		Name: name, Mode: int64(status.Mode &^ unix.S_IFMT), Format: tar.FormatPAX,
+		ModTime: info.ModTime(), AccessTime: time.Unix(status.Atim.Unix()),
+	}
 	switch info.Mode().Type() {
 	case 0:
+		if status.Nlink > 1 { // a write to a lower layer's file would change only one of its names
+			return nil, errors.New("a hard link in the app's directory cannot be part of a snapshot")
+		}
 		header.Typeflag, header.Size = tar.TypeReg, info.Size()
+		err = withFile(upper, name, func(file *os.File) error { return saveAttributes(file, header) })
 	case fs.ModeSymlink:
 		header.Typeflag = tar.TypeSymlink
 		header.Linkname, err = upper.Readlink(name)
@@ -72,20 +83,39 @@ func buildHeader(upper *os.Root, name string) (*tar.Header, error) {
 		header.Typeflag = tar.TypeChar
 	case fs.ModeDir:
 		header.Typeflag = tar.TypeDir
-		err = withFile(upper, name, func(directory *os.File) error {
-			var value [1]byte
-			if _, err := unix.Fgetxattr(int(directory.Fd()), opaqueAttribute, value[:]); err == nil && value[0] == 'y' {
-				header.PAXRecords = map[string]string{opaqueRecord: "y"}
-			}
-			return nil
-		})
+		err = withFile(upper, name, func(directory *os.File) error { return saveAttributes(directory, header) })
 	default:
 		err = errors.New("a socket or FIFO in the app's directory cannot be part of a snapshot")
 	}
 	return header, err
 }
 
-// Extract recreates the entries of an Archive stream in the empty directory.
+// saveAttributes records the app's own extended attributes, and opaqueAttribute.
+func saveAttributes(file *os.File, header *tar.Header) error {
+	const maxSize = 64 << 10 // XATTR_LIST_MAX and XATTR_SIZE_MAX
+	buffer := make([]byte, maxSize)
+	size, err := unix.Flistxattr(int(file.Fd()), buffer)
+	if err != nil {
+		return err
+	}
+	header.PAXRecords = map[string]string{}
+	for name := range strings.SplitSeq(string(buffer[:size]), "\x00") {
+		if strings.HasPrefix(name, "system.") {
+			return errors.New("an access control list in the app's directory cannot be part of a snapshot")
+		}
+		if name == opaqueAttribute || strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") {
+			size, err := unix.Fgetxattr(int(file.Fd()), name, buffer)
+			if err != nil {
+				return err
+			}
+			header.PAXRecords[attributePrefix+name] = string(buffer[:size])
+		}
+	}
+	return nil
+}
+
+// Extract recreates the entries of an Archive stream in the empty directory. Of
+// concatenated streams, a later one applies over the earlier ones, as an upper layer does.
 func Extract(input io.Reader, directory string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
@@ -99,32 +129,51 @@ func Extract(input io.Reader, directory string) error {
 		} else if err != nil {
 			return err
 		}
-		if err := extractEntry(root, header, archive); err != nil {
+		if err := withFile(root, path.Dir(header.Name), func(parent *os.File) error {
+			return extractEntry(root, int(parent.Fd()), header, archive)
+		}); err != nil {
 			return fmt.Errorf("extract %q: %w", header.Name, err)
 		}
 	}
 }
 
-func extractEntry(root *os.Root, header *tar.Header, contents io.Reader) error {
-	name, mode := header.Name, fs.FileMode(header.Mode).Perm()
+// extractEntry creates an entry with its times, and preserves the times of its directory parent.
+func extractEntry(root *os.Root, parent int, header *tar.Header, contents io.Reader) error {
+	var parentStatus unix.Stat_t
+	if err := unix.Fstat(parent, &parentStatus); err != nil {
+		return err
+	}
+	if existing, err := root.Lstat(header.Name); err == nil {
+		isMerged := existing.IsDir() && header.Typeflag == tar.TypeDir && header.PAXRecords[attributePrefix+opaqueAttribute] != "y"
+		if !isMerged {
+			if err := root.RemoveAll(header.Name); err != nil {
+				return err
+			}
+		}
+	}
+	if err := createEntry(root, parent, header, contents); err != nil {
+		return err
+	}
+	times := []unix.Timespec{unix.NsecToTimespec(header.AccessTime.UnixNano()), unix.NsecToTimespec(header.ModTime.UnixNano())}
+	return errors.Join(
+		unix.UtimesNanoAt(parent, path.Base(header.Name), times, unix.AT_SYMLINK_NOFOLLOW),
+		unix.UtimesNanoAt(parent, ".", []unix.Timespec{parentStatus.Atim, parentStatus.Mtim}, 0))
+}
+
+func createEntry(root *os.Root, parent int, header *tar.Header, contents io.Reader) error {
+	name, mode := header.Name, header.FileInfo().Mode()
 	switch header.Typeflag {
 	case tar.TypeSymlink:
 		return root.Symlink(header.Linkname, name)
 	case tar.TypeChar:
-		return withFile(root, path.Dir(name), func(parent *os.File) error {
-			return unix.Mknodat(int(parent.Fd()), path.Base(name), unix.S_IFCHR, 0)
-		})
+		return unix.Mknodat(parent, path.Base(name), unix.S_IFCHR, 0)
 	case tar.TypeDir:
-		if err := root.Mkdir(name, 0o700); err != nil {
+		if err := root.MkdirAll(name, 0o700); err != nil {
 			return err
 		}
 		return withFile(root, name, func(directory *os.File) error {
-			if header.PAXRecords[opaqueRecord] != "" {
-				if err := unix.Fsetxattr(int(directory.Fd()), opaqueAttribute, []byte("y"), 0); err != nil {
-					return err
-				}
-			}
-			return directory.Chmod(mode | 0o700) // an unprivileged host must be able to fill and remove it
+			// An unprivileged host must be able to fill and remove it.
+			return errors.Join(restoreAttributes(directory, header), directory.Chmod(mode|0o700))
 		})
 	case tar.TypeReg:
 		file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -132,9 +181,19 @@ func extractEntry(root *os.Root, header *tar.Header, contents io.Reader) error {
 			return err
 		}
 		_, err = io.Copy(file, contents)
-		return errors.Join(err, file.Chmod(mode), file.Close(), root.Chtimes(name, header.ModTime, header.ModTime))
+		// The host's user owns the file, so it must not be set-user-ID or set-group-ID.
+		return errors.Join(err, restoreAttributes(file, header), file.Chmod(mode.Perm()), file.Close())
 	}
 	return fmt.Errorf("unsupported entry type %q", header.Typeflag)
+}
+
+func restoreAttributes(file *os.File, header *tar.Header) (err error) {
+	for key, value := range header.PAXRecords {
+		if name, found := strings.CutPrefix(key, attributePrefix); found && strings.HasPrefix(name, "user.") {
+			err = errors.Join(err, unix.Fsetxattr(int(file.Fd()), name, []byte(value), 0))
+		}
+	}
+	return err
 }
 
 func withFile(root *os.Root, name string, use func(*os.File) error) error {

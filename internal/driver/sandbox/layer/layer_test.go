@@ -6,10 +6,12 @@ import (
 	"archive/tar"
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestUnchangedDirectoryIsEmptyStream(t *testing.T) {
@@ -41,4 +43,50 @@ func TestEntriesCannotLeaveDirectory(t *testing.T) {
 			require.Len(t, entries, 1)
 		}
 	}
+}
+
+// archiveDirectory appends to stream the archive of a directory that script fills.
+func archiveDirectory(t *testing.T, stream *bytes.Buffer, script string) error {
+	command := exec.Command("sh", "-ec", script)
+	command.Dir = t.TempDir()
+	require.NoError(t, command.Run())
+	upper, err := os.OpenRoot(command.Dir)
+	require.NoError(t, err)
+	defer upper.Close()
+	return Archive(stream, upper, 1<<20)
+}
+
+func TestLaterArchiveAppliesOverEarlierOne(t *testing.T) {
+	var stream bytes.Buffer
+	require.NoError(t, archiveDirectory(t, &stream, "mkdir merged replaced; echo old | tee merged/kept merged/changed replaced/hidden"))
+	require.NoError(t, archiveDirectory(t, &stream, "mkdir merged; echo new | tee merged/changed replaced"))
+	directory := t.TempDir()
+	require.NoError(t, Extract(&stream, directory))
+	for name, expected := range map[string]string{"merged/kept": "old\n", "merged/changed": "new\n", "replaced": "new\n"} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(content), name)
+	}
+}
+
+func TestMetadataSurvivesExtraction(t *testing.T) {
+	var stream bytes.Buffer
+	require.NoError(t, archiveDirectory(t, &stream, `mkdir -m 1777 shared; touch shared/file; ln -s file shared/link
+		/usr/bin/python3 -c 'import os; os.setxattr("shared/file", "user.key", b"value")'; touch -h -d @1000 shared/* shared`))
+	directory := t.TempDir()
+	require.NoError(t, Extract(&stream, directory))
+	for _, name := range []string{"shared", "shared/file", "shared/link"} {
+		info, err := os.Lstat(filepath.Join(directory, name))
+		require.NoError(t, err)
+		require.EqualValues(t, 1000, info.ModTime().Unix(), name)
+		require.Equal(t, info.IsDir(), info.Mode()&os.ModeSticky != 0, name)
+	}
+	value := make([]byte, 5)
+	_, err := unix.Getxattr(filepath.Join(directory, "shared/file"), "user.key", value)
+	require.NoError(t, err)
+	require.Equal(t, "value", string(value))
+}
+
+func TestHardLinkIsRefused(t *testing.T) {
+	require.ErrorContains(t, archiveDirectory(t, new(bytes.Buffer), "touch first; ln first second"), "a hard link")
 }

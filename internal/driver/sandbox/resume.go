@@ -1,0 +1,27 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"os"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// Settled is restore.Target.Settled, for a sandbox whose owner calls WaitRestored.
+func (s *Sandbox) Settled() <-chan struct{} { return s.target.Settled() }
+
+// Resumed is restore.Target.Resumed, for a sandbox whose owner calls WaitRestored.
+func (s *Sandbox) Resumed() <-chan struct{} { return s.target.Resumed() }
+
+// PauseGuard keeps the memory guard from using ptrace until resume is called.
+func (s *Sandbox) PauseGuard() (resume func()) { return s.slot.guard.Pause() }
+
+// CountVoluntarySwitches returns how often the sandbox's current threads have blocked.
+func (s *Sandbox) CountVoluntarySwitches() (count int) {
+	for _, directory := range s.listTaskDirectories("[0-9]*/task/*") {
+		status, _ := os.ReadFile(directory + "/status") // a thread that has exited counts as zero
+		count += procfs.ParseFields(string(status)).GetInt("voluntary_ctxt_switches")
+	}
+	return count
+}
