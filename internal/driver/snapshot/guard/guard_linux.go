@@ -81,6 +81,27 @@ func (g *Guard) Pause() (resume func()) {
 	return g.mutex.Unlock
 }
 
+// IsBusy reports whether a call of the app is waiting for the guard or being served.
+func (g *Guard) IsBusy() (isBusy bool) {
+	if !g.mutex.TryLock() {
+		return true
+	}
+	defer g.mutex.Unlock()
+	if poller, err := g.listener.SyscallConn(); err == nil { // both calls fail only after Close
+		_ = poller.Control(func(listener uintptr) { isBusy = pollListener(listener)&(unix.POLLIN|unix.POLLERR) != 0 })
+	}
+	return isBusy
+}
+
+// pollListener returns the listener's events, in which POLLERR means that a signal interrupted the poll.
+func pollListener(listener uintptr) int16 {
+	request := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
+	if _, err := unix.Poll(request, 0); err != nil {
+		return unix.POLLERR
+	}
+	return request[0].Revents
+}
+
 func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	defer close(g.done)
 	_ = poller.Read(func(listener uintptr) (finished bool) {
@@ -92,17 +113,11 @@ func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	})
 }
 
-// serveNextCall completes a call if one is waiting. It returns the listener's poll
-// events, in which POLLERR means that a signal interrupted the poll.
+// serveNextCall completes a call if one is waiting. It returns the result of pollListener.
 func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	// The receive ioctl ignores O_NONBLOCK, so poll first.
-	request := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-	if _, err := unix.Poll(request, 0); err != nil {
-		return unix.POLLERR
-	}
-	events = request[0].Revents
+	events = pollListener(listener) // the receive ioctl ignores O_NONBLOCK
 	call := &blockedCall{listener: listener}
 	// The ioctl fails if a signal has interrupted the app's call.
 	if events&unix.POLLIN == 0 || issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {

@@ -2,6 +2,8 @@ package restore
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +17,8 @@ const (
 	maxThreadTicks = 10
 	// stageTimeout bounds the elapsed time of one stage.
 	stageTimeout = 2 * time.Second
+	// maxUnprovenScanCount bounds the scans of an app that wakes more often than it can be scanned.
+	maxUnprovenScanCount = 8
 
 	minPollInterval = 50 * time.Microsecond
 )
@@ -34,7 +38,7 @@ func (t *Target) resumeStages(releasePipe, procDirectory int) {
 	defer unix.Close(releasePipe)
 	stages := t.stages
 	for stage := range max(stages.Last, stages.HeldCount) {
-		waitUntilIdle(procDirectory)
+		t.waitUntilIdle(procDirectory)
 		if stage+1 == stages.HeldCount {
 			close(t.settled)
 		}
@@ -44,34 +48,59 @@ func (t *Target) resumeStages(releasePipe, procDirectory int) {
 	}
 }
 
-// waitUntilIdle returns when two consecutive scans find no busy thread, or at stageTimeout. One
-// scan would miss a thread that is woken by another one which comes later in the scan.
-func waitUntilIdle(procDirectory int) {
-	start := time.Now()
-	for idleScanCount := 0; idleScanCount < 2; idleScanCount++ {
-		for _, path := range listThreadStatPaths(procDirectory) {
-			for isThreadBusy(procDirectory, path) {
-				elapsed := time.Since(start)
-				if elapsed > stageTimeout {
-					return
-				}
-				idleScanCount = -1
-				interval := unix.NsecToTimespec(int64(max(elapsed/16, minPollInterval)))
+// waitUntilIdle returns when two consecutive scans find no busy thread and equal
+// counts of events, or at stageTimeout. A scan is not atomic, so only the counts
+// prove that no thread woke another one in between.
+func (t *Target) waitUntilIdle(procDirectory int) {
+	startTime, previousEventCount := time.Now(), -1
+	for unprovenCount := 0; unprovenCount < maxUnprovenScanCount && time.Since(startTime) < stageTimeout; {
+		eventCount, isBusy := t.scanThreads(procDirectory)
+		switch {
+		case isBusy != nil:
+			for isBusy() && time.Since(startTime) < stageTimeout {
+				interval := unix.NsecToTimespec(int64(max(time.Since(startTime)/16, minPollInterval)))
 				_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
 			}
+			previousEventCount, unprovenCount = -1, 0
+		case eventCount == previousEventCount:
+			return
+		default:
+			previousEventCount = eventCount
+			unprovenCount++
 		}
 	}
 }
 
-func listThreadStatPaths(procDirectory int) (paths []string) {
+// scanThreads returns a function that polls the first busy thread. If there is
+// none, it returns a count that changes whenever a sleeping thread runs.
+func (t *Target) scanThreads(procDirectory int) (eventCount int, isBusy func() bool) {
 	for _, pid := range listDirectory(procDirectory, ".") {
-		if isNumber := pid[0] >= '1' && pid[0] <= '9'; isNumber && pid != "1" {
-			for _, threadID := range listDirectory(procDirectory, pid+"/task") {
-				paths = append(paths, pid+"/task/"+threadID+"/stat")
+		if isNumber := pid[0] >= '1' && pid[0] <= '9'; !isNumber || pid == "1" {
+			continue
+		}
+		for _, threadID := range listDirectory(procDirectory, pid+"/task") {
+			thread := threadDirectory{procDirectory, pid + "/task/" + threadID}
+			status := thread.readFile("status")
+			if findValue(status, "State") == "S (sleeping)" {
+				switchCount, _ := strconv.Atoi(findValue(status, "voluntary_ctxt_switches"))
+				eventCount += switchCount
+			} else if thread.isBusy() {
+				return 0, thread.isBusy
 			}
 		}
 	}
-	return paths
+	// A thread whose call the guard has not yet received appears to sleep.
+	if t.isGuardBusy != nil && t.isGuardBusy() {
+		return 0, t.isGuardBusy
+	}
+	return eventCount, nil
+}
+
+// findValue reads one line of a status file. procfs.ParseFields is too slow for the wake path.
+func findValue(status, key string) string {
+	_, rest, _ := strings.Cut(status, "\n"+key+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
 }
 
 // listDirectory returns no names for a process that has exited.
@@ -86,17 +115,27 @@ func listDirectory(parent int, path string) []string {
 	return names
 }
 
-// isThreadBusy reports whether a thread runs, or waits for a CPU, a disk or the guard.
-func isThreadBusy(procDirectory int, statPath string) bool {
-	const userTimeField, systemTimeField = 14, 15
-	descriptor, err := unix.Openat(procDirectory, statPath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+type threadDirectory struct {
+	parent int
+	path   string
+}
+
+// readFile returns "" for a thread that has exited.
+func (d threadDirectory) readFile(name string) string {
+	descriptor, err := unix.Openat(d.parent, d.path+"/"+name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return false
+		return ""
 	}
 	defer unix.Close(descriptor)
-	var content [1024]byte
+	var content [4096]byte
 	size, _ := unix.Read(descriptor, content[:])
-	stat, err := procfs.ParseStat(string(content[:max(size, 0)]))
+	return string(content[:max(size, 0)])
+}
+
+// isBusy reports whether the thread runs, or waits for a CPU, a disk or the guard, and is below maxThreadTicks.
+func (d threadDirectory) isBusy() bool {
+	const userTimeField, systemTimeField = 14, 15
+	stat, err := procfs.ParseStat(d.readFile("stat"))
 	return err == nil && (stat.State == 'R' || stat.State == 'D' || stat.State == 't') &&
 		stat.Numbers[userTimeField]+stat.Numbers[systemTimeField] < maxThreadTicks
 }

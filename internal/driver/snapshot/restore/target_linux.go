@@ -19,6 +19,8 @@ type Options struct {
 	// OpenSocket returns a new TCP socket of the address family in the sandbox's
 	// network namespace, which becomes the app's listener. It is required.
 	OpenSocket func(family int) (int, error)
+	// IsGuardBusy is IsBusy of the sandbox's guard. Without it, Settled may be closed early.
+	IsGuardBusy func() bool
 	Mode       plan.Mode
 }
 
@@ -29,6 +31,7 @@ type Target struct {
 	mode        plan.Mode
 	stages      image.Stages
 	hasPrologue bool
+	isGuardBusy func() bool
 
 	settled, resumed chan struct{}
 }
@@ -50,6 +53,7 @@ func (t *Target) StartPrologue(program *syscallvm.Program, descriptors ...int) e
 // they queue until the app runs. After an error the caller kills pid 1.
 func (t *Target) Start(source *image.Image, options Options) error {
 	t.image, t.mode, t.stages = source, options.Mode, source.Summary().Stages
+	t.isGuardBusy = options.IsGuardBusy
 	if t.stages.HeldCount == 0 {
 		close(t.settled)
 	}
