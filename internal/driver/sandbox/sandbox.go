@@ -93,7 +93,7 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 	if err := s.target.StartPrologue(prologue, descriptors...); err != nil {
 		return fmt.Errorf("mount the app's directory: %w", err)
 	}
-	err = s.target.Start(snapshot, restore.Options{Mode: mode, OpenSocket: s.openSocket})
+	err = s.target.Start(snapshot, restore.Options{Mode: mode, OpenSocket: s.openSocket, IsGuardBusy: s.slot.guard.IsBusy})
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)

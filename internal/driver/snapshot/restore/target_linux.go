@@ -21,7 +21,7 @@ type Options struct {
 	OpenSocket func(family int) (int, error)
 	// IsGuardBusy is IsBusy of the sandbox's guard. Without it, Settled may be closed early.
 	IsGuardBusy func() bool
-	Mode       plan.Mode
+	Mode        plan.Mode
 }
 
 // Target is a stub that is ready for one restore.
