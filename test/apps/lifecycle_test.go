@@ -22,8 +22,8 @@ import (
 type report struct {
 	BootID     string `json:"boot_id"`
 	Requests   []string
-	TickCount  int   `json:"tick_count"`
-	WallTimeNS int64 `json:"wall_time_ns"`
+	Uptime     time.Duration `json:"uptime_ns"`
+	WallTimeNS int64         `json:"wall_time_ns"`
 	Random     float64
 }
 
@@ -55,18 +55,16 @@ func TestReadinessWarmupHookAndGraceHappenInOrder(t *testing.T) {
 	}
 }
 
-// The wall clock cannot be moved for one process, so only the hosts' monotonic
-// clocks, which timers use, advance by a day.
-func TestRestoreADayLaterFiresNoBacklogOfTimers(t *testing.T) {
+// The hosts' monotonic clocks advance by a day, as if the app woke on a host with another uptime.
+func TestMonotonicClockCountsOnlyTheTimeAsleep(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("a time namespace for the cluster needs root")
 	}
 	t.Parallel()
-	const tickInterval = 10 * time.Millisecond
 	cluster := harness.StartCluster(t, smallestCluster)
 	deployStart := time.Now()
 	deployLifecycleApp(t, cluster)
-	deployDuration := time.Since(deployStart)
+	deployEnd := time.Now()
 	first := fetchReport(t, cluster)
 	cluster.Stop(syscall.SIGTERM)
 
@@ -76,9 +74,10 @@ func TestRestoreADayLaterFiresNoBacklogOfTimers(t *testing.T) {
 	cluster.Start()
 	cluster.CheckLeaksAtEnd(t)
 
-	wakeStart := time.Now()
+	timeAsleep := time.Since(deployEnd)
 	second := fetchReport(t, cluster)
-	require.LessOrEqual(t, second.TickCount, int((deployDuration+time.Since(wakeStart))/tickInterval))
+	require.GreaterOrEqual(t, second.Uptime, timeAsleep)
+	require.LessOrEqual(t, second.Uptime, time.Since(deployStart))
 	require.NotEqual(t, first.Random, second.Random)
 	require.Equal(t, first.BootID, second.BootID)
 }

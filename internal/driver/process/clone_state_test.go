@@ -62,6 +62,7 @@ func TestTimeAsleep(t *testing.T) {
 	for command, expectedReason := range map[string]string{
 		"java Server replay":    "missed ticks",
 		"node server.js replay": "missed ticks",
+		"python3 app.py replay": "missed ticks",
 		"node server.js exit":   "process 2 exits when the app wakes",
 	} {
 		t.Run("selects boot: "+command, func(t *testing.T) {

@@ -19,6 +19,8 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 		"HOME":             rootfs.ScratchDirectory,
 		"LANG":             "C.UTF-8",
 		"PYTHONUNBUFFERED": "1", // output buffered at the checkpoint would be repeated by every instance
+		// The check for a new version would leave npm with an open connection, which forbids cloning.
+		"NPM_CONFIG_UPDATE_NOTIFIER": "false",
 	}
 	for _, variable := range userVariables {
 		key, value, _ := strings.Cut(variable, "=")

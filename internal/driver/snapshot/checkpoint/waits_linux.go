@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"path"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -87,6 +88,7 @@ func (s *saver) countWaitingThreads(p *process) error {
 			p.timerThreadCount++
 		case classifyTimeout(registers) == timeoutNone:
 		case isGoScheduler && !isAccepting: // sysmon; the app's timers are the timeout of the network poller
+		case s.isNodeTaskScheduler(p, index):
 		case isAccepting && !isGoScheduler:
 			eventLoopCount++
 		default:
@@ -97,6 +99,13 @@ func (s *saver) countWaitingThreads(p *process) error {
 		p.timerThreadCount += eventLoopCount
 	}
 	return nil
+}
+
+// isNodeTaskScheduler reports whether p.Threads[index] is the first thread that Node
+// creates. It delays V8's background tasks, and runs no JavaScript.
+func (s *saver) isNodeTaskScheduler(p *process, index int) bool {
+	return index > 0 && p.Executable != image.NoIndex && path.Base(s.state.Inodes[p.Executable].Path) == "node" &&
+		!slices.ContainsFunc(p.Threads[1:], func(other image.Thread) bool { return other.ID < p.Threads[index].ID })
 }
 
 // isInGoScheduler reports whether R14, in which Go keeps the current g, satisfies g.m.g0 == g.

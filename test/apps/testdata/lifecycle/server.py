@@ -1,27 +1,15 @@
-"""Reports the requests that it has completed, its clocks and the ticks of a fixed-rate timer."""
+"""Reports the requests that it has completed, and its clocks."""
 
 import http.server
 import json
 import os
 import random
 import signal
-import threading
 import time
-
-TICK_INTERVAL = 0.01
 
 boot_id = os.urandom(8).hex()
 requests: list[str] = []
-tick_count = 0
-start_time = time.monotonic()
-
-
-def count_ticks() -> None:
-    """Fires once for each elapsed interval, so a jump of the clock causes a burst."""
-    global tick_count
-    while True:
-        tick_count += 1
-        time.sleep(max(0, start_time + tick_count * TICK_INTERVAL - time.monotonic()))
+start_time = time.monotonic_ns()
 
 
 def handle_sigterm(_number: int, _frame: object) -> None:
@@ -39,7 +27,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         report = {
             "boot_id": boot_id,
             "requests": requests,
-            "tick_count": tick_count,
+            "uptime_ns": time.monotonic_ns() - start_time,
             "wall_time_ns": time.time_ns(),
             "random": random.random(),
         }
@@ -51,6 +39,5 @@ class Handler(http.server.BaseHTTPRequestHandler):
 
 
 signal.signal(signal.SIGTERM, handle_sigterm)
-threading.Thread(target=count_ticks).start()
 print("booted")
 http.server.ThreadingHTTPServer(("", int(os.environ["PORT"])), Handler).serve_forever()

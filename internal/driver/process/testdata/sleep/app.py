@@ -1,10 +1,13 @@
 """Answers whether an entry has passed its timeout of one hour.
 
 As a script, it supervises a worker as gunicorn 25 does, by a heartbeat on the monotonic clock.
+The argument "replay" adds a fixed-rate task.
 """
 
+import itertools
 import multiprocessing
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -27,7 +30,14 @@ def create_application() -> Callable[..., list[bytes]]:
     return handle_request
 
 
+def run_at_fixed_rate() -> None:
+    for deadline in itertools.count(time.monotonic(), 60):
+        time.sleep(max(0, deadline - time.monotonic()))
+
+
 def run_worker() -> None:
+    if "replay" in sys.argv:
+        threading.Thread(target=run_at_fixed_rate).start()
     server = make_server("", int(os.environ["PORT"]), create_application())
     server.timeout = 15
     while True:
