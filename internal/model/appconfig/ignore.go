@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -53,8 +54,8 @@ func LoadIgnoreFile(directory string) (*Filter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if slices.Contains(text, 0) {
-		return nil, fmt.Errorf("%s contains a NUL character; save it as UTF-8", path)
+	if slices.Contains(text, 0) || !utf8.Valid(text) {
+		return nil, fmt.Errorf("%s is not UTF-8 text; save it as UTF-8", path)
 	}
 	patterns, err := parseIgnorePatterns(path, strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), "\n"))
 	return &Filter{patterns: patterns}, err

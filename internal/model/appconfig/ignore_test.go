@@ -62,8 +62,8 @@ func drawElement(random *rand.Rand, elements ...string) string {
 	return elements[random.IntN(len(elements))]
 }
 
-// drawPattern never puts "**" directly after a literal prefix, where git's behavior
-// depends on its version and contradicts gitignore(5).
+// drawPattern never puts "**" directly after a literal prefix, which git strips
+// before it matches, so that it may differ from gitignore(5).
 func drawPattern(random *rand.Rand) string {
 	var elements []string
 	for range 1 + random.IntN(5)/3 + random.IntN(5)/4 {
