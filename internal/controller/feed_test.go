@@ -148,7 +148,7 @@ func TestRepeatedUsageReportCountsOnce(t *testing.T) {
 	for _, sequence := range []uint64{1, 1, 2} {
 		require.NoError(t, getError(clusterclient.Invoke(t.Context(), c.hosts[0].Client, clusterService.ReportUsage, &clusterv1.ReportUsageRequest{
 			ReporterId: "process", Sequence: sequence, Services: []*clusterv1.ServiceUsage{
-				{ServiceKey: "web", RequestCount: 10, InstanceSeconds: 1.5, WakeSamples: []*clusterv1.WakeSample{{TimeUnixMillis: int64(sequence), LatencyMicros: 2500}}},
+				{ServiceKey: string(naming.FormatIdentity("web", c.hosts[0].GetService("web").ServiceId)), RequestCount: 10, InstanceSeconds: 1.5, WakeSamples: []*clusterv1.WakeSample{{TimeUnixMillis: int64(sequence), LatencyMicros: 2500}}},
 				{ServiceKey: "web.other", RequestCount: 1},
 			},
 		})))

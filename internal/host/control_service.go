@@ -113,7 +113,7 @@ func (s *controlService) ListInstances(_ context.Context, request *connect.Reque
 }
 
 func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[hostv1.ReadLogsRequest], stream *connect.ServerStream[hostv1.ReadLogsResponse]) error {
-	entries, follower, err := s.logs.Read(request.Msg.ServiceKey)
+	entries, follower, err := s.logs.Read(naming.FormatIdentity(request.Msg.ServiceKey, request.Msg.ServiceId))
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package access
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,7 +48,10 @@ func (m *Manager) PutProject(ctx context.Context, name string, quota *cirrusv1.Q
 		if previous.GetDeleting() {
 			return rpcerror.NewFailedPrecondition("project %q is being deleted; delete it again to finish", name)
 		}
-		record := &controllerv1.ProjectRecord{Name: name, Quota: &cirrusv1.Quota{}, AllowedDomains: previous.GetAllowedDomains()}
+		record := &controllerv1.ProjectRecord{Name: name, Id: previous.GetId(), Quota: &cirrusv1.Quota{}, AllowedDomains: previous.GetAllowedDomains()}
+		if previous == nil && name != naming.DefaultProject {
+			record.Id = strings.ToLower(rand.Text()) // It has the syntax of a name, as package artifacts requires.
+		}
 		if allowedDomains != nil {
 			record.AllowedDomains = allowedDomains.Names
 		}
@@ -100,7 +105,7 @@ func (m *Manager) markDeleting(ctx context.Context, name string, isDeleting bool
 	return m.store.Update(ctx, func(txn *store.Transaction) error {
 		record, err := m.findProject(name)
 		m.store.Projects.Expect(txn, name, record.GetStoreRevision())
-		m.store.Projects.Put(txn, name, &controllerv1.ProjectRecord{Name: name, Quota: record.GetQuota(), AllowedDomains: record.GetAllowedDomains(), Deleting: isDeleting})
+		m.store.Projects.Put(txn, name, &controllerv1.ProjectRecord{Name: name, Id: record.GetId(), Quota: record.GetQuota(), AllowedDomains: record.GetAllowedDomains(), Deleting: isDeleting})
 		return err
 	})
 }

@@ -3,6 +3,7 @@ package deploy
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -23,17 +24,22 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 	// These outlive an attempt, so that a conflict does not repeat the build.
 	var newScope, preparedSnapshotKey string
 	var start *hostv1.StartDecision
+	newServiceID := max(rand.Uint64(), 1)
 	return d.applyChange(ctx, key, request, progress, func(a *attempt) (uint64, error) {
 		spec, err := d.planSpec(ctx, a, project, request)
 		if err != nil {
 			return 0, err
 		}
+		if a.record.Deleted {
+			a.record.ServiceId, a.record.ProjectId, a.record.FirstRevision = newServiceID, a.projectID, a.getNextRevision()
+		}
+		projectID := naming.ResolveProjectID(key, a.record.ProjectId)
 		newScope = cmp.Or(newScope, store.FormatSpecKey(key, a.record.LastRevision+1))
 		boot, err := d.planBoot(a.record, spec, request, newScope)
 		if err != nil {
 			return 0, err
 		}
-		err = d.runStep(progress, StepStore, "storing the files", func() error { return d.config.Repository.Persist(ctx, project, spec.ArtifactDigest) })
+		err = d.runStep(progress, StepStore, "storing the files", func() error { return d.config.Repository.Persist(ctx, projectID, spec.ArtifactDigest) })
 		if err != nil {
 			return 0, err
 		}
@@ -58,7 +64,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		for _, pruned := range pruneRevisions(a.record) {
 			d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(key, pruned))
 		}
-		return revision, d.config.Repository.AddReference(a.txn, project, spec.ArtifactDigest)
+		return revision, d.config.Repository.AddReference(a.txn, projectID, spec.ArtifactDigest)
 	})
 }
 

@@ -126,7 +126,7 @@ func (s *Server) GetUsage(ctx context.Context, request *cirrusv1.GetUsageRequest
 		if err != nil {
 			return nil, err
 		}
-		return s.Usage.GetServiceUsage(record.Key), nil
+		return s.Usage.GetServiceUsage(store.GetServiceIdentity(record)), nil
 	}
 	project, err := s.AuthorizeListing(ctx, request.Project, request.AllProjects)
 	if err != nil {

@@ -158,8 +158,8 @@ func addIncrement(previous total, increment *clusterv1.ServiceUsage) *controller
 }
 
 // GetServiceUsage returns the total of one service.
-func (l *Ledger) GetServiceUsage(serviceKey string) *cirrusv1.GetUsageResponse {
-	return describeTotal(parseRecord(l.store.Usage.Get(serviceKey)))
+func (l *Ledger) GetServiceUsage(identity naming.ServiceIdentity) *cirrusv1.GetUsageResponse {
+	return describeTotal(parseRecord(l.store.Usage.Get(string(identity))))
 }
 
 // GetProjectUsage sums over a project, or over the cluster if project is empty. It includes deleted services.

@@ -16,6 +16,7 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		Key:            record.Key,
 		Generation:     record.Generation,
 		CreateRevision: record.CreateRevision,
+		FirstRevision:  naming.Revision(record.FirstRevision),
 		CapVersion:     record.CapVersion,
 		QueueTimeout:   time.Duration(record.QueueTimeoutNanos),
 	}

@@ -156,5 +156,5 @@ func (h *healthState) addSilenceSample(silence forwarder.Silence, isBusy func() 
 
 func (s *Shell) recordHang(i *instance, reason string) {
 	s.metrics.hangs.Inc()
-	s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("instance %s is retired: %s", i.name, reason))
+	s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("instance %s is retired: %s", i.name, reason))
 }

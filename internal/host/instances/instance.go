@@ -29,11 +29,12 @@ type instance struct {
 	stop context.CancelFunc
 
 	// Set by runInstance before it reports the restore, and constant afterwards.
-	name     string
-	endpoint *forwarder.Endpoint
-	process  driver.Instance
-	files    provision.Files
-	output   *logs.Writer
+	name            string
+	serviceIdentity naming.ServiceIdentity // empty after errRevisionRemoved
+	endpoint        *forwarder.Endpoint
+	process         driver.Instance
+	files           provision.Files
+	output          *logs.Writer
 
 	// Guarded by Shell.mutex.
 	unmeteredRequestCount uint64
@@ -79,12 +80,12 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	restoreDuration := s.config.ReadClock() - startTime
 	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
-	s.config.Usage.AddWake(i.serviceKey, restoreDuration)
+	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
 
 	s.monitorHealth(ctx, i)
 	s.endProcess(i, driver.DefaultGracePeriod)
 	if err := i.process.ExitError(); err != nil {
-		s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
+		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
 	}
 	s.removeInstance(i, failure.None)
 }
@@ -142,6 +143,6 @@ func (s *Shell) MeterInstances() {
 }
 
 func (s *Shell) meterInstanceLocked(i *instance, now time.Duration) {
-	s.config.Usage.AddConsumption(i.serviceKey, now-i.meteredUntil, i.unmeteredRequestCount)
+	s.config.Usage.AddConsumption(i.serviceIdentity, now-i.meteredUntil, i.unmeteredRequestCount)
 	i.meteredUntil, i.unmeteredRequestCount = now, 0
 }

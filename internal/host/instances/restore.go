@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 var errRevisionRemoved = errors.New("the revision has been removed")
@@ -23,6 +24,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if !isFound {
 		return errRevisionRemoved
 	}
+	i.serviceIdentity = naming.FormatIdentity(i.serviceKey, settings.ServiceID)
 	i.files, err = s.config.Provisioner.Acquire(ctx, provision.Request{
 		ServiceKey: i.serviceKey, Revision: i.revision, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
 	})
@@ -34,7 +36,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.core.ReportBoot(i.id, start.BootTimeout)
 		s.unlockCore(now)
 	}
-	i.output = s.config.Logs.NewWriter(i.serviceKey, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
+	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
 		Snapshot:          i.files.Snapshot.Snapshot,
 		SnapshotPath:      i.files.Snapshot.Path,
@@ -119,13 +121,13 @@ func (s *Shell) recordRestoreFailure(ctx context.Context, i *instance, err error
 		code = failure.NoCapacity
 		s.config.FreeMemory()
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || errors.Is(err, errRevisionRemoved) {
 		s.metrics.restores.WithLabelValues(resultCanceled).Inc()
 	} else {
 		s.metrics.restores.WithLabelValues(code.String()).Inc()
 		err = provision.OmitAppOutput(err)
 		slog.Warn("restore failed", "service", i.serviceKey, "revision", i.revision, "error", err)
-		s.config.Logs.AppendMessage(i.serviceKey, i.revision, fmt.Sprintf("cannot restore instance %s: %v", i.name, err))
+		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("cannot restore instance %s: %v", i.name, err))
 	}
 	return code
 }

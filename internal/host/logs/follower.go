@@ -3,15 +3,17 @@ package logs
 import (
 	"context"
 	"slices"
+
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Follower receives the new entries of one service. One that falls behind by
 // more than a segment loses entries, and gets an entry that says how many.
 type Follower struct {
-	store      *Store
-	serviceKey string
-	changed    chan struct{}
-	backlog    buffer // guarded by store.mutex
+	store   *Store
+	service naming.ServiceIdentity
+	changed chan struct{}
+	backlog buffer // guarded by store.mutex
 }
 
 // WaitForEntries returns at least one new entry, or the error of ctx.
@@ -36,8 +38,8 @@ func (f *Follower) Close() {
 	f.store.mutex.Lock()
 	defer f.store.mutex.Unlock()
 	followers := f.store.followers
-	followers[f.serviceKey] = slices.DeleteFunc(followers[f.serviceKey], func(other *Follower) bool { return other == f })
-	if len(followers[f.serviceKey]) == 0 {
-		delete(followers, f.serviceKey)
+	followers[f.service] = slices.DeleteFunc(followers[f.service], func(other *Follower) bool { return other == f })
+	if len(followers[f.service]) == 0 {
+		delete(followers, f.service)
 	}
 }

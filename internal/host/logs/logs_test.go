@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func openTestStore(t *testing.T, directory string) *Store {
@@ -18,8 +20,8 @@ func openTestStore(t *testing.T, directory string) *Store {
 	return store
 }
 
-func readTexts(t *testing.T, store *Store, serviceKey string) (texts []string) {
-	entries, follower, err := store.Read(serviceKey)
+func readTexts(t *testing.T, store *Store, service naming.ServiceIdentity) (texts []string) {
+	entries, follower, err := store.Read(service)
 	require.NoError(t, err)
 	follower.Close()
 	for _, entry := range entries {
@@ -109,12 +111,12 @@ func TestSecretsAreRedactedAtEveryChunkAndEntryBoundary(t *testing.T) {
 	store := openTestStore(t, t.TempDir())
 	redactor := NewRedactor([]string{"SECRET", "SECRETSUFFIX", "FIRSTLINE\r\nSECONDLINE", "1"})
 	for padding := maxLineSize - 20; padding < maxLineSize+20; padding++ {
-		serviceKey, prefix := strconv.Itoa(padding), strings.Repeat(".", padding)
-		writer := store.NewWriter(serviceKey, 1, BootSource, redactor)
+		service, prefix := naming.ServiceIdentity(strconv.Itoa(padding)), strings.Repeat(".", padding)
+		writer := store.NewWriter(service, 1, BootSource, redactor)
 		for chunk := range slices.Chunk([]byte(prefix+"SECRETSUFFIX 1 FIRSTLINE\nSECONDLINE\n"), 3) {
 			writer.WriteChunk(chunk)
 		}
-		text := strings.Join(readTexts(t, store, serviceKey), "")
+		text := strings.Join(readTexts(t, store, service), "")
 		require.Equal(t, "[redacted] 1 [redacted][redacted]", strings.TrimPrefix(text, prefix))
 	}
 }

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -41,8 +43,8 @@ type Store struct {
 	fileMutex sync.Mutex
 
 	mutex            sync.Mutex
-	unwritten        map[string]*buffer
-	followers        map[string][]*Follower
+	unwritten        map[naming.ServiceIdentity]*buffer
+	followers        map[naming.ServiceIdentity][]*Follower
 	isFlushScheduled bool
 }
 
@@ -55,24 +57,24 @@ func Open(directory string) (*Store, error) {
 	return &Store{
 		directory: directory,
 		warnings:  rate.Sometimes{Interval: time.Minute},
-		unwritten: map[string]*buffer{},
-		followers: map[string][]*Follower{},
+		unwritten: map[naming.ServiceIdentity]*buffer{},
+		followers: map[naming.ServiceIdentity][]*Follower{},
 	}, nil
 }
 
-func (s *Store) formatPath(serviceKey, suffix string) string {
-	return filepath.Join(s.directory, filepath.Base(serviceKey)+suffix)
+func (s *Store) formatPath(service naming.ServiceIdentity, suffix string) string {
+	return filepath.Join(s.directory, filepath.Base(string(service))+suffix)
 }
 
 // appendEncoded adds one encoded entry to the log of a service.
-func (s *Store) appendEncoded(serviceKey string, encoded []byte) {
+func (s *Store) appendEncoded(service naming.ServiceIdentity, encoded []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unwritten[serviceKey] == nil {
-		s.unwritten[serviceKey] = &buffer{}
+	if s.unwritten[service] == nil {
+		s.unwritten[service] = &buffer{}
 	}
-	s.unwritten[serviceKey].add(encoded)
-	for _, follower := range s.followers[serviceKey] {
+	s.unwritten[service].add(encoded)
+	for _, follower := range s.followers[service] {
 		follower.backlog.add(encoded)
 		select {
 		case follower.changed <- struct{}{}:
@@ -91,11 +93,11 @@ func (s *Store) Flush() {
 	defer s.flushMutex.Unlock()
 	s.mutex.Lock()
 	s.isFlushScheduled = false
-	serviceKeys := slices.Collect(maps.Keys(s.unwritten))
+	services := slices.Collect(maps.Keys(s.unwritten))
 	s.mutex.Unlock()
 	var lastError error
-	for _, serviceKey := range serviceKeys {
-		if err := s.flushService(serviceKey); err != nil {
+	for _, service := range services {
+		if err := s.flushService(service); err != nil {
 			lastError = err
 		}
 	}
@@ -104,23 +106,23 @@ func (s *Store) Flush() {
 	}
 }
 
-func (s *Store) flushService(serviceKey string) error {
+func (s *Store) flushService(service naming.ServiceIdentity) error {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	s.mutex.Lock()
-	unwritten := s.unwritten[serviceKey]
-	delete(s.unwritten, serviceKey)
+	unwritten := s.unwritten[service]
+	delete(s.unwritten, service)
 	s.mutex.Unlock()
 	if unwritten == nil {
 		return nil
 	}
-	data, path := unwritten.take(), s.formatPath(serviceKey, currentSuffix)
+	data, path := unwritten.take(), s.formatPath(service, currentSuffix)
 	var size int64
 	if info, err := os.Stat(path); err == nil {
 		size = info.Size()
 	}
 	if size > 0 && size+int64(len(data)) > segmentSize {
-		if err := os.Rename(path, s.formatPath(serviceKey, previousSuffix)); err != nil {
+		if err := os.Rename(path, s.formatPath(service, previousSuffix)); err != nil {
 			return err
 		}
 		size = 0
@@ -137,35 +139,35 @@ func (s *Store) flushService(serviceKey string) error {
 
 // Read returns the stored entries of a service, oldest first, and a follower
 // that receives exactly the later ones. The caller closes the follower.
-func (s *Store) Read(serviceKey string) ([]Entry, *Follower, error) {
+func (s *Store) Read(service naming.ServiceIdentity) ([]Entry, *Follower, error) {
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	var entries []Entry
 	for _, suffix := range []string{previousSuffix, currentSuffix} {
-		data, err := os.ReadFile(s.formatPath(serviceKey, suffix))
+		data, err := os.ReadFile(s.formatPath(service, suffix))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, fmt.Errorf("read log of service %q: %w", serviceKey, err)
+			return nil, nil, fmt.Errorf("read log of service %q: %w", service, err)
 		}
 		entries = appendDecoded(entries, data)
 	}
-	follower := &Follower{store: s, serviceKey: serviceKey, changed: make(chan struct{}, 1)}
+	follower := &Follower{store: s, service: service, changed: make(chan struct{}, 1)}
 	var unwritten []byte
 	s.mutex.Lock()
-	if pending := s.unwritten[serviceKey]; pending != nil {
+	if pending := s.unwritten[service]; pending != nil {
 		unwritten = pending.data // Writers only append, so these bytes do not change.
 	}
-	s.followers[serviceKey] = append(s.followers[serviceKey], follower)
+	s.followers[service] = append(s.followers[service], follower)
 	s.mutex.Unlock()
 	return appendDecoded(entries, unwritten), follower, nil
 }
 
 // Collect deletes each file for which isGarbage is true.
-func (s *Store) Collect(isGarbage func(serviceKey string, modified time.Time) bool) error {
+func (s *Store) Collect(isGarbage func(service naming.ServiceIdentity, modified time.Time) bool) error {
 	files, err := os.ReadDir(s.directory)
 	for _, file := range files {
-		serviceKey := strings.TrimSuffix(file.Name(), filepath.Ext(file.Name()))
+		service := naming.ServiceIdentity(strings.TrimSuffix(file.Name(), filepath.Ext(file.Name())))
 		s.fileMutex.Lock()
-		if info, statError := file.Info(); statError == nil && isGarbage(serviceKey, info.ModTime()) {
+		if info, statError := file.Info(); statError == nil && isGarbage(service, info.ModTime()) {
 			err = errors.Join(err, os.Remove(filepath.Join(s.directory, file.Name())))
 		}
 		s.fileMutex.Unlock()

@@ -16,11 +16,11 @@ const maxLineSize = 16 << 10
 
 // Writer splits the output of one source into entries. It is safe for concurrent use.
 type Writer struct {
-	store      *Store
-	serviceKey string
-	revision   naming.Revision
-	source     string
-	redactor   Redactor
+	store    *Store
+	service  naming.ServiceIdentity
+	revision naming.Revision
+	source   string
+	redactor Redactor
 
 	mutex       sync.Mutex
 	partialLine []byte
@@ -28,13 +28,13 @@ type Writer struct {
 }
 
 // NewWriter returns a writer to the log of a service. source contains no space.
-func (s *Store) NewWriter(serviceKey string, revision naming.Revision, source string, redactor Redactor) *Writer {
-	return &Writer{store: s, serviceKey: serviceKey, revision: revision, source: source, redactor: redactor}
+func (s *Store) NewWriter(service naming.ServiceIdentity, revision naming.Revision, source string, redactor Redactor) *Writer {
+	return &Writer{store: s, service: service, revision: revision, source: source, redactor: redactor}
 }
 
 // AppendMessage adds a message of the platform to the log of a service.
-func (s *Store) AppendMessage(serviceKey string, revision naming.Revision, message string) {
-	s.NewWriter(serviceKey, revision, PlatformSource, Redactor{}).WriteChunk([]byte(message + "\n"))
+func (s *Store) AppendMessage(service naming.ServiceIdentity, revision naming.Revision, message string) {
+	s.NewWriter(service, revision, PlatformSource, Redactor{}).WriteChunk([]byte(message + "\n"))
 }
 
 // WriteChunk adds output that need not end at a line boundary.
@@ -76,5 +76,5 @@ func (w *Writer) endLineLocked() {
 }
 
 func (w *Writer) emitEntry(text string) {
-	w.store.appendEncoded(w.serviceKey, appendEntry(nil, Entry{time.Now(), w.revision, w.source, text}))
+	w.store.appendEncoded(w.service, appendEntry(nil, Entry{time.Now(), w.revision, w.source, text}))
 }

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func (p *Provisioner) buildSnapshot(request Request) (err error) {
@@ -37,7 +38,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 	defer p.buildSlots.Release()
 
 	redactor := logs.NewRedactor(secrets)
-	output := p.config.Logs.NewWriter(request.ServiceKey, request.Revision, logs.BootSource, redactor)
+	output := p.config.Logs.NewWriter(naming.FormatIdentity(request.ServiceKey, spec.ServiceId), request.Revision, logs.BootSource, redactor)
 	defer output.Close()
 	err = p.config.Snapshots.Create(request.SnapshotKey, secrets, func(outputPath string) error {
 		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -51,6 +52,6 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		p.config.Snapshots.Collect(func(key string, lastUse time.Time) bool { return isGarbage(snapshotKeys[key], lastUse) }),
 		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool { return isGarbage(artifactKeys[key], lastUse) }),
 		// The log of a service outside the catalog stays: the service may have spilled to this host.
-		p.config.Logs.Collect(func(_ string, modified time.Time) bool { return now.Sub(modified) > logRetention }),
+		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > logRetention }),
 	)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Limits of clusterv1.ReportUsageRequest.
@@ -28,38 +29,38 @@ type Meter struct {
 	unconfirmed *clusterv1.ReportUsageRequest
 
 	mutex      sync.Mutex
-	increments map[string]*clusterv1.ServiceUsage
+	increments map[naming.ServiceIdentity]*clusterv1.ServiceUsage
 }
 
 // NewMeter returns a meter that reports through send.
 func NewMeter(send func(context.Context, *clusterv1.ReportUsageRequest) error) *Meter {
-	return &Meter{send: send, reporterID: rand.Text(), increments: map[string]*clusterv1.ServiceUsage{}}
+	return &Meter{send: send, reporterID: rand.Text(), increments: map[naming.ServiceIdentity]*clusterv1.ServiceUsage{}}
 }
 
-func (m *Meter) getIncrementLocked(serviceKey string) *clusterv1.ServiceUsage {
-	increment := m.increments[serviceKey]
+func (m *Meter) getIncrementLocked(service naming.ServiceIdentity) *clusterv1.ServiceUsage {
+	increment := m.increments[service]
 	if increment == nil {
-		increment = &clusterv1.ServiceUsage{ServiceKey: serviceKey}
-		m.increments[serviceKey] = increment
+		increment = &clusterv1.ServiceUsage{ServiceKey: string(service)}
+		m.increments[service] = increment
 	}
 	return increment
 }
 
 // AddConsumption records the lifetime and the requests of an instance.
-func (m *Meter) AddConsumption(serviceKey string, instanceTime time.Duration, requestCount uint64) {
+func (m *Meter) AddConsumption(service naming.ServiceIdentity, instanceTime time.Duration, requestCount uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	increment := m.getIncrementLocked(serviceKey)
+	increment := m.getIncrementLocked(service)
 	increment.InstanceSeconds += instanceTime.Seconds()
 	increment.RequestCount += requestCount
 }
 
 // AddWake records one restore.
-func (m *Meter) AddWake(serviceKey string, latency time.Duration) {
+func (m *Meter) AddWake(service naming.ServiceIdentity, latency time.Duration) {
 	sample := &clusterv1.WakeSample{TimeUnixMillis: time.Now().UnixMilli(), LatencyMicros: uint32(latency.Microseconds())}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	increment := m.getIncrementLocked(serviceKey)
+	increment := m.getIncrementLocked(service)
 	increment.WakeCount++
 	if increment.WakeSamples = append(increment.WakeSamples, sample); len(increment.WakeSamples) > maxWakeSampleCount {
 		increment.WakeSamples = increment.WakeSamples[1:]
@@ -91,12 +92,12 @@ func (m *Meter) Report(ctx context.Context) error {
 func (m *Meter) takeIncrements() (services []*clusterv1.ServiceUsage) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for serviceKey, increment := range m.increments {
+	for service, increment := range m.increments {
 		if len(services) == maxServicesPerReport {
 			break
 		}
 		services = append(services, increment)
-		delete(m.increments, serviceKey)
+		delete(m.increments, service)
 	}
 	return services
 }

@@ -2,7 +2,6 @@ package usage
 
 import (
 	"context"
-	"strconv"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func TestLostRepliesNeitherLoseNorDuplicateUsage(t *testing.T) {
@@ -26,7 +26,7 @@ func TestLostRepliesNeitherLoseNorDuplicateUsage(t *testing.T) {
 	})
 	var expectedCount, reportedCount uint64
 	for ; expectedCount < 2500; expectedCount++ {
-		meter.AddConsumption(strconv.FormatUint(expectedCount, 10), time.Second, 1)
+		meter.AddConsumption(naming.FormatIdentity("web", expectedCount), time.Second, 1)
 	}
 	for meter.Report(t.Context()) != nil {
 		if attemptCount < 6 {

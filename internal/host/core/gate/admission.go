@@ -159,7 +159,9 @@ func (g *Gate) detachLease(lease *lease) {
 	}
 	if lease.pool != nil {
 		lease.pool.openCount--
-		activity.openCount--
+		if !lease.pool.isOrphaned() {
+			activity.openCount--
+		}
 	}
 	demand := activity.openCount + activity.slotQueue.length
 	activity.probe.minimumDemand = min(activity.probe.minimumDemand, demand)

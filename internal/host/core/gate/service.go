@@ -56,7 +56,11 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 		service.grant.Slots = 0
 	}
 	service.grant.IsWholeCap = service.grant.IsWholeCap && service.grant.Slots == record.Cap
+	isRecreated := record.FirstRevision != service.Record.FirstRevision
 	service.Record = record
+	if isRecreated && service.activity != nil {
+		service.releaseOrphanedSlots()
+	}
 	g.updateService(service, now)
 }
 

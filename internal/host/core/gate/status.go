@@ -14,7 +14,7 @@ func (g *Gate) GetTotals() Totals {
 func (g *Gate) ListLeases(key string) []LeaseInfo {
 	var infos []LeaseInfo
 	for _, lease := range g.leases.entries {
-		if lease.service == nil || lease.service.Record.Key != key {
+		if lease.service == nil || lease.service.Record.Key != key || lease.pool != nil && lease.pool.isOrphaned() {
 			continue
 		}
 		info := LeaseInfo{Lease: lease.id, Session: lease.session, Stream: lease.stream, AcquiredAt: lease.acquiredAt}
@@ -38,6 +38,9 @@ func (g *Gate) ListLeases(key string) []LeaseInfo {
 func (g *Gate) ListInstances(key string) []InstanceInfo {
 	var infos []InstanceInfo
 	for _, instance := range g.selectInstances(key) {
+		if instance.pool.isOrphaned() {
+			continue
+		}
 		infos = append(infos, InstanceInfo{
 			Instance: instance.id, Service: instance.pool.service.Record.Key, Revision: instance.pool.revision.Number,
 			State: instance.state, LeaseCount: instance.leases.length, RequestCount: instance.requestCount,

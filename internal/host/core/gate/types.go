@@ -29,6 +29,8 @@ type Record struct {
 	Generation int64
 	// CreateRevision is the store revision of the service's first record.
 	CreateRevision int64
+	// FirstRevision separates the service from deleted ones with the same key, whose revisions are lower.
+	FirstRevision naming.Revision
 	// CapVersion increases when Cap is lowered or the service is deleted, which
 	// voids the grants issued before.
 	CapVersion   uint64
