@@ -46,6 +46,8 @@ type Config struct {
 	GarbageRetention time.Duration
 	// ReservedDiskBytes is the free space that artifacts leave for the store.
 	ReservedDiskBytes uint64
+	// MaxStoreBytes, unless zero, replaces quorum.DefaultMaxStoreBytes.
+	MaxStoreBytes uint64
 }
 
 func (c *Config) validate() error {

@@ -50,8 +50,8 @@ type controller struct {
 	readyStore atomic.Pointer[store.Store]
 }
 
-// Run runs a controller until ctx ends. Calls in progress then fail, and their clients repeat them elsewhere.
-func Run(ctx context.Context, config Config) error {
+// runOnce runs a controller until ctx ends or a component fails.
+func runOnce(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
@@ -127,6 +127,7 @@ func (c *controller) runStore(ctx context.Context) error {
 	}
 	return useStore(ctx, server, func(s *store.Store) error {
 		group, ctx := errgroup.WithContext(ctx)
+		c.startStoreMaintenance(ctx, group, server, s)
 		group.Go(func() error { return c.member.Run(ctx) })
 		group.Go(func() error { return c.startComponents(ctx, group, server, s) })
 		return group.Wait()

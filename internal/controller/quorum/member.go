@@ -66,6 +66,9 @@ func NewMember(config Config) *Member {
 
 // Start returns once the etcd member has caught up, as a voter or as a learner. The caller closes the server.
 func (m *Member) Start(ctx context.Context) (*Server, error) {
+	if err := m.repairStore(ctx); err != nil {
+		return nil, err
+	}
 	hasLog, err := m.checkDisk(ctx)
 	if err != nil {
 		return nil, err
@@ -109,7 +112,7 @@ func (m *Member) buildEtcdConfig(members []*controllerv1.Member) *embed.Config {
 	}
 	// The strict check delays each change by 5 s. Only learners are added, and only
 	// members that are not running are removed, so no change can lose the quorum.
-	config.StrictReconfigCheck, config.MaxLearners = false, maxLearnerCount
+	config.StrictReconfigCheck = false
 	if members != nil {
 		var entries []string
 		for _, member := range members {

@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	maxStoreSize       = 8 << 30
 	maxTransactionSize = 8 << 20
 	// historyRetention bounds the duration of a scan at one revision, such as a backup's.
 	historyRetention = 5 * time.Minute
@@ -59,9 +58,11 @@ func newEtcdConfig(dataDir, name, storeAddress string) *embed.Config {
 	config.ListenPeerUrls, config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil, nil
 	config.AdvertisePeerUrls = formatURLs(storeAddress)
 	config.InitialCluster = config.InitialClusterFromName(name)
-	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = store.MaxOperationCount, maxTransactionSize, maxStoreSize
+	config.MaxTxnOps, config.MaxRequestBytes, config.QuotaBackendBytes = store.MaxOperationCount, maxTransactionSize, etcdQuotaBytes
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, historyRetention.String()
 	config.BootstrapDefragThresholdMegabytes = defragmentThresholdMiB
+	// etcd checks this limit when it applies a log entry, so a standalone member that replays the log needs it too.
+	config.MaxLearners = maxLearnerCount
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newEtcdLogger())
 	return config
 }
@@ -87,6 +88,11 @@ func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error)
 	}
 	config := newEtcdConfig(dataDir, name, "127.0.0.1:0") // Member.Start corrects the address.
 	config.ForceNewCluster = HasLog(dataDir)
+	if config.ForceNewCluster {
+		if err := salvageStore(dataDir); err != nil {
+			return nil, err
+		}
+	}
 	server, err := startServer(config)
 	if err != nil {
 		return nil, err

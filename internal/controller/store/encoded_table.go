@@ -47,7 +47,7 @@ func (r EncodedRecord[T]) GetStoreRevision() int64 {
 func (r EncodedRecord[T]) Decode() (record T) {
 	if r.table != nil {
 		// The mirror holds only values that it has decoded without an error.
-		record, _ = r.table.decodeRecord(&mvccpb.KeyValue{Value: r.value, ModRevision: r.storeRevision})
+		record, _ = r.table.decodeVerifiedRecord(&mvccpb.KeyValue{Value: r.value, ModRevision: r.storeRevision})
 	}
 	return record
 }

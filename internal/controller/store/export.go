@@ -90,7 +90,7 @@ func (t *DiskTable[T]) export(ctx context.Context, revision int64, visit ExportF
 	})
 }
 
-// Import adds the write of an exported record.
+// Import adds the write of an encoded record, such as an exported one.
 func (t *Transaction) Import(key string, value []byte) {
-	t.writes = append(t.writes, clientv3.OpPut(key, string(value)))
+	t.writes = append(t.writes, clientv3.OpPut(key, encodeValue(key, value)))
 }

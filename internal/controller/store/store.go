@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -60,6 +61,9 @@ type Store struct {
 	isLeader    func() bool
 	mirrored    map[string]mirroredTable
 	stopMirror  func()
+	// corruptions holds the first checksum error of a read.
+	corruptions chan error
+	checkSpace  atomic.Pointer[func() error]
 
 	// applyMutex is held while a batch of changes is applied and its observers run.
 	applyMutex sync.Mutex
@@ -74,6 +78,7 @@ type Store struct {
 // Open loads the mirror and keeps it current until Close is called.
 func Open(ctx context.Context, client *clientv3.Client, isLeader func() bool) (*Store, error) {
 	s := &Store{commitSlots: semaphore.NewWeighted(maxConcurrentCommits), client: client, isLeader: isLeader, mirrored: map[string]mirroredTable{}, advanced: make(chan struct{})}
+	s.corruptions = make(chan error, 1)
 	s.defineTables()
 	if err := s.loadMirror(ctx); err != nil {
 		return nil, fmt.Errorf("load the store: %w", err)

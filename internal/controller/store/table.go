@@ -37,10 +37,17 @@ func newDiskTable[T Record](s *Store, name string, defaultedFields ...protorefle
 	return table
 }
 
-func (t *DiskTable[T]) decodeRecord(pair *mvccpb.KeyValue) (T, error) {
+func (t *DiskTable[T]) decodeRecord(pair *mvccpb.KeyValue) (record T, err error) {
+	if err = t.store.verifyValue(pair); err == nil {
+		record, err = t.decodeVerifiedRecord(pair)
+	}
+	return record, err
+}
+
+func (t *DiskTable[T]) decodeVerifiedRecord(pair *mvccpb.KeyValue) (T, error) {
 	var zero T
 	message := zero.ProtoReflect().New()
-	if err := proto.Unmarshal(pair.Value, message.Interface()); err != nil {
+	if err := proto.Unmarshal(removeValueHeader(pair.Value), message.Interface()); err != nil {
 		return zero, fmt.Errorf("decode record %q: %w", pair.Key, err)
 	}
 	revision := protoreflect.ValueOfInt64(pair.ModRevision)
@@ -85,7 +92,7 @@ func (t *DiskTable[T]) Put(txn *Transaction, key string, record T) {
 	if err != nil {
 		txn.err = fmt.Errorf("encode record %q: %w", t.prefix+key, err)
 	}
-	txn.writes = append(txn.writes, clientv3.OpPut(t.prefix+key, string(value)))
+	txn.Import(t.prefix+key, value)
 }
 
 // Delete adds a deletion to txn.

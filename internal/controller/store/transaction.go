@@ -49,6 +49,9 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	if err := t.checkGrowth(ctx); err != nil {
+		return 0, err
+	}
 	if err := t.store.commitSlots.Acquire(ctx, 1); err != nil {
 		return 0, convertError(err)
 	}

@@ -1,0 +1,88 @@
+package dbcheck
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/snap"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"cirrus.example/cirrus/internal/controller/store"
+)
+
+// ErrCorruptLog means that the Raft log is unreadable or has lost entries that the database includes.
+var ErrCorruptLog = errors.New("the controller's Raft log is corrupt")
+
+// Verify checks the files of a stopped member. Its error wraps store.ErrCorrupt or ErrCorruptLog.
+func Verify(directory string) error {
+	expected := loadChecksum(directory)
+	log, err := readLogSuffix(directory)
+	if err == nil && log.getLastIndex() < expected.Index {
+		err = fmt.Errorf("it ends at index %d, expected at least %d", log.getLastIndex(), expected.Index)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
+	}
+	result, err := scanFile(datadir.ToBackendFileName(directory), expected)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil // etcd creates the file and applies the log, which checkProgress allows if that loses nothing.
+	}
+	if err == nil && result.appliedIndex < log.start.GetIndex() {
+		// The member stopped before it installed a database that the leader had sent.
+		var path string
+		if path, err = snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(log.start.GetIndex()); err == nil {
+			result, err = scanFile(path, expected)
+		}
+	}
+	if err == nil {
+		err = result.checkProgress(log)
+	}
+	return wrapCorruption(err)
+}
+
+func wrapCorruption(err error) error {
+	if err == nil || errors.Is(err, store.ErrCorrupt) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", store.ErrCorrupt, err)
+}
+
+// scanFile returns a scan even together with an error.
+func scanFile(path string, expected checksum) (*scan, error) {
+	result := newScan(expected)
+	if err := readBoltFile(path, result.addRow); err != nil {
+		return result, err
+	}
+	return result, result.checkRecords()
+}
+
+// checkProgress checks the rows other than records. With a wrong appliedIndex, etcd would skip or repeat log entries.
+func (s *scan) checkProgress(log *raftLog) error {
+	startIndex := log.start.GetIndex()
+	if minIndex := max(startIndex, s.expected.Index); s.appliedIndex < minIndex || s.appliedIndex > log.getLastIndex() {
+		return fmt.Errorf("the applied index %d is outside the range %d to %d", s.appliedIndex, minIndex, log.getLastIndex())
+	}
+	if s.appliedTerm > log.state.GetTerm() {
+		return fmt.Errorf("the applied term %d is above the log's term %d", s.appliedTerm, log.state.GetTerm())
+	}
+	isComparable := s.expected.Index > 0 && s.expected.Index >= startIndex &&
+		!slices.ContainsFunc(log.entries[s.expected.Index-startIndex:s.appliedIndex-startIndex], mayChangeMetadata)
+	if isComparable && s.metadataSum != s.expected.MetadataSum {
+		return fmt.Errorf("the metadata has the checksum %x, expected %x", s.metadataSum, s.expected.MetadataSum)
+	}
+	return nil
+}
+
+func mayChangeMetadata(entry *raftpb.Entry) bool {
+	request := &etcdserverpb.InternalRaftRequest{}
+	if entry.GetType() != raftpb.EntryNormal || proto.Unmarshal(entry.Data, request) != nil {
+		return true
+	}
+	return len(entry.Data) > 0 && request.Txn == nil // A new leader appends an empty entry.
+}
