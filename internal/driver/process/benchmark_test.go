@@ -102,3 +102,17 @@ func BenchmarkBurst(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBoot is BenchmarkWake with one worker, for the mode driver.StartBoot.
+func BenchmarkBoot(b *testing.B) {
+	d, _ := startBenchmark(b, 4, 0)
+	spec := buildSnapshot(b, d, driver.BuildSpec{StartMode: driver.StartBoot})
+	var latencies []time.Duration
+	for b.Loop() {
+		_, latency, err := wakeOnce(d, spec)
+		require.NoError(b, err)
+		latencies = append(latencies, latency)
+	}
+	reportLatencies(b, latencies)
+	b.ReportMetric(float64(d.pool.Load().CountIdle()), "idle-sandboxes")
+}

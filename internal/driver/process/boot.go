@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
 // startFromBootPlan returns a booted instance that is ready for requests.
@@ -29,7 +30,8 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 
 // bootInstance runs the app's command and then prepare, whose context ends if
 // the app exits. upper receives the app's changes to its directory, and the
-// caller closes it. A failure of the app is a *driver.BuildError.
+// caller closes it. A failure of the app is a *driver.BuildError. spec has no
+// SnapshotPath in the boot from which a build makes the snapshot.
 func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec,
 	prepare func(context.Context, *instance) error,
 ) (booted *instance, upper *os.Root, err error) {
@@ -38,7 +40,12 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		return nil, nil, err
 	}
 	limits := applyDefaultLimits(spec.Limits)
-	box, err := pool.CreateBootSandbox(limits)
+	var box *sandbox.Sandbox
+	if spec.SnapshotPath == "" {
+		box, err = pool.CreateBootSandbox(limits)
+	} else {
+		box, err = pool.Acquire(ctx, limits)
+	}
 	if err != nil {
 		return nil, nil, classifyError(err)
 	}

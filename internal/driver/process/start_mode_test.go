@@ -143,6 +143,23 @@ func TestStateThatCannotBeSavedSelectsBoot(t *testing.T) {
 	}
 }
 
+func TestBootedInstancesAreConfinedLikeClonesAndReuseSlots(t *testing.T) {
+	const script = `grep -E '^(Cap|NoNewPrivs|Seccomp:|Uid)' /proc/2/status; ls -l /proc/2/fd | grep -cE 'time:|/proc/'; ls /proc/1/fd; true`
+	d := startDriver(t, Config{})
+	expected := callApp(t, restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartClone})), "/shell", script)
+	spec := buildSnapshot(t, d, driver.BuildSpec{StartMode: driver.StartBoot})
+	const cycleCount = 30
+	namespaces := map[string]bool{}
+	for range cycleCount {
+		booted := restoreSnapshot(t, d, spec)
+		require.Equal(t, expected, callApp(t, booted, "/shell", script))
+		namespaces[callApp(t, booted, "/shell", "readlink /proc/self/ns/net")] = true
+		booted.Stop(0)
+		require.NoError(t, waitForExit(t, booted))
+	}
+	require.Less(t, len(namespaces), cycleCount)
+}
+
 func TestFailedBootIsAFailedRestore(t *testing.T) {
 	d := startDriver(t, Config{})
 	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"sh", "-c", "exec ./probe"}, StartMode: driver.StartBoot})

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
@@ -42,13 +43,18 @@ func (s *Sandbox) MountApp(ctx context.Context, layers []string) (*os.Root, erro
 // looked up in the PATH of environment.
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
 	program := syscallvm.NewProgram()
-	program.Call("drop all capabilities", unix.SYS_CAPSET, program.Words(unix.LINUX_CAPABILITY_VERSION_3), program.Buffer(24))
-	child := program.NewLabel()
-	pid := program.Fork(child)
-	addClose(program, syscallvm.Control())
-	program.ReapUntil(pid)
-
-	program.Bind(child)
+	if s.target != nil { // from Pool.Acquire: init has already forked the app's root process
+		s.scheduleCPUWeightReset()
+		restore.AddExecutePreparation(program)
+		addDropCapabilities(program)
+	} else {
+		addDropCapabilities(program)
+		child := program.NewLabel()
+		pid := program.Fork(child)
+		addClose(program, syscallvm.Control())
+		program.ReapUntil(pid)
+		program.Bind(child)
+	}
 	program.Call("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, program.Words(0), 0, 8)
 	addExecute(program, command, environment)
 
@@ -73,6 +79,10 @@ func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error
 		return fmt.Errorf("%w %q: it is neither a linux/amd64 executable nor a script with a #! line", ErrInvalidCommand, command[0])
 	}
 	return fmt.Errorf("%w %q: %w", ErrInvalidCommand, command[0], err)
+}
+
+func addDropCapabilities(program *syscallvm.Program) {
+	program.Call("drop all capabilities", unix.SYS_CAPSET, program.Words(unix.LINUX_CAPABILITY_VERSION_3), program.Buffer(24))
 }
 
 func addExecute(program *syscallvm.Program, command, environment []string) {

@@ -34,10 +34,12 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		channel.Close()
 		return nil, explainFirstReply(err)
 	}
+	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}}
 	if use == useForRestore {
+		sandbox.target = restore.NewTarget(channel)
 		s.raiseCPUWeight()
 	}
-	return &Sandbox{pool: p, slot: s, channel: channel, target: restore.NewTarget(channel), process: noProcess, releasePermit: func() {}}, nil
+	return sandbox, nil
 }
 
 // buildForkPrograms builds the programs once, since every channel retains its last one.
