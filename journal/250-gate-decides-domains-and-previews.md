@@ -29,6 +29,9 @@ knows only B. `previous_service_keys` records A, and each change first completes
 Stored services have no list, so every controller fills the missing ones when it starts. That runs beside the feed
 and not before it, because a full store must not keep a controller from starting. Gates refuse the domain meanwhile.
 
+My first end-to-end test paused the router, moved the domain and resumed it at once. It passed 3 of 3 times with the gate's
+check disabled, probably because the router applied its buffered feed first. The test now restarts the router from its disk while the controller is paused.
+
 A stale router still presents the previous owner's certificate. No host takes part in the handshake.
 
 ## Previews
