@@ -119,11 +119,11 @@ func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error
 	if err != nil {
 		return counts, err
 	}
-	sockets, err := fileSystem.NetTCP()
+	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // netlink would need a socket in the namespace of the sandbox
 	if err != nil {
 		return counts, err
 	}
-	ipv6Sockets, err := fileSystem.NetTCP6()
+	ipv6Sockets, err := fileSystem.NetTCP6() //nolint:staticcheck // netlink would need a socket in the namespace of the sandbox
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return counts, err
 	}

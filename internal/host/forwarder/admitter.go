@@ -66,8 +66,8 @@ type Decision struct {
 type Lease interface {
 	// Release must free the slot before it returns, because the last response
 	// byte is forwarded next. The app connection is closed, or idle after a
-	// complete exchange.
-	Release(outcome Outcome)
+	// complete exchange. hasResponse means that the app sent a final response head.
+	Release(outcome Outcome, hasResponse bool)
 }
 
 // Outcome says why a lease ended.

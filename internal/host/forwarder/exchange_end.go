@@ -116,7 +116,7 @@ func (e *exchange) release(outcome Outcome) {
 		e.early.body.Reset()
 	}
 	if e.lease != nil {
-		e.lease.Release(outcome)
+		e.lease.Release(outcome, e.hasResponse)
 	}
 	e.connection, e.early, e.lease, e.crashQueries = nil, nil, nil, nil
 	e.router.outcomeCounts[outcome].Add(1)

@@ -118,7 +118,7 @@ func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
 	return f, f.grant
 }
 
-func (f *fixture) Release(outcome Outcome) {
+func (f *fixture) Release(outcome Outcome, _ bool) {
 	if f.onRelease != nil {
 		f.onRelease()
 	}

@@ -7,11 +7,19 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// gateOutcomes maps every other outcome to gate.Aborted, the zero value.
-var gateOutcomes = [forwarder.OutcomeCount]gate.Outcome{
-	forwarder.OutcomeCompleted:      gate.Completed,
-	forwarder.OutcomeInstanceFailed: gate.Failed,
-	forwarder.OutcomeUnreachable:    gate.Unreachable,
+func convertOutcome(outcome forwarder.Outcome, hasResponse bool) gate.Outcome {
+	switch {
+	case outcome == forwarder.OutcomeInstanceFailed && hasResponse:
+		return gate.Truncated
+	case hasResponse:
+		return gate.Completed
+	case outcome == forwarder.OutcomeInstanceFailed:
+		return gate.Failed
+	case outcome == forwarder.OutcomeUnreachable:
+		return gate.Unreachable
+	default:
+		return gate.Aborted
+	}
 }
 
 // lease implements forwarder.Lease.
@@ -64,10 +72,10 @@ func (s *Shell) CountArrival(acquire *session.Acquire) (shouldShed bool) {
 	return s.core.CountArrivals(request, now)
 }
 
-func (l *lease) Release(outcome forwarder.Outcome) {
+func (l *lease) Release(outcome forwarder.Outcome, hasResponse bool) {
 	now := l.shell.lockCore()
 	delete(l.shell.waiters, l.id)
-	l.shell.core.Release(l.id, gateOutcomes[outcome], now)
+	l.shell.core.Release(l.id, convertOutcome(outcome, hasResponse), now)
 	l.shell.unlockCore(now)
 }
 

@@ -128,7 +128,7 @@ func TestRequestsAroundTheIdleDeadlineAreAllLeased(t *testing.T) {
 				if !assert.NotNil(t, decision.Endpoint, decision.Rejection.Code) {
 					return
 				}
-				lease.Release(forwarder.OutcomeCompleted)
+				lease.Release(forwarder.OutcomeCompleted, true)
 				time.Sleep(time.Duration(step) * 20 * time.Microsecond)
 			}
 		})
@@ -161,7 +161,7 @@ func TestWaiterThatLeavesDoesNotCancelTheRestore(t *testing.T) {
 	}})
 	deployService(shell, "web", time.Hour)
 	first, _ := shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, nil)
-	first.Release(forwarder.OutcomeCanceled)
+	first.Release(forwarder.OutcomeCanceled, false)
 	close(mayRestore)
 	_, decision := acquireLease(shell, "web")
 	require.Equal(t, shell.formatInstanceName(1), decision.Leased.Instance)
@@ -226,7 +226,7 @@ func TestHungOverlappedRestoreIsKilledAndNotOverlappedAgain(t *testing.T) {
 	lease, _ := shell.Acquire(request, waiter)
 	require.NotNil(t, (<-waiter).Endpoint, "the lease precedes the end of the restore")
 	<-(<-instances).Exited()
-	lease.Release(forwarder.OutcomeUnreachable)
+	lease.Release(forwarder.OutcomeUnreachable, false)
 
 	shell.Acquire(request, waiter)
 	(<-instances).Exit(driver.ErrRestoreFailed)
@@ -244,7 +244,7 @@ func TestTimeoutOfAnOverlappedRestoreDoesNotKillARunningApp(t *testing.T) {
 	shell.config.Core.Gate.SlowRestoreTimeout = 10 * time.Millisecond
 	deployService(shell, "web", time.Hour)
 	lease, first := acquireLease(shell, "web")
-	defer lease.Release(forwarder.OutcomeCompleted)
+	defer lease.Release(forwarder.OutcomeCompleted, true)
 	instance := <-instances
 	select {
 	case <-instance.Restored():
@@ -252,7 +252,7 @@ func TestTimeoutOfAnOverlappedRestoreDoesNotKillARunningApp(t *testing.T) {
 		t.Fatal("the instance was killed while it served a request")
 	}
 	lease, second := acquireLease(shell, "web")
-	defer lease.Release(forwarder.OutcomeCompleted)
+	defer lease.Release(forwarder.OutcomeCompleted, true)
 	require.Same(t, first.Endpoint, second.Endpoint)
 }
 
@@ -264,7 +264,7 @@ func TestCrashedInstanceIsReplaced(t *testing.T) {
 	}})
 	deployService(shell, "web", time.Hour)
 	lease, first := acquireLease(shell, "web")
-	lease.Release(forwarder.OutcomeCompleted)
+	lease.Release(forwarder.OutcomeCompleted, true)
 	(<-instances).Exit(errors.New("exit status 1"))
 	waitUntilEmpty(t, shell)
 	_, second := acquireLease(shell, "web")
@@ -300,7 +300,7 @@ func BenchmarkWarmLease(b *testing.B) {
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
 			lease, _ := shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, nil)
-			lease.Release(forwarder.OutcomeCompleted)
+			lease.Release(forwarder.OutcomeCompleted, true)
 		}
 	})
 }
@@ -315,6 +315,6 @@ func BenchmarkWake(b *testing.B) {
 	b.ResetTimer()
 	for index := range b.N {
 		lease, _ := acquireLease(shell, strconv.Itoa(index))
-		lease.Release(forwarder.OutcomeCompleted)
+		lease.Release(forwarder.OutcomeCompleted, true)
 	}
 }

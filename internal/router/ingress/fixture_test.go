@@ -80,7 +80,7 @@ func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 	return h, h.grantLease(1)
 }
 
-func (h *scriptedHost) Release(forwarder.Outcome) { h.leaseCount.Add(-1) }
+func (h *scriptedHost) Release(forwarder.Outcome, bool) { h.leaseCount.Add(-1) }
 func (h *scriptedHost) Exited() <-chan struct{}   { return nil }
 func (h *scriptedHost) IsCrashing() bool          { return false }
 

@@ -84,9 +84,11 @@ func (g *Gate) recordOutcome(instance *instance, outcome Outcome, now time.Durat
 	case Completed:
 		instance.consecutiveFailures = 0
 		instance.recordRestoreSuccess()
-	case Failed:
+	case Truncated:
 		instance.consecutiveFailures++
 		instance.recordRestoreSuccess()
+	case Failed:
+		instance.consecutiveFailures++
 	case Unreachable:
 		instance.consecutiveFailures = maxConsecutiveFailures
 		instance.recordRestoreFailure(now)

@@ -130,3 +130,25 @@ func TestInstanceThatNeverAcceptsBacksOffAtOnce(t *testing.T) {
 	f.Release(lease.Lease, Failed, f.now)
 	f.requireDormant()
 }
+
+func TestInstancesThatExitBeforeAnyResponseBackOff(t *testing.T) {
+	for name, isExitReportedFirst := range map[string]bool{"exit first": true, "release first": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1, 1)
+			crashInstance := func(outcome Outcome) {
+				lease := f.acquireLease(Request{})
+				if isExitReportedFirst {
+					f.RemoveInstance(lease.Instance, f.now)
+				}
+				f.Release(lease.Lease, outcome, f.now)
+				f.RemoveInstance(lease.Instance, f.now)
+			}
+			for _, outcome := range []Outcome{Completed, Completed, Truncated, Truncated, Failed, Completed, Failed, Failed} {
+				crashInstance(outcome)
+			}
+			require.Equal(t, failure.RestoreFailed, f.acquireOne().Code)
+			f.requireDormant()
+		})
+	}
+}
+

@@ -132,6 +132,8 @@ const (
 	Failed
 	// Unreachable means that the instance refused the connection.
 	Unreachable
+	// Truncated means that the instance failed after its response headers.
+	Truncated
 )
 
 // Load is the host's assessment of its own resources.
