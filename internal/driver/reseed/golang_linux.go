@@ -1,7 +1,10 @@
 package reseed
 
 import (
+	"bytes"
 	"math/rand/v2"
+
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
 )
@@ -28,6 +31,7 @@ func patchGo(space *memory.Space) error {
 	}
 	type threadState struct{ address, offset uint64 }
 	var candidates []threadState
+	var hasGlobalState, hasThreadState bool
 	isStateOffset := map[uint64]bool{}
 	for address := range space.FindWords(hasIndexAndLength) {
 		state := address - chachaIndexOffset
@@ -44,15 +48,55 @@ func patchGo(space *memory.Space) error {
 			isStateOffset[offset] = isStateOffset[offset] || isConsistent
 		} else if isConsistent && isGlobalState(space, state) {
 			space.RandomizeBytes(state, chachaIndexOffset)
+			hasGlobalState = true
 		}
 	}
 	// A thread that stopped during a refill has an inconsistent state, at the same offset as the others.
 	for _, candidate := range candidates {
 		if isStateOffset[candidate.offset] {
 			space.RandomizeBytes(candidate.address, chachaIndexOffset)
+			hasThreadState = true
 		}
 	}
+	if hasGlobalState && hasThreadState {
+		inspectGoProgram(space)
+	}
 	return nil
+}
+
+// inspectGoProgram marks the runtime as known if the executable, and not only a
+// library, is written in Go. Its build information lists the modules that it contains.
+func inspectGoProgram(space *memory.Space) {
+	for _, area := range space.Areas {
+		if area.Path != space.Executable || area.Protection&unix.PROT_WRITE == 0 {
+			continue
+		}
+		if _, buildInfo, found := bytes.Cut(space.ReadArea(area), []byte("\xff Go buildinf:")); found {
+			space.MarkRuntimeKnown()
+			for _, module := range []string{"go.mongodb.org/mongo-driver", "github.com/rs/xid"} {
+				if bytes.Contains(buildInfo, []byte("\ndep\t"+module)) {
+					space.ReportHazard("%s derives every identifier from one random value", module)
+				}
+			}
+		}
+	}
+	findGoSources(space)
+}
+
+// findGoSources reports a source from math/rand.NewSource, whose seed is often the time.
+// It is two indexes at a constant distance, followed by 607 random words.
+func findGoSources(space *memory.Space) {
+	const length, distance = 607, 334
+	for address := range space.FindWords(func(word uint64) bool { return word < length }) {
+		for _, source := range []uint64{address, address - memory.WordSize} { // FindWords skips an index of zero
+			tap, feed := space.ReadWord(source), space.ReadWord(source+memory.WordSize)
+			if tap < length && feed == (tap+distance)%length &&
+				(hasOnlyRandomWords(space, source+2*memory.WordSize) || hasOnlyRandomWords(space, source+length/2*memory.WordSize)) {
+				space.ReportHazard("the app created a source of math/rand during boot")
+				return
+			}
+		}
+	}
 }
 
 // hasOnlyRandomWords rejects a state that contains a pointer or a small integer, whose top 16 bits are zero.

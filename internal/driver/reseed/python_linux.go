@@ -1,18 +1,88 @@
 package reseed
 
-import "cirrus.example/cirrus/internal/driver/reseed/memory"
+import (
+	"encoding/binary"
+	"path"
+	"regexp"
+	"slices"
+	"unicode/utf8"
 
-// patchPython randomizes random._inst, the Mersenne Twister behind the functions
-// of CPython's random module. Instances that the app created keep their state, as
-// they do in a fork.
-//
-// It finds the string "_inst", and then the dictionary entry with that key, in
-// which the value follows the key.
+	"cirrus.example/cirrus/internal/driver/reseed/memory"
+)
+
+var pythonName = regexp.MustCompile(`^python(3[.0-9]*t?)?$`)
+
+// pythonGenerator is an instance of random.Random: an object header that ends with
+// ob_type, `int index` and `uint32_t state[624]`.
+type pythonGenerator struct{ address, headerSize uint64 }
+
+func (g pythonGenerator) getStateAddress() uint64 { return g.address + g.headerSize + 4 }
+
+func (g pythonGenerator) readType(space *memory.Space) uint64 {
+	return space.ReadWord(g.address + g.headerSize - memory.WordSize)
+}
+
+// readState rejects an object that was freed, or whose state contains pointers, small integers or text.
+func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isValid bool) {
+	const minHighBitCount, maxHighBitCount = 230, 394 // 312, and 6.5 standard deviations
+	if space.ReadWord(g.address) == 0 || space.ReadInteger(g.address+g.headerSize, 4) > twisterWordCount {
+		return state, false
+	}
+	highBitCount, smallWordCount := 0, 0
+	for index := range state {
+		state[index] = uint32(space.ReadInteger(g.getStateAddress()+4*uint64(index), 4))
+		highBitCount += int(state[index] >> 31)
+		if state[index]>>16 == 0 {
+			smallWordCount++
+		}
+	}
+	return state, highBitCount >= minHighBitCount && highBitCount <= maxHighBitCount && smallWordCount <= 4
+}
+
+// patchPython randomizes each Mersenne Twister of CPython's random module that the
+// kernel seeded. One with a small constant seed keeps its state. Any other seed may be a
+// constant or a time, so neither choice is safe.
 func patchPython(space *memory.Space) error {
-	const stateWordCount = 624
+	const maxGeneratorCount, maxConstantSeed = 64, 1 << 16
+	if pythonName.MatchString(path.Base(space.Executable)) {
+		space.MarkRuntimeKnown()
+	}
+	shared, found := findSharedGenerator(space)
+	if !found {
+		for range space.FindBytes([]byte("_randbelow_with_getrandbits")) { // a method of Random
+			space.ReportHazard("the state of Python's random module was not found")
+			break
+		}
+		return nil
+	}
+	generatorCount := 0
+	for slot := range space.FindPointers(listGeneratorTypes(space, shared)) {
+		generator := pythonGenerator{slot + memory.WordSize - shared.headerSize, shared.headerSize}
+		state, isValid := generator.readState(space)
+		if !isValid {
+			continue
+		}
+		generatorCount++
+		if generatorCount > maxGeneratorCount {
+			space.ReportHazard("it has more than %d instances of random.Random", maxGeneratorCount)
+			break
+		}
+		switch key := state.recoverSeed(); {
+		case key == nil, generator == shared && isSeedFromURandom(key):
+			space.RandomizeBytes(generator.getStateAddress(), twisterWordCount*4)
+		case len(key) > 1 || key[0] >= maxConstantSeed:
+			space.ReportHazard("the app seeded a generator of Python's random module during boot")
+		}
+	}
+	return nil
+}
+
+// findSharedGenerator returns random._inst, which the module's functions use. It finds the
+// string "_inst", and then the dictionary entry with that key, in which the value follows the key.
+func findSharedGenerator(space *memory.Space) (generator pythonGenerator, found bool) {
 	var (
 		stringHeaderSizes = []uint64{48, 40, 56} // up to 3.11, from 3.12, free-threaded
-		objectHeaderSizes = []uint64{16, 32}     // default, free-threaded; ob_type is last
+		objectHeaderSizes = []uint64{16, 32}     // default, free-threaded
 	)
 	var keys []uint64
 	for text := range space.FindBytes([]byte("_inst\x00")) {
@@ -22,18 +92,36 @@ func patchPython(space *memory.Space) error {
 			}
 		}
 	}
-	isPatched := map[uint64]bool{}
 	for entry := range space.FindPointers(keys) {
-		object := space.ReadWord(entry + memory.WordSize)
 		for _, size := range objectHeaderSizes {
-			objectType := space.ReadWord(object + size - memory.WordSize)
-			typeName := space.ReadString(space.ReadWord(objectType + size + memory.WordSize))
-			// The header precedes `int index` and `uint32_t state[624]`.
-			if typeName == "Random" && space.ReadInteger(object+size, 4) <= stateWordCount && !isPatched[object] {
-				isPatched[object] = true
-				space.RandomizeBytes(object+size+4, stateWordCount*4)
+			generator = pythonGenerator{space.ReadWord(entry + memory.WordSize), size}
+			if typeName := space.ReadString(space.ReadWord(generator.readType(space) + size + memory.WordSize)); typeName == "Random" {
+				if _, isValid := generator.readState(space); isValid {
+					return generator, true
+				}
 			}
 		}
 	}
-	return nil
+	return generator, false
+}
+
+// listGeneratorTypes returns random.Random, and each address that may be a direct subclass of it.
+func listGeneratorTypes(space *memory.Space, shared pythonGenerator) []uint64 {
+	const baseOffset = 240 // of tp_base, after the object header
+	types := []uint64{shared.readType(space)}
+	for slot := range space.FindPointers(types) {
+		types = memory.AppendResult(space, types, slot-baseOffset-shared.headerSize)
+	}
+	return types
+}
+
+// isSeedFromURandom recognizes random.seed(os.urandom(64)), which gunicorn calls in
+// each worker. The key is those bytes followed by their SHA-512, as a big-endian integer.
+func isSeedFromURandom(key []uint32) bool {
+	const keyLength, seedSize = 32, 64
+	var content []byte
+	for _, word := range slices.Backward(key) {
+		content = binary.BigEndian.AppendUint32(content, word)
+	}
+	return len(key) == keyLength && !utf8.Valid(content[:seedSize])
 }

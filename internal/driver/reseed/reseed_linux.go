@@ -3,10 +3,13 @@
 // While an app is stopped for its checkpoint, the package finds the state of each
 // runtime's generators in memory. The result is a list of patches, which every
 // restore applies before any thread resumes. No code is added to the app.
+// It also reports hazards: runtimes, layouts and libraries that the patches do not cover.
 package reseed
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -21,7 +24,7 @@ import (
 )
 
 // DisablingVariable turns reseeding off when it is in a service's environment. That
-// lets a runtime whose generators cannot be found deploy, and its instances repeat
+// lets a runtime whose generators cannot be found be cloned, and its instances repeat
 // random values. See journal/100-reseeding.md.
 const DisablingVariable = "CIRRUS_RESEED=false"
 
@@ -36,41 +39,66 @@ const (
 type finder func(space *memory.Space) error
 
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
-var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite}
+var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite, findKnownHazards}
+
+var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.22 or later)")
+
+// Result is what FindPatches found in all processes of an app.
+type Result struct {
+	Patches []image.Patch
+	// Hazard is the first reason why clones would be wrong despite Patches, or nil.
+	Hazard error
+}
 
 // FindPatches returns the patches that reseed the generators of processes.
-func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) (Result, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, searchTimeout, fmt.Errorf("the search of its memory exceeded %s", searchTimeout))
 	defer cancel()
-	results := make([][]image.Patch, len(processes)*len(finders))
+	findings := make([]memory.Findings, len(processes)*len(finders))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentFinders)
-	for index := range results {
+	for index := range findings {
 		process, find := processes[index/len(finders)], finders[index%len(finders)]
 		group.Go(func() (err error) {
-			if results[index], err = runFinder(ctx, process, find); err != nil {
-				return fmt.Errorf("process %d: cannot reseed its random number generators: %w "+
-					"(to deploy it anyway, and let its instances repeat random values, set %s)", process.PID, err, DisablingVariable)
+			if findings[index], err = runFinder(ctx, process, find); err != nil {
+				return fmt.Errorf("process %d %q: cannot reseed its random number generators: %w", process.PID, process.Name, err)
 			}
 			return nil
 		})
 	}
-	err := group.Wait()
-	return slices.Concat(results...), err
+	var result Result
+	if err := group.Wait(); err != nil {
+		return result, err
+	}
+	for index, process := range processes {
+		result.addProcess(process, findings[index*len(finders):][:len(finders)])
+	}
+	return result, nil
 }
 
-func runFinder(ctx context.Context, process checkpoint.StoppedProcess, find finder) ([]image.Patch, error) {
+func (r *Result) addProcess(process checkpoint.StoppedProcess, findings []memory.Findings) {
+	var hazard error
+	if !slices.ContainsFunc(findings, func(found memory.Findings) bool { return found.IsRuntimeKnown }) {
+		hazard = errUnknownRuntime
+	}
+	for _, found := range findings {
+		hazard = cmp.Or(hazard, found.Hazard)
+		for _, patch := range found.Patches {
+			patch.PID = process.PID
+			r.Patches = append(r.Patches, patch)
+		}
+	}
+	if hazard != nil && r.Hazard == nil {
+		r.Hazard = fmt.Errorf("process %d %q cannot be cloned: %w", process.PID, process.Name, hazard)
+	}
+}
+
+func runFinder(ctx context.Context, process checkpoint.StoppedProcess, find finder) (memory.Findings, error) {
 	space, err := memory.Open(ctx, process.HostPID)
 	if err != nil {
-		return nil, err
+		return memory.Findings{}, err
 	}
 	findErr := find(space)
-	patches, err := space.Close()
-	if err != nil {
-		return nil, err // findErr may be only its consequence
-	}
-	for index := range patches {
-		patches[index].PID = process.PID
-	}
-	return patches, findErr
+	findings, err := space.Close()
+	return findings, cmp.Or(err, findErr) // findErr may be only a consequence of err
 }

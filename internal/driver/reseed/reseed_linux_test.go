@@ -81,7 +81,6 @@ func TestUnsupportedRuntimeFailsTheBuild(t *testing.T) {
 	err := startDriver(t).BuildSnapshot(t.Context(), spec)
 	require.ErrorAs(t, err, new(*driver.BuildError))
 	require.ErrorContains(t, err, "-XX:+UseZGC is not supported")
-	require.ErrorContains(t, err, reseed.DisablingVariable)
 }
 
 func startDriver(t testing.TB) *process.Driver {

@@ -24,6 +24,7 @@ func PatchGenerators(space *memory.Space) error {
 	if index < 0 {
 		return nil
 	}
+	space.MarkRuntimeKnown()
 	m := newMachine(space, space.Areas[index].Start)
 	flags := m.readFlags()
 	// Objects must not be moving. These collectors move them while the app runs.
@@ -41,6 +42,7 @@ func PatchGenerators(space *memory.Space) error {
 	threadCount := h.patchThreadLocalRandom()
 	h.patchSHA1Generators(h.patchNativeGenerators())
 	h.patchDRBGs()
+	h.findHazards()
 	switch {
 	case m.missingMember != "":
 		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", m.missingMember)
@@ -50,15 +52,24 @@ func PatchGenerators(space *memory.Space) error {
 	return nil
 }
 
+// listSharedGenerators returns the JDK's own instances of java.util.Random.
+func (h *heap) listSharedGenerators() []uint64 {
+	return []uint64{
+		h.resolvePath("java/lang/Math$RandomNumberGeneratorHolder", "randomNumberGenerator"),
+		h.resolvePath("java/lang/StrictMath$RandomNumberGeneratorHolder", "randomNumberGenerator"),
+		h.resolvePath("java/util/Collections", "r"),
+	}
+}
+
 // patchSeeds randomizes the JDK's shared generators, and the seeds from which new generators start.
 func (h *heap) patchSeeds() {
 	atomicLongs := []uint64{
-		h.resolvePath("java/lang/Math$RandomNumberGeneratorHolder", "randomNumberGenerator", "seed"),
-		h.resolvePath("java/lang/StrictMath$RandomNumberGeneratorHolder", "randomNumberGenerator", "seed"),
-		h.resolvePath("java/util/Collections", "r", "seed"),
 		h.resolvePath("java/util/Random", "seedUniquifier"),
 		h.resolvePath("java/util/SplittableRandom", "defaultGen"),
 		h.resolvePath("java/util/concurrent/ThreadLocalRandom", "seeder"),
+	}
+	for _, generator := range h.listSharedGenerators() {
+		atomicLongs = append(atomicLongs, h.readReference(h.locateField(generator, "seed")))
 	}
 	for name := range h.classes {
 		if strings.HasPrefix(name, "jdk/random/") || strings.HasPrefix(name, "jdk/internal/random/") {
@@ -117,6 +128,9 @@ func (h *heap) patchSHA1Generators(mixers []uint64) {
 		content := h.locateByteArray(h.readReference(field), stateSize)
 		if content == 0 || lock == moved || slices.Contains(mixers, object) {
 			continue
+		}
+		if object != seeder { // the patch would discard an explicit seed
+			h.hazardByObject[object] = "the app seeded a SHA1PRNG during boot"
 		}
 		h.patchIntField(object, "remCount", 0)
 		if object == seeder || lock != unlocked { // live, and its state must not be null

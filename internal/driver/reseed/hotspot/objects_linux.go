@@ -27,11 +27,17 @@ type heap struct {
 	// An object's header has its class pointer at classOffset, above classShift other bits.
 	classOffset, classShift uint64
 	// classes are the loaded classes, by names such as "java/lang/Math".
-	classes map[string]uint64
+	classes     map[string]uint64
+	isClass     map[uint64]bool
+	start, size uint64 // of the address range reserved for objects
+	// hazardByObject describes the objects that forbid cloning if they are live.
+	hazardByObject map[uint64]string
 }
 
 func newHeap(m *machine, flags map[string]bool) *heap {
-	h := &heap{machine: m, classOffset: memory.WordSize, classes: map[string]uint64{}}
+	h := &heap{machine: m, classOffset: memory.WordSize, classes: map[string]uint64{}, isClass: map[uint64]bool{}, hazardByObject: map[uint64]string{}}
+	region := h.readMember(0, "Universe::_collectedHeap") + h.getMember("CollectedHeap::_reserved")
+	h.start, h.size = h.readMember(region, "MemRegion::_start"), h.readMember(region, "MemRegion::_word_size")*memory.WordSize
 	h.references, h.classPointers = encoding{size: memory.WordSize}, encoding{size: memory.WordSize}
 	if flags["UseCompressedOops"] {
 		h.references = m.readEncoding("CompressedOops", "_narrow_oop")
@@ -52,7 +58,7 @@ func (h *heap) indexClasses() {
 	loader := h.readMember(0, "ClassLoaderDataGraph::_head")
 	for ; loader != 0 && remainingCount > 0; remainingCount-- {
 		for class := h.readMember(loader, "ClassLoaderData::_klasses"); class != 0 && remainingCount > 0; remainingCount-- {
-			h.classes[h.readClassName(class)] = class
+			h.classes[h.readClassName(class)], h.isClass[class] = class, true
 			class = h.readMember(class, "Klass::_next_link")
 		}
 		loader = h.readMember(loader, "ClassLoaderData::_next")
@@ -97,6 +103,15 @@ func (h *heap) locateField(object uint64, name string) uint64 {
 	return 0
 }
 
+// readMirror returns the java.lang.Class object of class, which contains its static fields.
+func (h *heap) readMirror(class uint64) uint64 {
+	return h.ReadWord(h.readMember(class, "Klass::_java_mirror"))
+}
+
+func (h *heap) readArrayLength(object uint64) uint64 {
+	return h.ReadInteger(object+h.classOffset+uint64(h.classPointers.size), 4)
+}
+
 // resolvePath returns the object that a static field of a class, and then a
 // chain of instance fields, refers to.
 func (h *heap) resolvePath(className, staticField string, fields ...string) uint64 {
@@ -105,8 +120,7 @@ func (h *heap) resolvePath(className, staticField string, fields ...string) uint
 	if !found {
 		return 0
 	}
-	// Static fields are part of the class's java.lang.Class object.
-	object := h.readReference(h.ReadWord(h.readMember(class, "Klass::_java_mirror")) + offset)
+	object := h.readReference(h.readMirror(class) + offset)
 	for _, field := range fields {
 		object = h.readReference(h.locateField(object, field))
 	}
@@ -126,11 +140,9 @@ func (h *heap) findInstances(classNames ...string) iter.Seq[uint64] {
 		if len(encodedClasses) == 0 {
 			return
 		}
-		region := h.readMember(0, "Universe::_collectedHeap") + h.getMember("CollectedHeap::_reserved")
-		start, size := h.readMember(region, "MemRegion::_start"), h.readMember(region, "MemRegion::_word_size")*memory.WordSize
 		shift, mask := h.classOffset%memory.WordSize*8+h.classShift, uint64(1)<<(8*h.classPointers.size)-1
 		for address := range h.FindWords(func(word uint64) bool { return slices.Contains(encodedClasses, word>>shift&mask) }) {
-			if object := address - h.classOffset&^(memory.WordSize-1); object-start < size && !yield(object) {
+			if object := address - h.classOffset&^(memory.WordSize-1); object-h.start < h.size && !yield(object) {
 				return
 			}
 		}
@@ -157,7 +169,7 @@ func (h *heap) listThreads() (objects []uint64) {
 // locateByteArray returns the address of the content of object, or 0 unless it is a byte[length].
 func (h *heap) locateByteArray(object, length uint64) uint64 {
 	class := h.readClass(object)
-	if h.readClassName(class) != "[B" || h.ReadInteger(object+h.classOffset+uint64(h.classPointers.size), 4) != length {
+	if h.readClassName(class) != "[B" || h.readArrayLength(object) != length {
 		return 0
 	}
 	// The third byte of an array class's layout helper is the size of the header.

@@ -7,11 +7,13 @@ package memory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
+	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -32,18 +34,29 @@ const (
 
 type page [image.PageSize]byte
 
+// Findings are the results of a search of one process.
+type Findings struct {
+	Patches []image.Patch // without their PID
+	// Hazard is the first reason why clones would be wrong despite Patches, or nil.
+	Hazard error
+	// IsRuntimeKnown is set if the program is one whose own generators Patches covers.
+	IsRuntimeKnown bool
+}
+
 // Space is the address space of one process. It is not safe for concurrent use.
 // After a failure, reads yield zeros, searches end, and Close returns the error.
 type Space struct {
 	// Areas are the mappings of the process, sorted by address.
 	Areas []procfs.Area
+	// Executable is the path of the program, in the form of Areas.
+	Executable string
 
-	ctx     context.Context
-	memory  *procfs.Memory
-	written []image.Range // the private writable pages that the process has used
-	cache   map[uint64]*page
-	patches []image.Patch
-	err     error
+	ctx      context.Context
+	memory   *procfs.Memory
+	written  []image.Range // the private writable pages that the process has used
+	cache    map[uint64]*page
+	findings Findings
+	err      error
 }
 
 // Open returns the address space of the stopped process pid.
@@ -53,6 +66,9 @@ func Open(ctx context.Context, pid int) (*Space, error) {
 		return nil, err
 	}
 	s := &Space{Areas: areas, ctx: ctx, cache: map[uint64]*page{}}
+	if s.Executable, err = os.Readlink(procfs.FormatPath(pid, "exe")); err != nil {
+		return nil, err
+	}
 	if s.memory, err = procfs.OpenMemory(pid); err != nil {
 		return nil, err
 	}
@@ -69,9 +85,22 @@ func Open(ctx context.Context, pid int) (*Space, error) {
 	return s, nil
 }
 
-// Close returns the collected patches, without their PID, or the first failure.
-func (s *Space) Close() ([]image.Patch, error) {
-	return s.patches, errors.Join(s.err, s.memory.Close())
+// MarkRuntimeKnown sets Findings.IsRuntimeKnown.
+func (s *Space) MarkRuntimeKnown() { s.findings.IsRuntimeKnown = true }
+
+// ReportHazard sets Findings.Hazard, unless it is set.
+func (s *Space) ReportHazard(format string, arguments ...any) {
+	s.findings.Hazard = cmp.Or(s.findings.Hazard, fmt.Errorf(format, arguments...))
+}
+
+// ReadArea returns up to 64 MiB of the content of area.
+func (s *Space) ReadArea(area procfs.Area) []byte {
+	return s.ReadBytes(area.Start, int(min(area.Size(), 64<<20)))
+}
+
+// Close returns the findings, or the first failure.
+func (s *Space) Close() (Findings, error) {
+	return s.findings, errors.Join(s.err, s.memory.Close())
 }
 
 func (s *Space) hasFailed() bool {
@@ -203,13 +232,13 @@ func AppendResult[T any](s *Space, results []T, result T) []T {
 
 // RandomizeBytes makes every restore fill size bytes at address from the kernel's generator.
 func (s *Space) RandomizeBytes(address uint64, size int) {
-	s.patches = AppendResult(s, s.patches, image.Patch{Address: address, RandomLength: size})
+	s.findings.Patches = AppendResult(s, s.findings.Patches, image.Patch{Address: address, RandomLength: size})
 }
 
 // PatchInteger makes every restore store value, of size bytes, at address.
 func (s *Space) PatchInteger(address uint64, size int, value uint64) {
 	if s.ReadInteger(address, size) != value { // a patch costs a page copy
 		data := binary.LittleEndian.AppendUint64(nil, value)[:size]
-		s.patches = AppendResult(s, s.patches, image.Patch{Address: address, Data: data})
+		s.findings.Patches = AppendResult(s, s.findings.Patches, image.Patch{Address: address, Data: data})
 	}
 }

@@ -33,6 +33,7 @@ func PatchGenerators(space *memory.Space) error {
 	if !h.isNode() {
 		return nil
 	}
+	space.MarkRuntimeKnown()
 	if err := cmp.Or(h.patchMathRandom(), h.patchCaches()); err != nil {
 		// An object also cannot be found while the garbage collector moves it.
 		return &checkpoint.TransientError{Cause: fmt.Errorf("%w; use Node 18 to 26", err)}

@@ -67,6 +67,7 @@ type Options struct {
 type StoppedProcess struct {
 	HostPID int // in the caller's pid namespace
 	PID     int // in the sandbox
+	Name    string
 }
 
 // saver holds the state of one Save call.
@@ -165,7 +166,7 @@ func (s *saver) runCallbacks() (err error) {
 		var stopped []StoppedProcess
 		for _, process := range s.processes {
 			if !process.Zombie {
-				stopped = append(stopped, StoppedProcess{HostPID: process.hostPID, PID: process.PID})
+				stopped = append(stopped, StoppedProcess{HostPID: process.hostPID, PID: process.PID, Name: process.getName()})
 			}
 		}
 		if s.state.Patches, err = s.WhileStopped(stopped); err != nil {

@@ -27,12 +27,14 @@ type process struct {
 	timerThreadCount     int // see countWaitingThreads
 }
 
+func (p *process) getName() string { return strings.Join(p.status.GetAll("Name"), "") }
+
 // wrapError prefixes a non-nil err with the process's pid and name.
 func (p *process) wrapError(err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("process %d %q: %w", p.PID, strings.Join(p.status.GetAll("Name"), ""), err)
+	return fmt.Errorf("process %d %q: %w", p.PID, p.getName(), err)
 }
 
 // stopTree stops every descendant of init. Running processes fork, exit and get
