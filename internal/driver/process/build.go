@@ -177,7 +177,8 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 			if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 				return nil, nil
 			}
-			return reseed.FindPatches(ctx, processes)
+			found, err := reseed.FindPatches(ctx, processes)
+			return found.Patches, cmp.Or(err, b.reportHazard(found.Hazard))
 		},
 		WriteAttachment: func(output io.Writer) error {
 			manifest.Start = b.describeCloneDecision()

@@ -77,6 +77,8 @@ func Deploy(ctx context.Context, cluster client.Config) error {
 		return err
 	}
 	request := &cirrusv1.DeployRequest{Service: ServiceName, Command: command, Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(idleTimeout)}}
+	// The executable links libraries that forbid cloning, but Serve uses none of them.
+	request.Settings.StartMode = new("clone")
 	_, err = apiClient.DeployDirectory(ctx, directory, request, nil)
 	return err
 }
