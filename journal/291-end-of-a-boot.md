@@ -20,8 +20,8 @@ The relay records before it writes, or a fast reply could be recorded before its
 In a container, the time between `listen()` and the end of loading passes once. Here every wake has a request waiting, so
 the first version let each boot wait as long as the deploy had, times four. Reading through client protocols showed the flaw: a long poll
 is an outstanding reply too. A MongoDB client's monitor waits 10 s for each, so every wake would have waited 10 s. Nothing
-on the wire separates a long poll from a slow query. So wakes repeat only a wait of up to 3 s. After a longer one, the build
-boots a second time without waiting, to see what a first request would get. The tests emulate the long poll; no MongoDB server was run.
+on the wire separates a long poll from a slow query. So wakes repeat only a wait of up to 3 s. The build then
+boots a second time exactly as a wake does, to see what a first request would get. Probing the first boot was cheaper, but comes at least 34 ms later than a wake's request. The tests emulate the long poll; no MongoDB server was run.
 
 ## Timers
 

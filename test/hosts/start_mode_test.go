@@ -88,7 +88,7 @@ func TestCommandsNameTheStartModeAndRestart(t *testing.T) {
 func TestRequestsWaitForOneBootThatOutlastsTheWakeTimeout(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1})
-	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--start-mode=boot"}, []string{"sh", "-c", "sleep 11; exec ./testapp"})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--start-mode=boot", "--readiness-path=/"}, []string{"sh", "-c", "sleep 11; exec ./testapp"})
 	var requests sync.WaitGroup
 	client := cluster.NewHTTPClient()
 	for range 80 {

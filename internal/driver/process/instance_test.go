@@ -133,6 +133,7 @@ func TestUnprivilegedHost(t *testing.T) {
 	t.Run("restore", TestRestoreResumesWithoutBooting)
 	t.Run("boot files", TestFilesWrittenDuringBootReachAnotherHost)
 	t.Run("confinement", TestInstanceIsConfined)
+	t.Run("boot mode", TestBootedInstancesAreConfinedLikeClonesAndReuseSlots)
 	t.Run("recycling", TestRecycledSlotHoldsNothingOfEarlierInstance)
 	t.Run("survival", TestDriverRecoversAfterSurvivalExpiry)
 }

@@ -51,7 +51,7 @@ func (b *build) canFallBackToBoot(ctx context.Context, cloneError error) bool {
 	return b.spec.StartMode != driver.StartClone && !isHostFailure
 }
 
-// writeBootOutput writes the boot plan and tests it on app, or on a new instance if app is nil.
+// writeBootOutput writes the boot plan and tests it. app is the build's instance, or nil if that has ended.
 func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error) (err error) {
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](reason); isAppFailure {
 		reason = appFailure.Cause
@@ -60,7 +60,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := writeBootPlan(b.spec.OutputPath, &b.plan); err != nil {
 		return err
 	}
-	if app != nil && b.plan.QuiescenceTimeout == 0 && !b.plan.hasProbePath() {
+	if app != nil && !b.plan.hasProbePath() {
 		// A wake sends its first request earlier in the boot than app can show.
 		app.killAndWait()
 		app = nil
