@@ -1,10 +1,6 @@
 package e2e
 
 import (
-	"bufio"
-	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -25,32 +21,38 @@ func TestStaleRouterNeverReachesPreviousOwnerOfDomain(t *testing.T) {
 		cluster.DeployTestApp(t, "web", "--project", project, "--env", "VERSION="+project)
 	}
 	cluster.RunCommand(t, "domain", "add", "web", "shop.test", "--project", "previous")
-	harness.WaitUntil(t, "the router knows the domain", func() bool {
-		response, err := harness.Fetch(cluster.NewHTTPClient(), "http://shop.test/")
-		return err == nil && response.Header.Get("App-Version") == "previous"
-	})
+	waitForOwner := func(project string) {
+		harness.WaitUntil(t, "the domain reaches project "+project, func() bool {
+			response, err := harness.Fetch(cluster.NewHTTPClient(), "http://shop.test/")
+			return err == nil && response.Header.Get("App-Version") == project
+		})
+	}
+	restartRouter := func(signal syscall.Signal) {
+		pid := cluster.GetNode("router-0").PID
+		cluster.SignalNode("router-0", signal)
+		harness.WaitUntil(t, "the router has restarted", func() bool {
+			if cluster.GetNode("router-0").PID == pid {
+				return false
+			}
+			response, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("web.previous", "/"))
+			return err == nil && response.Status == http.StatusOK
+		})
+	}
+	waitForOwner("previous")
+	restartRouter(syscall.SIGTERM) // It writes the domain to its disk.
 
 	cluster.SignalNode("router-0", syscall.SIGSTOP)
 	defer cluster.SignalNode("router-0", syscall.SIGCONT)
 	cluster.RunCommand(t, "domain", "remove", "shop.test", "--project", "previous")
 	cluster.RunCommand(t, "domain", "add", "web", "shop.test", "--project", "current")
-	var connections []net.Conn
-	for range 20 {
-		connection, err := net.Dial("tcp", cluster.GetNode("router-0").Address)
-		require.NoError(t, err)
-		defer connection.Close()
-		_, err = io.WriteString(connection, "GET / HTTP/1.1\r\nHost: shop.test\r\n\r\n")
-		require.NoError(t, err)
-		connections = append(connections, connection)
-	}
-	cluster.SignalNode("router-0", syscall.SIGCONT)
-	for _, connection := range connections {
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		// The router may have applied the removal and not yet the addition.
-		require.Contains(t, []string{"200 current", "404 "}, fmt.Sprint(response.StatusCode, " ", response.Header.Get("App-Version")))
-	}
+	cluster.SignalNode("controller-0", syscall.SIGSTOP)
+	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
+	restartRouter(syscall.SIGKILL)
+	response, err := harness.Fetch(cluster.NewHTTPClient(), "http://shop.test/")
+	require.NoError(t, err)
+	require.Equal(t, "unavailable", response.Header.Get("Cirrus-Error"), "the answer came from project %q", response.Header.Get("App-Version"))
+	cluster.SignalNode("controller-0", syscall.SIGCONT)
+	waitForOwner("current")
 }
 
 func TestRecreatedProjectInheritsNothing(t *testing.T) {
