@@ -23,10 +23,12 @@ import (
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/health"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/artifactcheck"
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/escrow"
@@ -54,6 +56,7 @@ type host struct {
 
 	follower    *clusterclient.Follower
 	catalog     *catalog.Catalog
+	diskHealth  *health.Monitor
 	logs        *logs.Store
 	snapshots   *snapshots.Store
 	provisioner *provision.Provisioner
@@ -91,6 +94,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 	if err := h.openStorage(ctx, dataKey); err != nil {
 		return err
 	}
+	h.diskHealth = health.StartMonitor(ctx, health.NewDiskProbe(h.config.DataDir))
 	h.usage = usage.NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
 		_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.ReportUsage, report)
 		return err
@@ -102,6 +106,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		SessionAddress: h.config.Advertise(h.sessionListener.Addr()),
 		Version:        version.Get(),
 		ReadClock:      readClock,
+		GetProblem:     func() string { return health.FormatProblem(h.diskHealth.GetError()) },
 		OnStatus:       h.applyStatus,
 	})
 	if err != nil {
@@ -168,6 +173,9 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		Peers:        h.network,
 		FindNode:     h.follower.GetNode,
 		GarbageDelay: h.config.GarbageDelay,
+		Checker: artifactcheck.New(ctx, artifactcheck.Config{
+			Artifacts: artifacts, ManifestDirectory: filepath.Join(h.config.DataDir, "manifests-v1"), FetchBlob: h.controllers.FetchBlob, Metrics: h.metrics,
+		}),
 		Disk: &provision.DiskConfig{
 			ReadSpace:     func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) },
 			FetchManifest: h.controllers.FetchManifest,

@@ -30,8 +30,29 @@ func formatArtifactKey(serviceKey, digest string) string {
 	return project + "." + digest
 }
 
+// acquireVerifiedArtifact reads an existing artifact at its first use by this process, or if
+// shouldReread is set. Deploys and builds set it, since a snapshot carries what it read to other hosts.
+func (p *Provisioner) acquireVerifiedArtifact(ctx context.Context, request Request, shouldReread bool) (_ dircache.Handle, err error) {
+	key := formatArtifactKey(request.ServiceKey, request.ArtifactDigest)
+	artifact, isFound := p.config.Artifacts.Find(key)
+	switch {
+	case !isFound:
+		return p.acquireArtifact(ctx, request)
+	case shouldReread:
+		err = p.config.Checker.Check(ctx, key)
+	default:
+		err = p.config.Checker.CheckOnce(ctx, key)
+	}
+	if err != nil {
+		artifact.Release()
+		return dircache.Handle{}, err
+	}
+	return artifact, nil
+}
+
 func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dircache.Handle, error) {
-	return p.config.Artifacts.GetOrFill(ctx, formatArtifactKey(request.ServiceKey, request.ArtifactDigest), func(directory string) error {
+	key := formatArtifactKey(request.ServiceKey, request.ArtifactDigest)
+	return p.config.Artifacts.GetOrFill(ctx, key, func(directory string) error {
 		defer p.mayHaveGarbage.Store(true)
 		project, _ := naming.SplitKey(request.ServiceKey)
 		release, err := p.reserveArtifactSpace(request)
@@ -46,6 +67,9 @@ func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dir
 		writtenPaths, err := p.config.Controllers.FetchArtifact(p.ctx, project, request.ArtifactDigest, directory, base.Path)
 		if err == nil {
 			err = syncTree(directory, writtenPaths)
+		}
+		if err == nil {
+			p.config.Checker.RecordExtraction(key)
 		}
 		return p.explainDiskFull(err)
 	})

@@ -27,7 +27,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		return err
 	}
 	// The build has its own handle, because the callers that wait for it may leave.
-	artifact, err := p.acquireArtifact(p.ctx, request)
+	artifact, err := p.acquireVerifiedArtifact(p.ctx, request, request.Spec == nil) // A deploy has just read it.
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,7 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 	return errors.Join(
 		p.config.Snapshots.Collect(func(key string, lastUse time.Time) bool { return isGarbage(snapshotKeys[key], lastUse) }),
 		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool { return isGarbage(artifactKeys[key], lastUse) }),
+		p.config.Checker.Collect(now.Add(-p.config.GarbageDelay/2)),
 		// The log of a service outside the catalog stays: the service may have spilled to this host.
 		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > logRetention }),
 	)

@@ -11,13 +11,14 @@ import (
 
 const joinRetryInterval = 5 * time.Second
 
-// Run deletes garbage, and calls confirmReplica for each shard that this host is
+// Run deletes garbage, scrubs, and calls confirmReplica for each shard that this host is
 // joining once it has the shard's files, until ctx ends. Start it only after the
 // catalog has been loaded, since everything is garbage to an empty catalog.
 func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes ...uint32)) {
-	var collector sync.WaitGroup
-	defer collector.Wait()
-	collector.Go(func() { p.runCollector(ctx) })
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { p.runCollector(ctx) })
+	loops.Go(func() { p.runScrubber(ctx) })
 	for {
 		var retry <-chan time.Time
 		for index, serviceKeys := range p.config.Catalog.ListJoiningShards() {

@@ -64,6 +64,7 @@ type Config struct {
 	// GarbageDelay is how long files that no record refers to are kept after a
 	// deploy asked for them. It covers the time until that deploy commits.
 	GarbageDelay time.Duration
+	Checker      ArtifactChecker       // optional
 	Disk         *DiskConfig           // optional
 	Metrics      prometheus.Registerer // optional
 }
@@ -117,6 +118,9 @@ func New(ctx context.Context, config Config) *Provisioner {
 		Name: "cirrus_host_snapshots_obtained_total",
 		Help: "Snapshots that this host lacked, by how it obtained them.",
 	}, []string{"method"})
+	if config.Checker == nil {
+		config.Checker = noChecker{}
+	}
 	return &Provisioner{
 		config:          config,
 		ctx:             ctx,
@@ -131,7 +135,7 @@ func New(ctx context.Context, config Config) *Provisioner {
 // it makes two stat calls and contacts no other node. A failure of the app is a
 // *driver.BuildError.
 func (p *Provisioner) Acquire(ctx context.Context, request Request) (files Files, err error) {
-	if files.Artifact, err = p.acquireArtifact(ctx, request); err != nil {
+	if files.Artifact, err = p.acquireVerifiedArtifact(ctx, request, request.Spec != nil); err != nil {
 		return Files{}, err
 	}
 	files.Snapshot, err = p.config.Snapshots.Acquire(ctx, request.SnapshotKey)

@@ -102,7 +102,8 @@ func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 	}
 }
 
-func (s *Store) load(key string, parsedKey binaryKey) error {
+// openEntry verifies the file of key, and deletes it if it is corrupt.
+func (s *Store) openEntry(key string) (*entry, error) {
 	version, size, err := s.readVersion(key)
 	loaded := &entry{fileVersion: version}
 	if err == nil {
@@ -110,11 +111,19 @@ func (s *Store) load(key string, parsedKey binaryKey) error {
 	}
 	switch {
 	case errors.Is(err, driver.ErrCorruptSnapshot) || errors.Is(err, seal.ErrCorruptFile):
-		return errors.Join(ErrNotFound, s.removeCorrupt(key, version, err))
+		return nil, errors.Join(ErrNotFound, s.removeCorrupt(key, version, err))
 	case errors.Is(err, os.ErrNotExist):
-		return ErrNotFound
+		return nil, ErrNotFound
 	case err != nil:
-		return fmt.Errorf("open snapshot %s: %w", key, err)
+		return nil, fmt.Errorf("open snapshot %s: %w", key, err)
+	}
+	return loaded, nil
+}
+
+func (s *Store) load(key string, parsedKey binaryKey) error {
+	loaded, err := s.openEntry(key)
+	if err != nil {
+		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,0 +1,176 @@
+// Package artifactcheck compares a host's extracted artifacts with their manifests, and repairs
+// those that differ. It keeps a copy of each manifest, so that only a repair needs a controller.
+package artifactcheck
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/singleflight"
+
+	"cirrus.example/cirrus/internal/host/dircache"
+	"cirrus.example/cirrus/internal/model/artifact"
+)
+
+const manifestTimeout = 5 * time.Second
+
+var errNoManifest = errors.New("its manifest is unavailable")
+
+// Config configures a Checker.
+type Config struct {
+	// Artifacts has keys of the form PROJECT.DIGEST.
+	Artifacts         *dircache.Cache
+	ManifestDirectory string
+	FetchBlob         func(ctx context.Context, project, digest string) ([]byte, error)
+	Metrics           prometheus.Registerer // optional
+}
+
+// Checker is safe for concurrent use.
+type Checker struct {
+	config Config
+	// ctx bounds checks, which outlive the callers that wait for them.
+	ctx           context.Context
+	flights       singleflight.Group
+	repairCounter prometheus.Counter
+
+	mutex sync.RWMutex
+	// verified has the key's hash of each artifact that this process extracted or found intact.
+	verified map[uint64]struct{}
+}
+
+// New returns a checker whose background work ends with ctx.
+func New(ctx context.Context, config Config) *Checker {
+	return &Checker{config: config, ctx: ctx, verified: map[uint64]struct{}{}, repairCounter: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "cirrus_host_artifact_repairs_total",
+		Help: "Extracted artifacts that were found corrupt and have been repaired.",
+	})}
+}
+
+func (c *Checker) setVerified(key string, isVerified bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if isVerified {
+		c.verified[xxhash.Sum64String(key)] = struct{}{}
+	} else {
+		delete(c.verified, xxhash.Sum64String(key))
+	}
+}
+
+// RecordExtraction notes that an artifact was just written from verified blobs, and stores its manifest in the background.
+func (c *Checker) RecordExtraction(key string) {
+	c.setVerified(key, true)
+	go func() { _, _ = c.loadManifest(key) }() // The next check repeats a failed download.
+}
+
+// CheckOnce is Check unless this process has verified the artifact, in which case it makes no
+// system call. It accepts an artifact without a manifest, because a wake must not depend on controllers.
+func (c *Checker) CheckOnce(ctx context.Context, key string) error {
+	c.mutex.RLock()
+	_, isVerified := c.verified[xxhash.Sum64String(key)]
+	c.mutex.RUnlock()
+	if isVerified {
+		return nil
+	}
+	if err := c.Check(ctx, key); !errors.Is(err, errNoManifest) {
+		return err
+	}
+	c.setVerified(key, true)
+	return nil
+}
+
+// Check reads the whole artifact, if the host has it. It returns nil if the artifact is intact or has been repaired.
+func (c *Checker) Check(ctx context.Context, key string) error {
+	select {
+	case result := <-c.flights.DoChan(key, func() (any, error) { return nil, c.verifyOrRepair(key) }):
+		if result.Err != nil {
+			return fmt.Errorf("check artifact %s: %w", key, result.Err)
+		}
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (c *Checker) verifyOrRepair(key string) error {
+	directory, isFound := c.config.Artifacts.Find(key)
+	if !isFound {
+		return nil
+	}
+	defer directory.Release()
+	manifest, err := c.loadManifest(key)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoManifest, err)
+	}
+	defect := artifact.Verify(c.ctx, manifest, directory.Path)
+	c.setVerified(key, defect == nil) // Wakes wait for the repair.
+	if defect == nil || c.ctx.Err() != nil {
+		return defect
+	}
+	slog.Error("repairing a corrupt artifact", "artifact", key, "cause", defect)
+	project, _, _ := strings.Cut(key, ".")
+	fetchBlob := func(ctx context.Context, digest string) ([]byte, error) {
+		return c.config.FetchBlob(ctx, project, digest)
+	}
+	if err = artifact.Repair(c.ctx, manifest, fetchBlob, directory.Path); err == nil {
+		err = artifact.Verify(c.ctx, manifest, directory.Path)
+	}
+	if err != nil {
+		return fmt.Errorf("%w, and the repair failed: %w", defect, err)
+	}
+	c.repairCounter.Inc()
+	c.setVerified(key, true)
+	return nil
+}
+
+// loadManifest replaces a local copy that is missing or does not match its digest.
+func (c *Checker) loadManifest(key string) (*artifact.Manifest, error) {
+	project, digest, _ := strings.Cut(key, ".")
+	path := filepath.Join(c.config.ManifestDirectory, key)
+	data, _ := os.ReadFile(path)
+	content, err := artifact.DecodeBlob(digest, data)
+	if err != nil {
+		ctx, cancel := context.WithTimeout(c.ctx, manifestTimeout)
+		defer cancel()
+		if content, err = c.config.FetchBlob(ctx, project, digest); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(os.MkdirAll(c.config.ManifestDirectory, 0o700), os.WriteFile(path, artifact.EncodeBlob(content), 0o600)); err != nil {
+			slog.Warn("cannot store the manifest of an artifact", "error", err)
+		}
+	}
+	return artifact.ParseManifest(content)
+}
+
+// listKeys returns the artifacts whose manifest is stored.
+func (c *Checker) listKeys() (keys []string) {
+	entries, _ := os.ReadDir(c.config.ManifestDirectory) // The first manifest creates the directory.
+	for _, entry := range entries {
+		keys = append(keys, entry.Name())
+	}
+	return keys
+}
+
+// Collect forgets the artifacts that the host no longer has, unless their manifest was stored
+// after cutoff: such an extraction may not have its final name yet.
+func (c *Checker) Collect(cutoff time.Time) (err error) {
+	for _, key := range c.listKeys() {
+		path := filepath.Join(c.config.ManifestDirectory, key)
+		if directory, isFound := c.config.Artifacts.Find(key); isFound {
+			directory.Release()
+		} else if info, statError := os.Stat(path); statError == nil && info.ModTime().Before(cutoff) {
+			c.setVerified(key, false)
+			err = errors.Join(err, os.Remove(path))
+		}
+	}
+	return err
+}
