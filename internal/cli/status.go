@@ -44,6 +44,7 @@ func newStatusCommand() *cobra.Command {
 			{"Memory", humanize.IBytes(uint64(settings.GetMemoryBytes()))},
 			{"Protocol", settings.GetProtocol()},
 			{"Boot timeout", settings.GetBootTimeout().AsDuration()},
+			{"Shutdown timeout", settings.GetShutdownTimeout().AsDuration()},
 			{"Home", result.GetHome()},
 			{"Replicas", strings.Join(result.GetReplicas(), " ")},
 		}

@@ -22,6 +22,8 @@ const (
 	maxBootTimeout = 10 * time.Minute
 	maxPathLength  = 1024
 	maxWarmupCount = 1000
+	// maxShutdownTimeout keeps the promise that an idle service holds no memory after 60 s.
+	maxShutdownTimeout = 55 * time.Second
 )
 
 var protocols = map[string]clusterv1.AppProtocol{
@@ -43,6 +45,7 @@ func newDefaultSettings() *cirrusv1.Settings {
 		AfterRestorePath:    new(""),
 		Protocol:            new("http1"),
 		BootTimeout:         durationpb.New(30 * time.Second),
+		ShutdownTimeout:     durationpb.New(10 * time.Second),
 		StartMode:           new(startModeAuto),
 		ShareSnapshot:       new(false),
 	}
@@ -85,6 +88,7 @@ func validateSettings(settings *cirrusv1.Settings) error {
 		checkRange("memory", byteSize(settings.GetMemoryBytes()), 8<<20, 1<<40),
 		checkRange("cpu", float64(settings.GetCpuMillicores())/1000, 0.1, 64),
 		checkDuration("boot_timeout", settings.BootTimeout, 100*time.Millisecond, maxBootTimeout),
+		checkDuration("shutdown_timeout", settings.ShutdownTimeout, 10*time.Millisecond, maxShutdownTimeout),
 		checkPath("readiness_path", cmp.Or(settings.GetReadinessPath(), "/")),
 		checkPath("after_restore_path", cmp.Or(settings.GetAfterRestorePath(), "/")),
 		checkWarmup(settings.Warmup.Requests),

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 	"unique"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -21,12 +22,14 @@ import (
 
 // Settings is what a restore needs to know about a revision.
 type Settings struct {
-	ServiceID      uint64
-	SnapshotKey    string
-	ArtifactDigest string
-	MemoryBytes    int64
-	CPUMillicores  int
-	Protocol       clusterv1.AppProtocol
+	ServiceID        uint64
+	SnapshotKey      string
+	ArtifactDigest   string
+	MemoryBytes      int64
+	CPUMillicores    int
+	Protocol         clusterv1.AppProtocol
+	AfterRestorePath string
+	ShutdownTimeout  time.Duration // zero selects the default
 }
 
 // Revision is one retained revision of a service, in a compact form.
@@ -125,7 +128,10 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 		revisions = append(revisions, Revision{
 			Number: naming.Revision(revision.Revision), serviceID: record.ServiceId, snapshotKey: snapshotKey, artifactDigest: artifactDigest,
 			shared: unique.Make(sharedFields{
-				settings: Settings{MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol},
+				settings: Settings{
+					MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol,
+					AfterRestorePath: revision.AfterRestorePath, ShutdownTimeout: time.Duration(revision.ShutdownTimeoutNanos),
+				},
 				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
 					return target.Revision == revision.Revision
 				}),

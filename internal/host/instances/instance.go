@@ -35,6 +35,7 @@ type instance struct {
 	process         driver.Instance
 	files           provision.Files
 	output          *logs.Writer
+	shutdownTimeout time.Duration
 
 	// Guarded by Shell.mutex.
 	unmeteredRequestCount uint64
@@ -83,7 +84,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
 
 	s.monitorHealth(ctx, i)
-	s.endProcess(i, driver.DefaultGracePeriod)
+	s.endProcess(i, i.shutdownTimeout)
 	if err := i.process.ExitError(); err != nil {
 		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
 	}

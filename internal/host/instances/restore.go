@@ -1,6 +1,7 @@
 package instances
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		return errRevisionRemoved
 	}
 	i.serviceIdentity = naming.FormatIdentity(i.serviceKey, settings.ServiceID)
+	i.shutdownTimeout = cmp.Or(settings.ShutdownTimeout, driver.DefaultGracePeriod)
 	i.files, err = s.config.Provisioner.Acquire(ctx, provision.Request{
 		ServiceKey: i.serviceKey, Revision: i.revision, SnapshotKey: settings.SnapshotKey, ArtifactDigest: settings.ArtifactDigest,
 	})

@@ -62,6 +62,8 @@ var Options = []Option{
 		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.QueueTimeout) }},
 	{Flag: "boot-timeout", Usage: "longest `duration` from start to readiness (default 30s)",
 		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.BootTimeout) }},
+	{Flag: "shutdown-timeout", Usage: "`duration` between SIGTERM and SIGKILL when an instance stops (default 10s)",
+		set: func(r *request, text string) error { return parseDuration(text, &r.Settings.ShutdownTimeout) }},
 	{Flag: "memory", Usage: "memory limit per instance, as a `size` (default 512MiB)",
 		set: func(r *request, text string) error { return ParseSize(text, &r.Settings.MemoryBytes) }},
 	{Flag: "cpu", Usage: "CPU limit per instance, in `cores` (default 2)",
