@@ -110,13 +110,14 @@ type Instance interface {
 	// ReadCPUTime returns the CPU time that the app has used, to within 20 ms. It may block briefly.
 	ReadCPUTime() time.Duration
 
-	// Stop sends SIGTERM, and SIGKILL after gracePeriod; zero kills at once. It
-	// does not block, and may be called repeatedly.
+	// Stop sends SIGTERM to the app's server, under any wrapper, and then to its
+	// other processes. It kills them after gracePeriod, or at once if that is zero.
+	// It does not block, and may be called repeatedly.
 	Stop(gracePeriod time.Duration)
 }
 
-// DefaultGracePeriod is the time between SIGTERM and SIGKILL at an idle release.
-const DefaultGracePeriod = 2 * time.Second
+// DefaultGracePeriod is the time between SIGTERM and SIGKILL for a revision without a shutdown_timeout.
+const DefaultGracePeriod = 10 * time.Second
 
 // Limits bounds the resources of one instance. A zero field selects the
 // driver's default.
@@ -133,6 +134,8 @@ type LogSink func(chunk []byte)
 
 // BuildSpec describes the snapshot to build.
 type BuildSpec struct {
+	// Project is as in RestoreSpec.
+	Project string
 	// ArtifactDirectory holds the app's files, and is never modified. The app
 	// runs as another user: the directory and its contents must be readable by
 	// all (0755 and 0644), while its parents may be private.
@@ -168,6 +171,8 @@ type BuildSpec struct {
 
 // RestoreSpec describes the instance to start.
 type RestoreSpec struct {
+	// Project is charged with the host's resources that the instance's outbound connections use.
+	Project  string
 	Snapshot Snapshot // from OpenSnapshot of the same driver
 	// SnapshotPath names the file that OpenSnapshot verified. A Snapshot does not
 	// retain it, since a path is larger than all else that it holds.

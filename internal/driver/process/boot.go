@@ -53,9 +53,9 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		box.Discard()
 		return nil, nil, classifyError(err)
 	}
-	booted = newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C}})
+	booted = newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C}}, spec)
 	var bootError error
-	go booted.supervise(spec.Log, func() error {
+	go booted.supervise(func() error {
 		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {
 			bootError = booted.completeBoot(ctx, prepare)
 		}

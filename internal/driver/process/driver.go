@@ -25,6 +25,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (
@@ -34,9 +35,10 @@ const (
 	// reservePercent of a host's dormant services can wake at once without
 	// waiting for a sandbox: the share that wakes in the largest expected burst.
 	reservePercent = 7
-	// descriptorsPerReserved keeps the reserve, at five descriptors a sandbox,
-	// within half of the host's limit.
+	// descriptorsPerReserved keeps the reserve, at six descriptors a sandbox,
+	// within 60% of the host's limit.
 	descriptorsPerReserved = 10
+	resolverPath           = "/etc/resolv.conf"
 	surplusTimeout         = 20 * time.Second
 )
 
@@ -44,12 +46,15 @@ var defaultLimits = driver.Limits{MemoryBytes: 512 << 20, CPUMillicores: 2000, M
 
 // Config configures a Driver.
 type Config struct {
+	DeniedNetworks []netip.Prefix // added to those of EgressPolicy
+
 	// StateDirectory is private to the driver. Nothing in it has to survive a restart.
 	StateDirectory string
 	// AllowPartialIsolation lets the driver start although it has isolation gaps.
 	AllowPartialIsolation bool
-	// DeniedNetworks are unreachable from instances. Nil selects the link-local range.
-	DeniedNetworks []netip.Prefix
+	EgressPolicy          egress.Policy
+	// Descriptors and SocketMemory are as in egress.Config. Nil means no limit.
+	Descriptors, SocketMemory *quota.Pool
 	// ResolverPath names the DNS servers of instances. The default is /etc/resolv.conf.
 	ResolverPath string
 	Logger       *slog.Logger
@@ -140,15 +145,19 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if d.layers, err = newLayerStore(directory); err != nil {
 		return err
 	}
+	config.EgressPolicy.DeniedNetworks = slices.Concat(config.EgressPolicy.DeniedNetworks, config.DeniedNetworks)
 	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
-		DeniedNetworks: config.DeniedNetworks,
-		ResolverPath:   cmp.Or(config.ResolverPath, "/etc/resolv.conf"),
-		MaxConnections: d.poolConfig.DescriptorLimit / 4, // two descriptors each
+		Policy:              config.EgressPolicy,
+		SocketMemory:        cmp.Or(config.SocketMemory, quota.NewPool(quota.Unlimited)),
+		Descriptors:         cmp.Or(config.Descriptors, quota.NewPool(quota.Unlimited)),
+		SandboxResolverPath: filepath.Join(d.poolConfig.RootDirectory, resolverPath),
+		ResolverPath:        cmp.Or(config.ResolverPath, resolverPath),
+		MaxConnections:      d.poolConfig.DescriptorLimit / 16,
 	})
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{"/etc/resolv.conf": d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
+	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}
@@ -172,6 +181,13 @@ func (d *Driver) CompatibilityClass() string {
 
 // ListIsolationGaps implements driver.Driver.
 func (d *Driver) ListIsolationGaps() []driver.IsolationGap { return slices.Clone(d.gaps) }
+
+// SetCluster tells the egress policy the addresses of the cluster's nodes.
+func (d *Driver) SetCluster(cluster *egress.Cluster) {
+	if d.poolConfig.Proxy != nil {
+		d.poolConfig.Proxy.SetCluster(cluster)
+	}
+}
 
 // ReadMemory implements driver.Driver.
 func (d *Driver) ReadMemory() driver.Memory { return d.capacity.readMemory() }

@@ -15,6 +15,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
@@ -26,6 +27,7 @@ const crashReportDuration = 250 * time.Millisecond
 type instance struct {
 	sandbox          *sandbox.Sandbox
 	snapshot         *snapshot
+	log              *instanceLog
 	address          netip.AddrPort // of the app's listener; constant once restored is closed
 	restored, exited chan struct{}
 	// waitForSandbox is Sandbox.Wait for several callers.
@@ -39,14 +41,18 @@ type instance struct {
 	endObservedAt map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
 }
 
-func newInstance(box *sandbox.Sandbox, source *snapshot) *instance {
-	return &instance{sandbox: box, snapshot: source, restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait)}
+// newInstance must precede the start of the app in box.
+func newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec) *instance {
+	log := &instanceLog{sink: spec.Log}
+	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice})
+	return &instance{sandbox: box, snapshot: source, log: log, restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait)}
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
-func (i *instance) supervise(sink driver.LogSink, completeStart func() error) {
-	waitForOutput := forwardOutput(i.sandbox.Output(), sink)
+func (i *instance) supervise(completeStart func() error) {
+	waitForOutput := forwardOutput(i.sandbox.Output(), i.log.writeChunk)
 	restoreError := completeStart()
+	readyTime := readFileClock()
 	if restoreError == nil {
 		close(i.restored)
 	} else {
@@ -54,6 +60,10 @@ func (i *instance) supervise(sink driver.LogSink, completeStart func() error) {
 	}
 	exitError := i.waitForSandbox()
 	waitForOutput()
+	if restoreError == nil {
+		i.reportDiscardedFiles(readyTime)
+	}
+	i.log.close()
 	i.sandbox.Release()
 
 	i.mutex.Lock()
@@ -119,19 +129,6 @@ func (i *instance) ExitError() error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	return i.exitError
-}
-
-// Stop implements driver.Instance.
-func (i *instance) Stop(gracePeriod time.Duration) {
-	i.mutex.Lock()
-	defer i.mutex.Unlock()
-	if gracePeriod <= 0 {
-		i.sandbox.SendSignal(unix.SIGKILL)
-	} else if !i.isStopping {
-		i.sandbox.SendSignal(unix.SIGTERM)
-		i.killTimer = time.AfterFunc(gracePeriod, func() { i.sandbox.SendSignal(unix.SIGKILL) })
-	}
-	i.isStopping = true
 }
 
 func (i *instance) killAndWait() {

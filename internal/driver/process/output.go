@@ -3,6 +3,7 @@
 package process
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -120,4 +121,41 @@ func (t *outputTail) String() string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return strings.ToValidUTF8(string(t.contents), "\uFFFD")
+}
+
+// instanceLog interleaves the platform's notices with the output of one app.
+type instanceLog struct {
+	mutex sync.Mutex
+	sink  driver.LogSink // nil discards
+	// isMidLine means that the last chunk did not end with a newline.
+	isMidLine bool
+}
+
+func (l *instanceLog) writeChunk(chunk []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.writeChunkLocked(chunk)
+}
+
+func (l *instanceLog) writeChunkLocked(chunk []byte) {
+	if l.sink != nil {
+		l.sink(chunk)
+		l.isMidLine = !bytes.HasSuffix(chunk, []byte("\n"))
+	}
+}
+
+func (l *instanceLog) writeNotice(message string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isMidLine {
+		l.writeChunkLocked([]byte("\n"))
+	}
+	l.writeChunkLocked([]byte("[cirrus: " + message + "]\n"))
+}
+
+// close discards all later notices.
+func (l *instanceLog) close() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sink = nil
 }

@@ -64,16 +64,15 @@ func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driv
 	if err := source.layer.addInstance(); err != nil {
 		return nil, err
 	}
-	box, err := d.startSandbox(ctx, source, spec, options)
+	clone, err := d.startSandbox(ctx, source, spec, options)
 	if err != nil {
 		source.layer.removeInstance()
 		return nil, classifyError(err)
 	}
-	clone := newInstance(box, source)
 	clone.address = source.metadata.ListenAddress()
-	go clone.supervise(spec.Log, func() error { return box.WaitRestored(restoreTimeout) })
+	go clone.supervise(func() error { return clone.sandbox.WaitRestored(restoreTimeout) })
 	select {
-	case <-box.Settled():
+	case <-clone.sandbox.Settled():
 		return clone, nil
 	case <-ctx.Done():
 		clone.Stop(0)
@@ -89,7 +88,7 @@ func (d *Driver) admitSandbox() (*sandbox.Pool, error) {
 	return d.getPool()
 }
 
-func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*sandbox.Sandbox, error) {
+func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
 	pool, err := d.admitSandbox()
 	if err != nil {
 		return nil, err
@@ -101,11 +100,12 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 	if options.disablesEgress {
 		box.DisableEgress()
 	}
+	clone := newInstance(box, source, spec)
 	if err := box.StartRestore(source.getImage(spec.SnapshotPath), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
 		box.Discard()
 		return nil, err
 	}
-	return box, nil
+	return clone, nil
 }
 
 // runAfterRestoreHook precedes the first request. It waits for the restore only if

@@ -91,7 +91,7 @@ func describeTrialExit(trial *instance) error {
 }
 
 func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
-	return driver.RestoreSpec{SnapshotPath: snapshotPath, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+	return driver.RestoreSpec{Project: b.spec.Project, SnapshotPath: snapshotPath, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
 }
 
 // runTrial restores the snapshot at path, calls inspect and kills the instance.

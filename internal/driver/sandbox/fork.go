@@ -34,7 +34,7 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		channel.Close()
 		return nil, explainFirstReply(err)
 	}
-	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}}
+	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}, releaseEndpoint: func() {}}
 	if use == useForRestore {
 		sandbox.target = restore.NewTarget(channel)
 		s.raiseCPUWeight()

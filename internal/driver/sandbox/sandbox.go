@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
@@ -45,6 +46,8 @@ type Sandbox struct {
 	// where their requests would queue ahead of warm ones.
 	releasePermit           func()
 	isRestored, isConnected atomic.Bool
+
+	releaseEndpoint func()
 
 	threadDirectories []string // as HasRunnableThread last listed them
 
@@ -165,6 +168,13 @@ func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
 	return socket, nil
 }
 
+// EnableEgress attributes the sandbox's outbound traffic to tenant. It must precede Boot or StartRestore.
+func (s *Sandbox) EnableEgress(tenant egress.Tenant) {
+	if s.slot.endpoint != nil {
+		s.releaseEndpoint = s.slot.endpoint.Assign(tenant)
+	}
+}
+
 // DisableEgress resets the sandbox's outbound connections, and makes new ones and
 // DNS queries fail. The slot is not reused.
 func (s *Sandbox) DisableEgress() {
@@ -239,6 +249,7 @@ func (s *Sandbox) kill() {
 // close frees what does not belong to the slot.
 func (s *Sandbox) close() {
 	s.releasePermit()
+	s.releaseEndpoint()
 	s.channel.Close()
 	if s.process != noProcess {
 		s.output.Close()

@@ -71,7 +71,7 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_ROUTE))
 	if config.Proxy != nil {
 		addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER),
-			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0))
+			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0), addSocket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP))
 	}
 	descriptors, err := s.keeper.Run(ctx, program)
 	if err != nil {
@@ -86,7 +86,7 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 	if err := egress.EnableLoopback(descriptors[0]); err != nil || config.Proxy == nil {
 		return err
 	}
-	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[0], Netfilter: files[1], TCP: files[2], UDP: files[3]})
+	s.endpoint, err = config.Proxy.NewEndpoint(egress.Sockets{Route: files[0], Netfilter: files[1], TCP: files[2], UDP: files[3], RawTCP: files[4]})
 	return err
 }
 
@@ -144,6 +144,9 @@ func addSysctls(program *syscallvm.Program, isPrivileged bool) {
 		addWriteFile(program, "/proc/sys/user/max_inotify_instances", "8")
 		addWriteFile(program, "/proc/sys/user/max_inotify_watches", "8192")
 	}
+	// Loopback has no latency to cover, and the default maximum lets each stalled stream hold 10 MiB.
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_rmem", "4096 131072 524288")
+	addWriteFile(program, "/proc/sys/net/ipv4/tcp_wmem", "4096 16384 262144")
 	// TIME_WAIT sockets and cached metrics would show one tenant's peers to the next.
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_max_tw_buckets", "0")
 	addWriteFile(program, "/proc/sys/net/ipv4/tcp_no_metrics_save", "1")

@@ -46,9 +46,13 @@ type trackedTransfer struct {
 
 // ReadActivity returns the endpoint's current traffic.
 func (e *Endpoint) ReadActivity() Activity {
-	tracker := &e.activity
+	tracker, hasUnhandledPacket := &e.activity, e.hasUnhandledPacket()
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
+	// On a busy host, a transfer can start long after the app has begun to wait for it.
+	if hasUnhandledPacket || e.transferCount.Load() > int64(len(tracker.transfers)) {
+		tracker.eventCount++
+	}
 	activity, now := Activity{EventCount: tracker.eventCount}, time.Now()
 	for transfer := range tracker.transfers {
 		activity.Destinations = append(activity.Destinations, transfer.destination)

@@ -4,120 +4,147 @@ package egress
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
+	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
+	"golang.org/x/net/dns/dnsmessage"
 )
+
+// HostName is the name of the host's 127.0.0.1 under Policy.AllowsHostAccess.
+const HostName = "host.cirrus.internal"
+
+// hostAddress is the address of HostName: the dummy address of RFC 7600, which no machine has.
+var hostAddress = netip.MustParseAddr("192.0.0.8")
 
 const (
 	dnsPort          = 53
 	dnsServerTimeout = 2 * time.Second
+	// dnsIdleTimeout closes a TCP connection on which the app sends no query.
+	dnsIdleTimeout   = 10 * time.Second
 	maxQueryBytes    = 1232
 	maxResponseBytes = 4096
 )
 
-// resolver forwards DNS messages, unparsed, to the host's name servers. They
-// are exempt from the policy: many hosts use a loopback or link-local one.
-type resolver struct {
-	servers  []netip.AddrPort
-	settings string // the search, domain and options lines
+// failoverCodes say nothing about the name, so glibc also asks its next server.
+var failoverCodes = []dnsmessage.RCode{dnsmessage.RCodeServerFailure, dnsmessage.RCodeNotImplemented, dnsmessage.RCodeRefused}
+
+func (e *Endpoint) receiveQuery() {
+	query := make([]byte, maxQueryBytes)
+	length, client, err := e.nameServer.ReadFrom(query)
+	if err != nil {
+		return
+	}
+	// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
+	e.startTransfer(func(owner *assignment) {
+		defer e.activity.addTransfer(proxyAddress).recordEnd()
+		if response := e.proxy.resolveQuery(owner.dialContext, "udp", query[:length]); response != nil {
+			_, _ = e.nameServer.WriteTo(response, client)
+		}
+	})
 }
 
-func parseResolver(contents string) resolver {
-	var parsed resolver
-	for line := range strings.Lines(contents) {
-		fields := strings.Fields(line)
-		if len(fields) < 2 {
+func (p *Proxy) serveStreamQueries(ctx context.Context, app *net.TCPConn) {
+	defer app.Close()
+	defer context.AfterFunc(ctx, func() { app.Close() })()
+	for app.SetDeadline(time.Now().Add(dnsIdleTimeout)) == nil {
+		query, err := readStreamMessage(app)
+		if err != nil {
+			return
+		}
+		if response := p.resolveQuery(ctx, "tcp", query); response == nil || writeStreamMessage(app, response) != nil {
+			return
+		}
+		time.Sleep(time.Second / transfersPerSecond)
+	}
+}
+
+// resolveQuery returns the first conclusive response of the host's name servers, else
+// the last response, else nil. The servers are exempt from the policy: many
+// hosts use a loopback or link-local one.
+func (p *Proxy) resolveQuery(ctx context.Context, network string, query []byte) (lastResponse []byte) {
+	if p.config.Policy.AllowsHostAccess {
+		if response := answerHostQuery(query); response != nil {
+			return response
+		}
+	}
+	for _, server := range p.resolver.listServers() {
+		response, err := exchangeQuery(ctx, network, server, query)
+		if err != nil {
 			continue
 		}
-		switch fields[0] {
-		case "nameserver":
-			if address, err := netip.ParseAddr(fields[1]); err == nil {
-				parsed.servers = append(parsed.servers, netip.AddrPortFrom(address, dnsPort))
-			}
-		case "search", "domain", "options":
-			parsed.settings += strings.Join(fields, " ") + "\n"
-		}
-	}
-	if len(parsed.servers) == 0 {
-		parsed.servers = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:53")} // the default of resolv.conf(5)
-	}
-	return parsed
-}
-
-// FormatResolverFile returns the contents of a sandbox's /etc/resolv.conf.
-func (p *Proxy) FormatResolverFile() []byte {
-	return []byte("nameserver " + proxyAddress.Addr().String() + "\n" + p.resolver.settings)
-}
-
-func (r resolver) dialServer(ctx context.Context) (connection *net.TCPConn, err error) {
-	for _, server := range r.servers {
-		if connection, err = dialTCP(ctx, server, dnsServerTimeout); err == nil {
+		lastResponse = response
+		if header, err := new(dnsmessage.Parser).Start(response); err == nil && !slices.Contains(failoverCodes, header.RCode) {
 			break
 		}
 	}
-	return connection, err
+	return lastResponse
 }
 
-// receiveQuery holds no buffer while it waits, since a host has many idle sandboxes.
-func (e *Endpoint) receiveQuery() (query []byte, client net.Addr, err error) {
-	socket, err := e.nameServer.(*net.UDPConn).SyscallConn()
-	if err == nil {
-		err = socket.Read(func(descriptor uintptr) (isReadable bool) {
-			_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK)
-			return !errors.Is(err, unix.EAGAIN)
-		})
-	}
+// answerHostQuery returns nil unless query is for HostName or a name below localhost.
+func answerHostQuery(query []byte) []byte {
+	var parser dnsmessage.Parser
+	header, err := parser.Start(query)
 	if err != nil {
-		return nil, nil, err
+		return nil
 	}
-	query = make([]byte, maxQueryBytes)
-	length, client, err := e.nameServer.ReadFrom(query)
-	return query[:length], client, err
+	question, err := parser.Question()
+	if name := strings.ToLower(question.Name.String()); err != nil || name != HostName+"." && !strings.HasSuffix(name, ".localhost.") {
+		return nil
+	}
+	message := dnsmessage.Message{
+		Header:    dnsmessage.Header{ID: header.ID, Response: true, Authoritative: true, RecursionDesired: header.RecursionDesired, RecursionAvailable: true},
+		Questions: []dnsmessage.Question{question},
+	}
+	if question.Type == dnsmessage.TypeA {
+		message.Answers = []dnsmessage.Resource{{
+			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET},
+			Body:   &dnsmessage.AResource{A: hostAddress.As4()},
+		}}
+	}
+	response, _ := message.Pack() // nil for a name that cannot be encoded
+	return response
 }
 
-func (e *Endpoint) receiveQueries() {
-	limiter := rate.NewLimiter(transfersPerSecond, transfersPerSecond)
-	for {
-		query, client, err := e.receiveQuery()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			time.Sleep(errorRetryDelay)
-			continue
-		}
-		// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
-		e.startTransfer(func(ctx context.Context) {
-			defer e.activity.addTransfer(proxyAddress).recordEnd()
-			for _, server := range e.proxy.resolver.servers {
-				if response, err := exchangeQuery(ctx, server, query); err == nil {
-					_, _ = e.nameServer.WriteTo(response, client)
-					return
-				}
-			}
-		})
-		time.Sleep(limiter.Reserve().Delay())
-	}
-}
-
-func exchangeQuery(ctx context.Context, server netip.AddrPort, query []byte) ([]byte, error) {
+func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, query []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, dnsServerTimeout)
 	defer cancel()
 	var dialer net.Dialer
-	connection, err := dialer.DialContext(ctx, "udp", server.String())
+	connection, err := dialer.DialContext(ctx, network, server.String())
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { connection.Close() })
+	if network == "tcp" {
+		if err := writeStreamMessage(connection, query); err != nil {
+			return nil, err
+		}
+		return readStreamMessage(connection)
+	}
 	if _, err := connection.Write(query); err != nil {
 		return nil, err
 	}
 	response := make([]byte, maxResponseBytes)
 	length, err := connection.Read(response)
 	return response[:length], err
+}
+
+// writeStreamMessage adds the length prefix of DNS over TCP.
+func writeStreamMessage(stream io.Writer, message []byte) error {
+	_, err := stream.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(message))), message...))
+	return err
+}
+
+func readStreamMessage(stream io.Reader) ([]byte, error) {
+	var length uint16
+	if err := binary.Read(stream, binary.BigEndian, &length); err != nil {
+		return nil, err
+	}
+	message := make([]byte, length)
+	_, err := io.ReadFull(stream, message)
+	return message, err
 }

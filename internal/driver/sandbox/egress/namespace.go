@@ -15,7 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const loopbackIndex = 1
+const (
+	loopbackIndex = 1
+	loopbackOctet = 127 // the first of an address
+)
 
 // proxyAddress is where the host listens in each namespace, both as the name
 // server and as the target of the transparent-proxy rule. An app cannot bind a
@@ -90,10 +93,9 @@ func encodeRuleset() ([]byte, error) {
 		Name: "egress", Table: table, Type: nftables.ChainTypeFilter,
 		Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityMangle,
 	})
-	const destinationOffset = 16 // in the IPv4 header
 	connection.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: destinationOffset, Len: 1},
-		&expr.Cmp{Register: 1, Op: expr.CmpOpNeq, Data: []byte{127}},
+		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: ipDestinationOffset, Len: 1},
+		&expr.Cmp{Register: 1, Op: expr.CmpOpNeq, Data: []byte{loopbackOctet}},
 		&expr.Meta{Register: 1, Key: expr.MetaKeyL4PROTO},
 		&expr.Cmp{Register: 1, Op: expr.CmpOpEq, Data: []byte{unix.IPPROTO_TCP}},
 		&expr.Immediate{Register: 1, Data: proxyAddress.Addr().AsSlice()},

@@ -1,84 +1,104 @@
 //go:build linux
 
-// Package egress gives a sandbox outbound TCP and DNS.
-//
-// A sandbox's network namespace has only a loopback device. A route makes every
-// IPv4 address local there, and a transparent-proxy rule delivers connections to
-// a listener that the host holds. The host checks the destination and connects
-// to it from its own namespace, whose routes and firewall it never changes.
 package egress
 
 import (
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
-
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 )
 
-// DefaultDeniedNetworks is the link-local range, where cloud metadata services are.
-var DefaultDeniedNetworks = []netip.Prefix{netip.MustParsePrefix("169.254.0.0/16")}
+var (
+	// nonUnicastNetworks never name one remote machine, and cannot be allowed.
+	nonUnicastNetworks = parseNetworks("0.0.0.0/8", "224.0.0.0/3")
+	// metadataNetworks are the link-local range, which AWS, Google Cloud and most
+	// others use, and the further addresses of Azure, Alibaba Cloud and Oracle Cloud.
+	metadataNetworks = parseNetworks("169.254.0.0/16", "168.63.129.16/32", "100.100.100.200/32", "192.0.0.192/32")
+	// privateNetworks are those of RFC 1918, carrier-grade NAT, IETF protocol assignments and benchmarking.
+	privateNetworks = parseNetworks("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15")
+)
 
-// nonUnicastNetworks never name one remote machine.
-var nonUnicastNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/8"), netip.MustParsePrefix("224.0.0.0/3")}
+// errDenied marks the errors that are the platform's decision, which the app's log explains.
+var errDenied = errors.New("denied")
 
-var errDenied = errors.New("destination is denied")
-
-// policy decides which destinations a sandbox may connect to.
-type policy struct {
-	deniedNetworks []netip.Prefix
+func parseNetworks(texts ...string) (networks []netip.Prefix) {
+	for _, text := range texts {
+		networks = append(networks, netip.MustParsePrefix(text))
+	}
+	return networks
 }
 
-func newPolicy(deniedNetworks []netip.Prefix) policy {
-	if deniedNetworks == nil {
-		deniedNetworks = DefaultDeniedNetworks
-	}
-	return policy{slices.Concat(nonUnicastNetworks, deniedNetworks)}
+// Policy holds an operator's changes to the destinations that sandboxes may connect
+// to. The zero value allows public addresses and the public ports of routers.
+type Policy struct {
+	// AllowedNetworks open private addresses. A metadata or node address is opened
+	// only by a network that contains nothing else.
+	AllowedNetworks []netip.Prefix
+	// DeniedNetworks are closed, except for a longer prefix in AllowedNetworks.
+	DeniedNetworks []netip.Prefix
+	// AllowsHostAccess opens the host's 127.0.0.1 under HostName and all names below localhost.
+	AllowsHostAccess bool
 }
 
-func (p policy) isDenied(address netip.Addr) bool {
-	return slices.ContainsFunc(p.deniedNetworks, func(network netip.Prefix) bool { return network.Contains(address) })
+// Cluster holds the addresses of the cluster's nodes. It is immutable.
+type Cluster struct {
+	Nodes map[netip.Addr]bool
+	// PublicListeners are the addresses at which routers accept clients.
+	PublicListeners map[netip.AddrPort]bool
 }
 
-// checkDestination is the authoritative check. It asks the routing table for
-// every connection, because the host can gain addresses at any time.
-func (p policy) checkDestination(address netip.Addr) error {
-	if p.isDenied(address) {
-		return errDenied
-	}
-	routes, err := netlink.RouteGet(address.AsSlice())
-	if err != nil {
-		return fmt.Errorf("look up the route to %s: %w", address, err)
-	}
-	if len(routes) == 0 || routes[0].Type != unix.RTN_UNICAST {
-		return errDenied
-	}
-	return nil
-}
-
-// listProhibitedNetworks returns the IPv4 destinations that are denied now.
-// Routes for them make connect itself fail in the sandbox; checkDestination
-// alone could only reset an established connection.
-func (p policy) listProhibitedNetworks() ([]netip.Prefix, error) {
-	addresses, err := net.InterfaceAddrs()
-	if err != nil {
-		return nil, fmt.Errorf("list the host's addresses: %w", err)
-	}
-	var networks []netip.Prefix
-	for _, address := range addresses {
-		if prefix, err := netip.ParsePrefix(address.String()); err == nil {
-			networks = append(networks, netip.PrefixFrom(prefix.Addr(), prefix.Addr().BitLen()))
+// findLongestPrefix returns the length of the longest prefix that contains address, or -1.
+func findLongestPrefix(networks []netip.Prefix, address netip.Addr) int {
+	length := -1
+	for _, network := range networks {
+		if network.Contains(address) {
+			length = max(length, network.Bits())
 		}
 	}
-	for _, network := range p.deniedNetworks {
-		networks = append(networks, network.Masked())
+	return length
+}
+
+// checkDestination returns nil or errDenied. isLocal means that the address is one of this host's.
+func (p Policy) checkDestination(destination netip.AddrPort, cluster *Cluster, isLocal bool) error {
+	address := destination.Addr()
+	allowedLength, deniedLength := findLongestPrefix(p.AllowedNetworks, address), findLongestPrefix(p.DeniedNetworks, address)
+	var reason string
+	switch {
+	case findLongestPrefix(nonUnicastNetworks, address) >= 0:
+		return fmt.Errorf("%w: it is not a unicast address", errDenied)
+	case deniedLength >= max(allowedLength, 0):
+		reason = "it is within a --deny-network"
+	case findLongestPrefix(metadataNetworks, address) > allowedLength:
+		reason = "it is a cloud metadata address"
+	case cluster.PublicListeners[destination]:
+		return nil
+	case (isLocal || cluster.Nodes[address]) && allowedLength < address.BitLen():
+		reason = "it is the address of a node of the cluster"
+	case findLongestPrefix(privateNetworks, address) >= 0 && allowedLength < 0:
+		reason = "it is a private address"
+	default:
+		return nil
 	}
-	networks = slices.DeleteFunc(networks, func(network netip.Prefix) bool {
-		return !network.Addr().Is4() || network.Addr().IsLoopback()
-	})
+	return fmt.Errorf("%w: %s (an operator can start hosts with --allow-network %s/32)", errDenied, reason, address)
+}
+
+// listProhibitedNetworks returns the IPv4 networks that checkDestination denies
+// whatever the cluster. They get routes that fail connect with EACCES.
+func (p Policy) listProhibitedNetworks() (networks []netip.Prefix) {
+	appendClosed := func(candidates []netip.Prefix, minExtraLength int) {
+		for _, network := range candidates {
+			hasException := slices.ContainsFunc(p.AllowedNetworks, func(allowed netip.Prefix) bool {
+				return allowed.Overlaps(network) && allowed.Bits() >= network.Bits()+minExtraLength
+			})
+			if !hasException && network.Addr().Is4() && !network.Addr().IsLoopback() {
+				networks = append(networks, network.Masked())
+			}
+		}
+	}
+	networks = slices.Clone(nonUnicastNetworks)
+	appendClosed(metadataNetworks, 0)
+	appendClosed(p.DeniedNetworks, 1)
 	slices.SortFunc(networks, netip.Prefix.Compare)
-	return slices.Compact(networks), nil
+	return slices.Compact(networks)
 }

@@ -1,82 +1,123 @@
 //go:build linux
 
+// Package egress gives a sandbox outbound TCP and DNS.
+//
+// A sandbox's network namespace has only a loopback device. A route makes every
+// IPv4 address local there, and a transparent-proxy rule delivers connections to
+// a listener that the host holds. The host checks the destination and connects
+// to it from its own namespace, whose routes and firewall it never changes.
+// handshake.go explains how the app's connect waits for that result.
 package egress
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
-	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
 
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // ErrUnsupported means that the kernel rejected the transparent-proxy rule.
 var ErrUnsupported = errors.New("the kernel lacks nftables tproxy (CONFIG_NFT_TPROXY)")
 
 // EndpointSocketCount is the number of sockets that an idle Endpoint holds in its namespace.
-const EndpointSocketCount = 2
+const EndpointSocketCount = 3
+
+const (
+	errorRetryDelay = 50 * time.Millisecond
+	// transfersPerSecond bounds the host CPU that one sandbox can consume by
+	// opening connections, and separately by sending DNS queries.
+	transfersPerSecond = 2000
+)
 
 // Config configures a Proxy.
 type Config struct {
-	// DeniedNetworks are unreachable. Nil selects DefaultDeniedNetworks.
-	DeniedNetworks []netip.Prefix
+	Policy Policy
 	// ResolverPath is the host's resolv.conf.
 	ResolverPath string
-	// MaxConnections bounds the connections and DNS queries in progress over
-	// all sandboxes. One sandbox may use a quarter of it.
+	// SandboxResolverPath is the file that the caller fills with FormatResolverFile.
+	// The Proxy rewrites it when the host's search list or options change.
+	SandboxResolverPath string
+	// MaxConnections bounds the connections and DNS queries that one sandbox has in progress.
 	MaxConnections int
+	// Descriptors is charged with the host's descriptors for those.
+	Descriptors *quota.Pool
+	// SocketMemory is charged with the bytes that stalled connections hold in the host's sockets.
+	SocketMemory *quota.Pool
 }
 
 // Proxy holds what the endpoints of one host share.
 type Proxy struct {
-	policy          policy
-	resolver        resolver
+	config          Config
+	resolver        *resolver
+	cluster         atomic.Pointer[Cluster]
 	routes, ruleset []byte // netlink requests
-	connections     *semaphore.Weighted
-	endpointLimit   int64
 }
 
-// NewProxy reads the host's addresses and resolver configuration.
-func NewProxy(config Config) (*Proxy, error) {
-	contents, err := os.ReadFile(config.ResolverPath)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
+// NewProxy reads the host's resolver configuration.
+func NewProxy(config Config) (proxy *Proxy, err error) {
+	proxy = &Proxy{config: config, routes: encodeRoutes(config.Policy.listProhibitedNetworks())}
+	proxy.SetCluster(&Cluster{})
+	if proxy.resolver, err = newResolver(config.ResolverPath, config.SandboxResolverPath); err != nil {
 		return nil, err
 	}
-	proxy := &Proxy{
-		policy:        newPolicy(config.DeniedNetworks),
-		resolver:      parseResolver(string(contents)),
-		connections:   semaphore.NewWeighted(int64(config.MaxConnections)),
-		endpointLimit: int64(config.MaxConnections / 4),
-	}
-	prohibited, err := proxy.policy.listProhibitedNetworks()
-	if err != nil {
-		return nil, err
-	}
-	proxy.routes = encodeRoutes(prohibited)
 	proxy.ruleset, err = encodeRuleset()
 	return proxy, err
 }
 
-// Sockets are new sockets of a sandbox's network namespace.
+// SetCluster applies to the connections that are opened from now on.
+func (p *Proxy) SetCluster(cluster *Cluster) { p.cluster.Store(cluster) }
+
+// Sockets are new sockets of a sandbox's network namespace. RawTCP is of type SOCK_RAW.
 type Sockets struct {
-	Route, Netfilter, TCP, UDP *os.File
+	Route, Netfilter, TCP, UDP, RawTCP *os.File
+}
+
+// Tenant is the owner of a sandbox's traffic.
+type Tenant struct {
+	Project string
+	// WriteNotice, if not nil, tells the app's owner why the platform failed a connection.
+	WriteNotice func(message string)
+}
+
+// assignment is the use of an Endpoint by one sandbox.
+type assignment struct {
+	Tenant
+	noticeLimiter *rate.Limiter
+	// dialContext ends when the sandbox has exited. Established connections outlive it, to deliver their last data.
+	dialContext context.Context
+}
+
+func (a *assignment) writeNotice(format string, arguments ...any) {
+	if a.WriteNotice != nil && a.noticeLimiter.Allow() {
+		a.WriteNotice(fmt.Sprintf(format, arguments...))
+	}
 }
 
 // Endpoint serves the outbound traffic of one network namespace.
 type Endpoint struct {
-	proxy       *Proxy
-	listener    net.Listener
-	nameServer  net.PacketConn
-	connections *semaphore.Weighted
-	activity    activityTracker
-	goroutines  sync.WaitGroup
-	context     context.Context // cancelled by Close
-	cancel      context.CancelFunc
+	proxy         *Proxy
+	listener      net.Listener
+	nameServer    net.PacketConn
+	rawSocket     net.PacketConn
+	assignment    atomic.Pointer[assignment] // nil while no app runs
+	handshakes    handshakeTable
+	transferCount atomic.Int64
+	receiverCount atomic.Int32 // goroutines that are handling a packet
+	activity      activityTracker
+	goroutines    sync.WaitGroup
+	context       context.Context // cancelled by Close
+	cancel        context.CancelFunc
 }
 
 // NewEndpoint configures the namespace of sockets, whose loopback device must
@@ -91,6 +132,7 @@ func (p *Proxy) NewEndpoint(sockets Sockets) (*Endpoint, error) {
 	address := &unix.SockaddrInet4{Addr: proxyAddress.Addr().As4(), Port: int(proxyAddress.Port())}
 	tcpSocket := int(sockets.TCP.Fd())
 	err := errors.Join(
+		configureHandshakeSockets(tcpSocket, int(sockets.RawTCP.Fd())),
 		unix.SetsockoptInt(tcpSocket, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
 		unix.Bind(tcpSocket, address),
 		unix.Listen(tcpSocket, unix.SOMAXCONN),
@@ -99,50 +141,96 @@ func (p *Proxy) NewEndpoint(sockets Sockets) (*Endpoint, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s in the sandbox: %w", proxyAddress, err)
 	}
-	endpoint := &Endpoint{proxy: p, connections: semaphore.NewWeighted(p.endpointLimit)}
-	if endpoint.listener, err = net.FileListener(sockets.TCP); err != nil {
-		return nil, err
-	}
-	if endpoint.nameServer, err = net.FilePacketConn(sockets.UDP); err != nil {
-		endpoint.listener.Close()
-		return nil, err
-	}
+	endpoint := &Endpoint{proxy: p}
 	endpoint.context, endpoint.cancel = context.WithCancel(context.Background())
+	var errs [EndpointSocketCount]error
+	endpoint.listener, errs[0] = net.FileListener(sockets.TCP)
+	endpoint.nameServer, errs[1] = net.FilePacketConn(sockets.UDP)
+	endpoint.rawSocket, errs[2] = net.FilePacketConn(sockets.RawTCP)
+	if err := errors.Join(errs[:]...); err != nil {
+		endpoint.Close()
+		return nil, err
+	}
 	endpoint.goroutines.Go(endpoint.acceptConnections)
-	endpoint.goroutines.Go(endpoint.receiveQueries)
+	endpoint.goroutines.Go(func() { endpoint.receivePackets(endpoint.nameServer, endpoint.receiveQuery) })
+	endpoint.goroutines.Go(func() { endpoint.receivePackets(endpoint.rawSocket, endpoint.receiveSYN) })
 	return endpoint, nil
 }
 
+// Assign attributes the endpoint's traffic to tenant until the call of release.
+func (e *Endpoint) Assign(tenant Tenant) (release func()) {
+	const noticeInterval, noticeBurst = 10 * time.Second, 5
+	ctx, cancel := context.WithCancel(e.context)
+	e.assignment.Store(&assignment{Tenant: tenant, noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst), dialContext: ctx})
+	return func() {
+		e.assignment.Store(nil)
+		cancel()
+	}
+}
+
+func hasQueuedPacket(descriptor uintptr) bool {
+	_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK)
+	return !errors.Is(err, unix.EAGAIN)
+}
+
+// receivePackets calls receive whenever socket has a packet, until socket is closed.
+// It holds no buffer while it waits, since a host has many idle sandboxes.
+func (e *Endpoint) receivePackets(socket net.PacketConn, receive func()) {
+	limiter := rate.NewLimiter(transfersPerSecond, transfersPerSecond)
+	poller, err := socket.(syscall.Conn).SyscallConn()
+	for err == nil && poller.Read(hasQueuedPacket) == nil {
+		e.receiverCount.Add(1)
+		receive()
+		e.receiverCount.Add(-1)
+		time.Sleep(limiter.Reserve().Delay())
+	}
+}
+
+// hasUnhandledPacket reports whether the app has sent a SYN or a query that has no transfer yet.
+func (e *Endpoint) hasUnhandledPacket() (isQueued bool) {
+	for _, socket := range []net.PacketConn{e.rawSocket, e.nameServer} {
+		if poller, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+			_ = poller.Control(func(descriptor uintptr) { isQueued = isQueued || hasQueuedPacket(descriptor) }) // fails after Close
+		}
+	}
+	return isQueued || e.receiverCount.Load() > 0
+}
+
 // startTransfer runs transfer on a new goroutine, unless a connection limit is reached.
-func (e *Endpoint) startTransfer(transfer func(ctx context.Context)) bool {
-	if !e.connections.TryAcquire(1) {
+func (e *Endpoint) startTransfer(transfer func(owner *assignment)) bool {
+	owner := e.assignment.Load()
+	if owner == nil {
 		return false
 	}
-	if !e.proxy.connections.TryAcquire(1) {
-		e.connections.Release(1)
-		return false
+	instanceLimit := int64(e.proxy.config.MaxConnections)
+	const descriptorCount = 2
+	switch {
+	case e.transferCount.Add(1) > instanceLimit:
+		owner.writeNotice("the instance has reached its limit of %d outbound connections and DNS queries", instanceLimit)
+	case !e.proxy.config.Descriptors.TryAcquire(owner.Project, descriptorCount):
+		owner.writeNotice("an outbound connection or DNS query failed: the project has reached its share of the host's descriptors")
+	default:
+		e.goroutines.Go(func() {
+			defer e.transferCount.Add(-1)
+			defer e.proxy.config.Descriptors.Release(owner.Project, descriptorCount)
+			transfer(owner)
+		})
+		return true
 	}
-	e.goroutines.Go(func() {
-		defer e.connections.Release(1)
-		defer e.proxy.connections.Release(1)
-		transfer(e.context)
-	})
-	return true
+	e.transferCount.Add(-1)
+	return false
 }
 
 // IsIdle reports whether no connection or DNS query is in progress.
-func (e *Endpoint) IsIdle() bool {
-	if !e.connections.TryAcquire(e.proxy.endpointLimit) {
-		return false
-	}
-	e.connections.Release(e.proxy.endpointLimit)
-	return true
-}
+func (e *Endpoint) IsIdle() bool { return !e.hasUnhandledPacket() && e.transferCount.Load() == 0 }
 
 // Close aborts all transfers and waits for the endpoint's goroutines.
 func (e *Endpoint) Close() {
-	e.listener.Close()
-	e.nameServer.Close()
+	for _, socket := range []io.Closer{e.listener, e.nameServer, e.rawSocket} {
+		if socket != nil {
+			socket.Close()
+		}
+	}
 	e.cancel()
 	e.goroutines.Wait()
 }

@@ -5,91 +5,133 @@ package egress
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
 )
 
 const (
+	// dialTimeout frees the host's socket. An app that still waits repeats its SYN, which dials again.
 	dialTimeout      = 30 * time.Second
-	errorRetryDelay  = 50 * time.Millisecond
 	relayBufferBytes = 16 << 10
-	// transfersPerSecond bounds the host CPU that one sandbox can consume by
-	// opening connections, and separately by sending DNS queries.
-	transfersPerSecond = 2000
+	// stallTimeout is how long a write blocks before its connection is charged to Config.SocketMemory.
+	stallTimeout = time.Second
 )
 
-func (e *Endpoint) acceptConnections() {
-	limiter := rate.NewLimiter(transfersPerSecond, transfersPerSecond)
-	for {
-		connection, err := e.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			time.Sleep(errorRetryDelay) // the host is out of descriptors
-			continue
+// serveConnection connects to the destination of pending, and then accepts or refuses pending.
+func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
+	destination := pending.syn.destination
+	transfer := e.activity.addTransfer(destination)
+	defer transfer.recordEnd()
+	if destination == proxyAddress {
+		if app := pending.accept(); app != nil {
+			e.proxy.serveStreamQueries(owner.dialContext, app)
 		}
-		app := connection.(*net.TCPConn)
-		if !e.startTransfer(func(ctx context.Context) { e.relayConnection(ctx, app) }) {
-			resetConnection(app)
-		}
-		time.Sleep(limiter.Reserve().Delay())
+		return
 	}
-}
-
-func dialTCP(ctx context.Context, destination netip.AddrPort, timeout time.Duration) (*net.TCPConn, error) {
-	dialer := net.Dialer{Timeout: timeout}
-	connection, err := dialer.DialContext(ctx, "tcp", destination.String())
-	if err != nil {
-		return nil, err
+	remote, err := e.proxy.dialDestination(owner.dialContext, destination)
+	if errors.Is(err, errDenied) {
+		owner.writeNotice("the connection to %s was %v", destination, err)
 	}
-	return connection.(*net.TCPConn), nil
+	if os.IsTimeout(err) {
+		pending.discard()
+		return
+	} else if err != nil {
+		pending.refuse()
+		return
+	}
+	defer remote.Close()
+	if app := pending.accept(); app != nil {
+		defer app.Close()
+		transfer.recordConnected()
+		(&relay{endpoint: e, owner: owner, transfer: transfer, app: app, remote: remote}).copyStreams()
+	}
 }
 
 func (p *Proxy) dialDestination(ctx context.Context, destination netip.AddrPort) (*net.TCPConn, error) {
-	if destination == proxyAddress {
-		return p.resolver.dialServer(ctx)
-	}
-	if err := p.policy.checkDestination(destination.Addr()); err != nil {
+	if p.config.Policy.AllowsHostAccess && destination.Addr() == hostAddress {
+		destination = netip.AddrPortFrom(netip.AddrFrom4([4]byte{loopbackOctet, 0, 0, 1}), destination.Port())
+	} else if err := p.checkDestination(destination); err != nil {
 		return nil, err
 	}
-	return dialTCP(ctx, destination, dialTimeout)
+	dialer := net.Dialer{Timeout: dialTimeout}
+	return dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, destination)
 }
 
-// relayConnection connects app to its original destination, which tproxy keeps
-// as the local address. A half-close is passed on as one, and an error as a
-// reset, so that a truncated stream never looks complete.
-func (e *Endpoint) relayConnection(ctx context.Context, app *net.TCPConn) {
-	transfer := e.activity.addTransfer(app.LocalAddr().(*net.TCPAddr).AddrPort())
-	defer transfer.recordEnd()
-	remote, err := e.proxy.dialDestination(ctx, transfer.destination)
-	if err != nil {
-		resetConnection(app)
-		return
+// checkDestination asks the routing table for every connection, because the host can gain addresses at any time.
+func (p *Proxy) checkDestination(destination netip.AddrPort) error {
+	routes, err := netlink.RouteGet(destination.Addr().AsSlice())
+	isLocal := err == nil && (len(routes) == 0 || routes[0].Type != unix.RTN_UNICAST)
+	if denial := p.config.Policy.checkDestination(destination, p.cluster.Load(), isLocal); denial != nil {
+		return denial
 	}
-	transfer.recordConnected()
-	defer app.Close()
-	defer remote.Close()
+	return err
+}
+
+// relay owns both sockets of an established connection.
+type relay struct {
+	endpoint    *Endpoint
+	owner       *assignment
+	transfer    *trackedTransfer
+	app, remote *net.TCPConn
+}
+
+// copyStreams passes a half-close on as one, and an error as a reset, so that a
+// truncated stream never looks complete.
+func (r *relay) copyStreams() {
 	resetBoth := func() {
-		resetConnection(app)
-		resetConnection(remote)
+		resetConnection(r.app)
+		resetConnection(r.remote)
 	}
-	defer context.AfterFunc(ctx, resetBoth)()
+	defer context.AfterFunc(r.endpoint.context, resetBoth)()
 	copyStream := func(destination, source *net.TCPConn) {
+		writer := writerFunc(func(data []byte) (int, error) { return r.writeData(destination, source, data) })
 		// The wrappers disable splice, which holds two descriptors per direction.
-		_, err := io.CopyBuffer(transfer.trackWrites(ctx, destination, source == app), struct{ io.Reader }{source}, make([]byte, relayBufferBytes))
+		_, err := io.CopyBuffer(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), struct{ io.Reader }{source}, make([]byte, relayBufferBytes))
 		if err != nil || destination.CloseWrite() != nil {
 			resetBoth()
 		}
 	}
 	var upload sync.WaitGroup
-	upload.Go(func() { copyStream(remote, app) })
-	copyStream(app, remote)
+	upload.Go(func() { copyStream(r.remote, r.app) })
+	copyStream(r.app, r.remote)
 	upload.Wait()
+}
+
+// writeData writes to destination. A receiver that stops reading fills the send buffer
+// of destination and the receive buffer of source, for which the project is charged.
+func (r *relay) writeData(destination, source *net.TCPConn, data []byte) (int, error) {
+	_ = destination.SetWriteDeadline(time.Now().Add(stallTimeout)) // the write reports a closed socket
+	length, err := destination.Write(data)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return length, err
+	}
+	memory, size := r.endpoint.proxy.config.SocketMemory, readBufferSize(destination, unix.SO_SNDBUF)+readBufferSize(source, unix.SO_RCVBUF)
+	if !memory.TryAcquire(r.owner.Project, size) {
+		err = fmt.Errorf("the stalled connection to %s was reset: the project has reached its share of the host's socket memory", r.transfer.destination)
+		r.owner.writeNotice("%v", err)
+		return length, err
+	}
+	defer memory.Release(r.owner.Project, size)
+	_ = destination.SetWriteDeadline(time.Time{})
+	remainingLength, err := destination.Write(data[length:])
+	return length + remainingLength, err
+}
+
+// readBufferSize returns zero for a closed connection.
+func readBufferSize(connection *net.TCPConn, option int) int64 {
+	var size int
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { size, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, option) })
+	}
+	return int64(size)
 }
 
 func resetConnection(connection *net.TCPConn) {

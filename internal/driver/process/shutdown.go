@@ -1,0 +1,54 @@
+//go:build linux
+
+package process
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxListedFiles bounds the paths in the notice about discarded files.
+const maxListedFiles = 5
+
+// Stop implements driver.Instance.
+func (i *instance) Stop(gracePeriod time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	select {
+	case <-i.exited:
+		return
+	default:
+	}
+	if gracePeriod <= 0 {
+		i.sandbox.SendSignal(unix.SIGKILL)
+	} else if !i.isStopping {
+		go i.sandbox.Terminate(appPort, i.exited)
+		i.killTimer = time.AfterFunc(gracePeriod, func() {
+			i.log.writeNotice(fmt.Sprintf("killing the app, which still runs %v after SIGTERM (see --shutdown-timeout)", gracePeriod))
+			i.sandbox.SendSignal(unix.SIGKILL)
+		})
+	}
+	i.isStopping = true
+}
+
+// readFileClock returns the clock of files' modification times, which lags time.Now by up to one kernel tick.
+func readFileClock() time.Time {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // fails only for an invalid clock or pointer
+	return time.Unix(now.Unix())
+}
+
+// reportDiscardedFiles tells the app's owner which of the files written since readyTime end with the instance.
+func (i *instance) reportDiscardedFiles(readyTime time.Time) {
+	paths := i.sandbox.ListWrittenFiles(readyTime)
+	if len(paths) == 0 {
+		return
+	}
+	message := fmt.Sprintf("discarded the files that this instance wrote: %.200q", paths[:min(len(paths), maxListedFiles)])
+	if len(paths) > maxListedFiles {
+		message += " and others"
+	}
+	i.log.writeNotice(message)
+}

@@ -1,0 +1,66 @@
+//go:build linux
+
+package process
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+// slowShutdownServer dies of a second SIGTERM, and needs its child to survive the first.
+const slowShutdownServer = `
+const child = require("child_process").spawn("sleep", ["600"]);
+require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
+process.once("SIGTERM", () => setTimeout(() => { console.log("flushed", child.signalCode); process.exit(); }, 300));
+`
+
+func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
+	d := startDriver(t, Config{})
+	const flushed = "flushed null\n"
+	for name, test := range map[string]struct{ script, expectedOutput string }{
+		"none":                     {"exec node server.js", flushed},
+		"npm":                      {"exec npm start --no-update-notifier", flushed},
+		"shell":                    {"node server.js; true", flushed},
+		"shell that forwards":      {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"shell with a trap":        {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"restart loop":             {"while true; do node server.js; done", flushed},
+		"pipeline":                 {"node server.js | cat", flushed},
+		"worker beside the server": {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := writeArtifact(t, "npm", map[string]string{
+				"server.js": slowShutdownServer, "start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
+			})
+			var output outputTail
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+			spec.Log = output.writeChunk
+			restored := restoreSnapshot(t, d, spec)
+			require.Equal(t, "served", callApp(t, restored, "/", ""))
+			restored.Stop(2 * testTimeout)
+			require.NoError(t, waitForExit(t, restored))
+			require.True(t, strings.HasSuffix(output.String(), test.expectedOutput), "output: %q", output.String())
+		})
+	}
+}
+
+func TestForcedKillAndDiscardedFilesAreLogged(t *testing.T) {
+	d := startDriver(t, Config{})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		Command: []string{"sh", "-c", "echo boot | tee boot /tmp/boot > /dev/null; sleep 0.05; exec ./probe"}, Environment: []string{"IGNORE_SIGTERM=1"},
+	})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	<-restored.Restored()
+	callApp(t, restored, "/shell", "mkdir __pycache__; touch empty; echo row | tee data/file __pycache__/code /tmp/upload")
+	restored.Stop(100 * time.Millisecond)
+	require.NoError(t, waitForExit(t, restored))
+	require.Contains(t, output.String(), "[cirrus: killing the app, which still runs 100ms after SIGTERM")
+	require.Contains(t, output.String(), `[cirrus: discarded the files that this instance wrote: ["/app/data/file" "/tmp/upload"]]`)
+}

@@ -1,0 +1,92 @@
+//go:build linux
+
+package egress
+
+import (
+	"errors"
+	"net/netip"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/util/atomicfile"
+)
+
+// resolverReloadInterval is the longest time for which a query uses an old resolv.conf.
+const resolverReloadInterval = time.Second
+
+// resolverConfig is the contents of a resolv.conf.
+type resolverConfig struct {
+	servers  []netip.AddrPort
+	settings string // the search, domain and options lines
+}
+
+func parseResolverConfig(contents string) resolverConfig {
+	var parsed resolverConfig
+	for line := range strings.Lines(contents) {
+		fields := strings.Fields(line)
+		if len(fields) < 2 {
+			continue
+		}
+		switch fields[0] {
+		case "nameserver":
+			if address, err := netip.ParseAddr(fields[1]); err == nil {
+				parsed.servers = append(parsed.servers, netip.AddrPortFrom(address, dnsPort))
+			}
+		case "search", "domain", "options":
+			parsed.settings += strings.Join(fields, " ") + "\n"
+		}
+	}
+	if len(parsed.servers) == 0 {
+		parsed.servers = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:53")} // the default of resolv.conf(5)
+	}
+	return parsed
+}
+
+func (c resolverConfig) formatSandboxFile() []byte {
+	return []byte("nameserver " + proxyAddress.Addr().String() + "\n" + c.settings)
+}
+
+// resolver follows the host's resolv.conf, which DHCP clients and VPNs rewrite.
+type resolver struct {
+	hostPath, sandboxPath string
+
+	mutex           sync.Mutex
+	config          resolverConfig
+	loadTime        time.Time
+	sandboxSettings string // those in the file at sandboxPath
+}
+
+func newResolver(hostPath, sandboxPath string) (*resolver, error) {
+	contents, err := os.ReadFile(hostPath)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	config := parseResolverConfig(string(contents))
+	return &resolver{hostPath: hostPath, sandboxPath: sandboxPath, config: config, sandboxSettings: config.settings}, nil
+}
+
+// FormatResolverFile returns the contents of a sandbox's /etc/resolv.conf.
+func (p *Proxy) FormatResolverFile() []byte {
+	p.resolver.mutex.Lock()
+	defer p.resolver.mutex.Unlock()
+	return p.resolver.config.formatSandboxFile()
+}
+
+// listServers returns the current name servers, or the previous ones if the file is unreadable.
+func (r *resolver) listServers() []netip.AddrPort {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.loadTime) < resolverReloadInterval {
+		return r.config.servers
+	}
+	r.loadTime = time.Now()
+	if contents, err := os.ReadFile(r.hostPath); err == nil {
+		r.config = parseResolverConfig(string(contents))
+	}
+	if r.config.settings != r.sandboxSettings && atomicfile.Write(r.sandboxPath, r.config.formatSandboxFile(), 0o644) == nil {
+		r.sandboxSettings = r.config.settings
+	}
+	return r.config.servers
+}
