@@ -26,6 +26,8 @@ import (
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/publicapi"
+	"cirrus.example/cirrus/internal/controller/quorum"
+	"cirrus.example/cirrus/internal/controller/relocation"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/apiheader"
@@ -51,6 +53,8 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
 	})
 	return &publicapi.Server{
+		Announcer:    &relocation.Announcer{Store: s, Identity: c.config.Identity, ListControllers: c.member.ListAddresses},
+		Barrier:      quorum.NewBarrier(c.member, s),
 		Manager:      access.NewManager(s, services, c.credentials),
 		Store:        s,
 		Catalog:      services,
@@ -74,6 +78,7 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 		AcmeStorage: domains.NewAcmeStorage(parts.Store, c.credentials.DataKey),
 		Store:       parts.Store,
 		Credentials: c.credentials,
+		Announcer:   parts.Announcer,
 		Hub:         hub,
 		Deployer:    parts.Deployer,
 		Repository:  parts.Repository,
@@ -93,7 +98,7 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
 	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
 	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
-	return []func(context.Context) error{hub.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists}
+	return []func(context.Context) error{hub.Run, parts.Announcer.Run, parts.Barrier.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists}
 }
 
 func (c *controller) registerGauge(name, help string, read func() int) {

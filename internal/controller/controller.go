@@ -105,6 +105,7 @@ func (c *controller) serve(ctx context.Context, clusterListener, apiListener net
 	mux := http.NewServeMux()
 	path, handler := controllerv1connect.NewQuorumServiceHandler(quorumService{c.member, c.checkHealth})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
+	c.member.RegisterProgressService(mux)
 	mux.Handle("/", &c.clusterRPCs)
 	signOwnKey := func(_ context.Context, publicKey []byte) ([]byte, error) {
 		return c.credentials.SignNodeKey(c.config.Identity.Peer, publicKey)
@@ -121,6 +122,7 @@ func (c *controller) serve(ctx context.Context, clusterListener, apiListener net
 // runStore starts the store, and runs everything that depends on it.
 func (c *controller) runStore(ctx context.Context) error {
 	c.health.addCheck(health.StartMonitor(ctx, health.NewDiskProbe(c.config.DataDir)).GetError)
+	c.health.addCheck(c.member.GetStartError)
 	server, err := c.member.Start(ctx)
 	if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/progress"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -36,7 +37,7 @@ func (c *testCluster) readDurableIndex(observer, subject int) uint64 {
 	_ = protojson.Unmarshal(data, state)
 	for _, member := range state.Members {
 		if member.Name == c.configs[subject].Name {
-			return state.DurableIndexes[member.Id]
+			return progress.Open(c.configs[observer].DataDir, pki.RoleController).Get().DurableIndexes[member.Id]
 		}
 	}
 	return 0

@@ -101,7 +101,7 @@ func (s *controlService) ApplyRecord(ctx context.Context, request *connect.Reque
 	if err := proto.Unmarshal(request.Msg.Record, record); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decode record: %w", err))
 	}
-	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), s.follower.ApplyService(ctx, record)
+	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), s.follower.ApplyService(ctx, request.Msg.ClusterId, record)
 }
 
 func (s *controlService) ListLeases(_ context.Context, request *connect.Request[hostv1.ListLeasesRequest]) (*connect.Response[hostv1.ListLeasesResponse], error) {

@@ -101,6 +101,8 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(componentContext, cancel)()
+	componentsCreated := make(chan struct{})
+	components.Go(func() error { return h.serveRPC(componentContext, componentsCreated) })
 	dataKey := h.waitForDataKey(ctx)
 	if dataKey == nil {
 		return nil
@@ -108,9 +110,7 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	if err := h.assemble(componentContext, dataKey); err != nil {
 		return err
 	}
-	components.Go(func() error {
-		return node.ServeRPC(componentContext, h.clusterListener, h.config.Identity, h.newRPCHandler(), h.network.NewProtocol())
-	})
+	close(componentsCreated)
 	components.Go(func() error { return h.follower.Run(componentContext) })
 	components.Go(func() error { return h.agent.Run(componentContext) })
 	components.Go(func() error {

@@ -56,7 +56,7 @@ func (d *Detector) updateWitnesses(now time.Time) *WitnessRecord {
 			candidates = append(candidates, router.Identity)
 		}
 	}
-	if members := selectWitnesses(candidates, record.Current); len(members) > 0 && !slices.Equal(members, record.Current.Members) {
+	if members := SelectWitnesses(candidates, record.Current); len(members) > 0 && !slices.Equal(members, record.Current.Members) {
 		if len(record.Current.Members) > 0 {
 			record.Retired = append(record.Retired, RetiredWitnessSet{WitnessSet: record.Current})
 		}

@@ -50,9 +50,9 @@ type WitnessRecord struct {
 	Retired  []RetiredWitnessSet
 }
 
-// selectWitnesses picks up to MaxWitnessCount of routers, on distinct machines
+// SelectWitnesses picks up to MaxWitnessCount of routers, on distinct machines
 // and spread evenly over zones. Among equals it keeps members of current.
-func selectWitnesses(routers []Identity, current WitnessSet) []WitnessMember {
+func SelectWitnesses(routers []Identity, current WitnessSet) []WitnessMember {
 	computeChangeCost := func(router Identity) int {
 		if slices.ContainsFunc(current.Members, func(member WitnessMember) bool { return member.Name == router.Name }) {
 			return 0

@@ -78,7 +78,7 @@ func TestWitnessesAreOnDistinctMachinesAndSpreadOverZones(t *testing.T) {
 		router := Identity{Name: fmt.Sprint("router-", index), Machine: fmt.Sprint(index / 2), Zone: fmt.Sprint(min(index/6, 2))}
 		routers, routersByName[router.Name] = append(routers, router), router
 	}
-	members := selectWitnesses(slices.Clone(routers), WitnessSet{})
+	members := SelectWitnesses(slices.Clone(routers), WitnessSet{})
 	machines, countByZone := map[string]bool{}, map[string]int{}
 	for _, member := range members {
 		machines[routersByName[member.Name].Machine] = true
@@ -88,5 +88,5 @@ func TestWitnessesAreOnDistinctMachinesAndSpreadOverZones(t *testing.T) {
 	require.Equal(t, []int{2, 2, 3}, slices.Sorted(maps.Values(countByZone)))
 
 	routers = append(routers, Identity{Name: "a-new-router", Machine: "new", Zone: "0"})
-	require.Equal(t, members, selectWitnesses(routers, WitnessSet{Members: members}))
+	require.Equal(t, members, SelectWitnesses(routers, WitnessSet{Members: members}))
 }

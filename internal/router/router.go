@@ -171,6 +171,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 	})()
 	mux := http.NewServeMux()
 	r.witness.Register(mux)
+	r.controllers.RegisterRecoveryServices(mux, pki.RoleRouter)
 	tasks, lifetime := errgroup.WithContext(lifetime)
 	tasks.Go(func() error { return node.ServeRPC(lifetime, clusterListener, r.config.Identity, mux) })
 	tasks.Go(func() error { return r.config.ServeAdmin(lifetime, r.metrics, r.checkReady) })

@@ -2,10 +2,14 @@
 package controllers_test
 
 import (
+	"cmp"
+	"context"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -30,6 +34,8 @@ func TestMain(m *testing.M) {
 type installation struct {
 	t         testing.TB
 	directory string
+	// executable, if set, runs in place of a build of the checkout.
+	executable string
 	// controllers are those that clients and new nodes use.
 	controllers         []*machine
 	controllerArguments []string
@@ -43,13 +49,22 @@ type machine struct {
 	role     pki.Role
 	name, ip string
 	dataDir  string
-	process  *os.Process
+	// commandPrefix precedes the node's command line, and extraArguments override its flags.
+	commandPrefix, extraArguments []string
+	process                       *os.Process
 	// wait returns when the process has exited.
 	wait func() error
 }
 
 // installCluster starts the first controller.
 func installCluster(t testing.TB, shardCount string, controllerArguments ...string) *installation {
+	site := newInstallation(t)
+	site.controllerArguments = controllerArguments
+	site.createFirstController("controller-0", "init", "--domain", "localhost", "--shards", shardCount)
+	return site
+}
+
+func newInstallation(t testing.TB) *installation {
 	directory, err := os.MkdirTemp("", "cirrus-test-")
 	require.NoError(t, err)
 	t.Cleanup(func() {
@@ -58,9 +73,7 @@ func installCluster(t testing.TB, shardCount string, controllerArguments ...stri
 		}
 		require.NoError(t, os.RemoveAll(directory))
 	})
-	site := &installation{t: t, directory: directory, controllerArguments: controllerArguments}
-	site.createFirstController("controller-0", "init", "--domain", "localhost", "--shards", shardCount)
-	return site
+	return &installation{t: t, directory: directory}
 }
 
 func (s *installation) createFirstController(name string, command ...string) {
@@ -114,7 +127,7 @@ func (s *installation) newClient(urls ...string) *client.Client {
 }
 
 func (s *installation) newCommand(arguments ...string) *exec.Cmd {
-	command := exec.Command(harness.BuildProgram(s.t, "cmd/cirrus"), arguments...)
+	command := exec.Command(cmp.Or(s.executable, harness.BuildProgram(s.t, "cmd/cirrus")), arguments...)
 	command.Env = append(os.Environ(), "CIRRUS_API_URL="+strings.Join(s.listAPIURLs(), ","), "CIRRUS_TOKEN="+s.adminToken,
 		"CIRRUS_CA_FILE="+filepath.Join(s.directory, "api.crt"), "AWS_ACCESS_KEY_ID="+bucketAccessKey, "AWS_SECRET_ACCESS_KEY="+bucketSecretKey)
 	return command
@@ -183,7 +196,10 @@ func (m *machine) startProcess() {
 	case pki.RoleHost:
 		arguments = append(arguments, "--session-listen", m.ip+":7400", "--allow-partial-isolation")
 	}
-	command := m.site.newCommand(arguments...)
+	command := m.site.newCommand(append(arguments, m.extraArguments...)...)
+	if m.commandPrefix != nil {
+		command.Path, command.Args = "/usr/bin/env", slices.Concat([]string{"env"}, m.commandPrefix, command.Args)
+	}
 	m.wait = startLogged(m.site.t, command, m.dataDir+".log")
 	m.process = command.Process
 	if m.role == pki.RoleHost {
@@ -212,4 +228,11 @@ func (m *machine) waitForAppInfo(service string) (response harness.Response) {
 		return response.Status == http.StatusOK
 	})
 	return response
+}
+
+// newHTTPClient returns a client that sends every request through the router m, on a new connection.
+func (m *machine) newHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, network, m.ip+":7400")
+	}}}
 }

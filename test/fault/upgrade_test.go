@@ -17,7 +17,10 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-var previousExecutable = flag.String("previous-executable", "", "TestRollingUpgrade...: the cirrus binary of the previous release")
+var (
+	previousExecutable     = flag.String("previous-executable", "", "TestRollingUpgrade...: a cirrus binary with the same cluster protocol version")
+	incompatibleExecutable = flag.String("incompatible-executable", "", "TestUpgradeAcrossProtocolVersions: a cirrus binary with an older cluster protocol version")
+)
 
 // loadUpgradeWorkload has no stream above 8 s, because a node exits only after its last.
 func loadUpgradeWorkload(t *testing.T) *workload.Workload {
@@ -119,4 +122,21 @@ func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {
 		repairFaults(cluster, pause)
 	}
 	cluster.RequirePromises()
+}
+
+func TestUpgradeAcrossProtocolVersions(t *testing.T) {
+	if *incompatibleExecutable == "" {
+		t.Skip("needs -incompatible-executable")
+	}
+	t.Parallel()
+	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return *incompatibleExecutable }})
+	cluster.UpgradeAllNodes(harness.BuildProgram(t, "cmd/cirrus"), func() {
+		harness.WaitUntil(t, "the upgraded controller names the mismatch", func() bool {
+			log, _ := os.ReadFile(cluster.Controllers[0].LogFile)
+			return strings.Contains(string(log), "incompatible releases")
+		})
+	})
+	upgradeTime := time.Now()
+	time.Sleep(fencingPeriod)
+	require.NotEmpty(t, selectRecords(selectPeriod(cluster.RequirePromises(), upgradeTime, time.Now()), isAcknowledgedDeploy))
 }

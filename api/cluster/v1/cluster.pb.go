@@ -332,6 +332,86 @@ func (x *GetStoreRevisionResponse) GetStoreRevision() int64 {
 	return 0
 }
 
+type ReportFormerNodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*NodeEndpoint        `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportFormerNodesRequest) Reset() {
+	*x = ReportFormerNodesRequest{}
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportFormerNodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportFormerNodesRequest) ProtoMessage() {}
+
+func (x *ReportFormerNodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportFormerNodesRequest.ProtoReflect.Descriptor instead.
+func (*ReportFormerNodesRequest) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReportFormerNodesRequest) GetNodes() []*NodeEndpoint {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+type ReportFormerNodesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportFormerNodesResponse) Reset() {
+	*x = ReportFormerNodesResponse{}
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportFormerNodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportFormerNodesResponse) ProtoMessage() {}
+
+func (x *ReportFormerNodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportFormerNodesResponse.ProtoReflect.Descriptor instead.
+func (*ReportFormerNodesResponse) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
 type RenewCertificateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// PKIX, in DER.
@@ -342,7 +422,7 @@ type RenewCertificateRequest struct {
 
 func (x *RenewCertificateRequest) Reset() {
 	*x = RenewCertificateRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +434,7 @@ func (x *RenewCertificateRequest) String() string {
 func (*RenewCertificateRequest) ProtoMessage() {}
 
 func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[5]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +447,7 @@ func (x *RenewCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateRequest.ProtoReflect.Descriptor instead.
 func (*RenewCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenewCertificateRequest) GetPublicKey() []byte {
@@ -386,7 +466,7 @@ type RenewCertificateResponse struct {
 
 func (x *RenewCertificateResponse) Reset() {
 	*x = RenewCertificateResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +478,7 @@ func (x *RenewCertificateResponse) String() string {
 func (*RenewCertificateResponse) ProtoMessage() {}
 
 func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[6]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +491,7 @@ func (x *RenewCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewCertificateResponse.ProtoReflect.Descriptor instead.
 func (*RenewCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RenewCertificateResponse) GetCertificatePem() []byte {
@@ -431,7 +511,7 @@ type UpdateHoldersRequest struct {
 
 func (x *UpdateHoldersRequest) Reset() {
 	*x = UpdateHoldersRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +523,7 @@ func (x *UpdateHoldersRequest) String() string {
 func (*UpdateHoldersRequest) ProtoMessage() {}
 
 func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[7]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +536,7 @@ func (x *UpdateHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersRequest.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateHoldersRequest) GetChanges() []*HolderChange {
@@ -481,7 +561,7 @@ type HolderChange struct {
 
 func (x *HolderChange) Reset() {
 	*x = HolderChange{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +573,7 @@ func (x *HolderChange) String() string {
 func (*HolderChange) ProtoMessage() {}
 
 func (x *HolderChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[8]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +586,7 @@ func (x *HolderChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HolderChange.ProtoReflect.Descriptor instead.
 func (*HolderChange) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HolderChange) GetShard() uint32 {
@@ -559,7 +639,7 @@ type UpdateHoldersResponse struct {
 
 func (x *UpdateHoldersResponse) Reset() {
 	*x = UpdateHoldersResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +651,7 @@ func (x *UpdateHoldersResponse) String() string {
 func (*UpdateHoldersResponse) ProtoMessage() {}
 
 func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[9]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +664,7 @@ func (x *UpdateHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateHoldersResponse.ProtoReflect.Descriptor instead.
 func (*UpdateHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type GetBootSpecRequest struct {
@@ -597,7 +677,7 @@ type GetBootSpecRequest struct {
 
 func (x *GetBootSpecRequest) Reset() {
 	*x = GetBootSpecRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +689,7 @@ func (x *GetBootSpecRequest) String() string {
 func (*GetBootSpecRequest) ProtoMessage() {}
 
 func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[10]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +702,7 @@ func (x *GetBootSpecRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBootSpecRequest.ProtoReflect.Descriptor instead.
 func (*GetBootSpecRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBootSpecRequest) GetServiceKey() string {
@@ -647,7 +727,7 @@ type GetDataKeyRequest struct {
 
 func (x *GetDataKeyRequest) Reset() {
 	*x = GetDataKeyRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +739,7 @@ func (x *GetDataKeyRequest) String() string {
 func (*GetDataKeyRequest) ProtoMessage() {}
 
 func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[11]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +752,7 @@ func (x *GetDataKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyRequest.ProtoReflect.Descriptor instead.
 func (*GetDataKeyRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 type GetDataKeyResponse struct {
@@ -684,7 +764,7 @@ type GetDataKeyResponse struct {
 
 func (x *GetDataKeyResponse) Reset() {
 	*x = GetDataKeyResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +776,7 @@ func (x *GetDataKeyResponse) String() string {
 func (*GetDataKeyResponse) ProtoMessage() {}
 
 func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[12]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +789,7 @@ func (x *GetDataKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDataKeyResponse.ProtoReflect.Descriptor instead.
 func (*GetDataKeyResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetDataKeyResponse) GetMaterial() []byte {
@@ -729,7 +809,7 @@ type GetBlobRequest struct {
 
 func (x *GetBlobRequest) Reset() {
 	*x = GetBlobRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +821,7 @@ func (x *GetBlobRequest) String() string {
 func (*GetBlobRequest) ProtoMessage() {}
 
 func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[13]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +834,7 @@ func (x *GetBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBlobRequest) GetProject() string {
@@ -781,7 +861,7 @@ type GetBlobResponse struct {
 
 func (x *GetBlobResponse) Reset() {
 	*x = GetBlobResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +873,7 @@ func (x *GetBlobResponse) String() string {
 func (*GetBlobResponse) ProtoMessage() {}
 
 func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[14]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +886,7 @@ func (x *GetBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBlobResponse) GetData() []byte {
@@ -832,7 +912,7 @@ type ReportUsageRequest struct {
 
 func (x *ReportUsageRequest) Reset() {
 	*x = ReportUsageRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +924,7 @@ func (x *ReportUsageRequest) String() string {
 func (*ReportUsageRequest) ProtoMessage() {}
 
 func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[15]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +937,7 @@ func (x *ReportUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageRequest.ProtoReflect.Descriptor instead.
 func (*ReportUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportUsageRequest) GetReporterId() string {
@@ -895,7 +975,7 @@ type ServiceUsage struct {
 
 func (x *ServiceUsage) Reset() {
 	*x = ServiceUsage{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +987,7 @@ func (x *ServiceUsage) String() string {
 func (*ServiceUsage) ProtoMessage() {}
 
 func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[16]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1000,7 @@ func (x *ServiceUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceUsage.ProtoReflect.Descriptor instead.
 func (*ServiceUsage) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ServiceUsage) GetServiceKey() string {
@@ -968,7 +1048,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1060,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[17]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1073,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WakeSample) GetTimeUnixMillis() int64 {
@@ -1018,7 +1098,7 @@ type ReportUsageResponse struct {
 
 func (x *ReportUsageResponse) Reset() {
 	*x = ReportUsageResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1110,7 @@ func (x *ReportUsageResponse) String() string {
 func (*ReportUsageResponse) ProtoMessage() {}
 
 func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[18]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1123,7 @@ func (x *ReportUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportUsageResponse.ProtoReflect.Descriptor instead.
 func (*ReportUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 type GetAcmeValueRequest struct {
@@ -1055,7 +1135,7 @@ type GetAcmeValueRequest struct {
 
 func (x *GetAcmeValueRequest) Reset() {
 	*x = GetAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1147,7 @@ func (x *GetAcmeValueRequest) String() string {
 func (*GetAcmeValueRequest) ProtoMessage() {}
 
 func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[19]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1160,7 @@ func (x *GetAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*GetAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAcmeValueRequest) GetKey() string {
@@ -1100,7 +1180,7 @@ type AcmeValue struct {
 
 func (x *AcmeValue) Reset() {
 	*x = AcmeValue{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1192,7 @@ func (x *AcmeValue) String() string {
 func (*AcmeValue) ProtoMessage() {}
 
 func (x *AcmeValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[20]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1205,7 @@ func (x *AcmeValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeValue.ProtoReflect.Descriptor instead.
 func (*AcmeValue) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AcmeValue) GetValue() []byte {
@@ -1152,7 +1232,7 @@ type PutAcmeValueRequest struct {
 
 func (x *PutAcmeValueRequest) Reset() {
 	*x = PutAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1244,7 @@ func (x *PutAcmeValueRequest) String() string {
 func (*PutAcmeValueRequest) ProtoMessage() {}
 
 func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[21]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1257,7 @@ func (x *PutAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutAcmeValueRequest) GetKey() string {
@@ -1202,7 +1282,7 @@ type PutAcmeValueResponse struct {
 
 func (x *PutAcmeValueResponse) Reset() {
 	*x = PutAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1294,7 @@ func (x *PutAcmeValueResponse) String() string {
 func (*PutAcmeValueResponse) ProtoMessage() {}
 
 func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[22]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1307,7 @@ func (x *PutAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*PutAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type DeleteAcmeValueRequest struct {
@@ -1240,7 +1320,7 @@ type DeleteAcmeValueRequest struct {
 
 func (x *DeleteAcmeValueRequest) Reset() {
 	*x = DeleteAcmeValueRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1332,7 @@ func (x *DeleteAcmeValueRequest) String() string {
 func (*DeleteAcmeValueRequest) ProtoMessage() {}
 
 func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[23]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1345,7 @@ func (x *DeleteAcmeValueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DeleteAcmeValueRequest) GetKey() string {
@@ -1283,7 +1363,7 @@ type DeleteAcmeValueResponse struct {
 
 func (x *DeleteAcmeValueResponse) Reset() {
 	*x = DeleteAcmeValueResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1375,7 @@ func (x *DeleteAcmeValueResponse) String() string {
 func (*DeleteAcmeValueResponse) ProtoMessage() {}
 
 func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[24]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1388,7 @@ func (x *DeleteAcmeValueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteAcmeValueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteAcmeValueResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 type ListAcmeKeysRequest struct {
@@ -1320,7 +1400,7 @@ type ListAcmeKeysRequest struct {
 
 func (x *ListAcmeKeysRequest) Reset() {
 	*x = ListAcmeKeysRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1412,7 @@ func (x *ListAcmeKeysRequest) String() string {
 func (*ListAcmeKeysRequest) ProtoMessage() {}
 
 func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[25]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1425,7 @@ func (x *ListAcmeKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAcmeKeysRequest) GetPrefix() string {
@@ -1365,7 +1445,7 @@ type ListAcmeKeysResponse struct {
 
 func (x *ListAcmeKeysResponse) Reset() {
 	*x = ListAcmeKeysResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1457,7 @@ func (x *ListAcmeKeysResponse) String() string {
 func (*ListAcmeKeysResponse) ProtoMessage() {}
 
 func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[26]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1470,7 @@ func (x *ListAcmeKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAcmeKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListAcmeKeysResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAcmeKeysResponse) GetKeys() []string {
@@ -1412,7 +1492,7 @@ type SetAcmeLockRequest struct {
 
 func (x *SetAcmeLockRequest) Reset() {
 	*x = SetAcmeLockRequest{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1504,7 @@ func (x *SetAcmeLockRequest) String() string {
 func (*SetAcmeLockRequest) ProtoMessage() {}
 
 func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[27]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1517,7 @@ func (x *SetAcmeLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockRequest.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetAcmeLockRequest) GetName() string {
@@ -1471,7 +1551,7 @@ type SetAcmeLockResponse struct {
 
 func (x *SetAcmeLockResponse) Reset() {
 	*x = SetAcmeLockResponse{}
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1563,7 @@ func (x *SetAcmeLockResponse) String() string {
 func (*SetAcmeLockResponse) ProtoMessage() {}
 
 func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_cluster_proto_msgTypes[28]
+	mi := &file_cluster_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1576,7 @@ func (x *SetAcmeLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAcmeLockResponse.ProtoReflect.Descriptor instead.
 func (*SetAcmeLockResponse) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_cluster_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetAcmeLockResponse) GetSucceeded() bool {
@@ -1510,7 +1590,7 @@ var File_cluster_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\x1a\x12host/v1/host.proto\"y\n" +
+	"\x18cluster/v1/cluster.proto\x12\x11cirrus.cluster.v1\x1a\x19cluster/v1/recovery.proto\x1a\x18cluster/v1/service.proto\x1a\x19cluster/v1/topology.proto\x1a\x12host/v1/host.proto\"y\n" +
 	"\x10WatchFeedRequest\x12%\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12\x1d\n" +
 	"\n" +
@@ -1533,7 +1613,10 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x10public_listeners\x18\x03 \x03(\tR\x0fpublicListeners\"\x19\n" +
 	"\x17GetStoreRevisionRequest\"A\n" +
 	"\x18GetStoreRevisionResponse\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"8\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"Q\n" +
+	"\x18ReportFormerNodesRequest\x125\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x05nodes\"\x1b\n" +
+	"\x19ReportFormerNodesResponse\"8\n" +
 	"\x17RenewCertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\"C\n" +
@@ -1600,10 +1683,12 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1b\n" +
 	"\tttl_nanos\x18\x03 \x01(\x03R\bttlNanos\"3\n" +
 	"\x13SetAcmeLockResponse\x12\x1c\n" +
-	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded2\xdc\t\n" +
+	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded2\xcc\n" +
+	"\n" +
 	"\x0eClusterService\x12Q\n" +
 	"\tWatchFeed\x12#.cirrus.cluster.v1.WatchFeedRequest\x1a\x1d.cirrus.cluster.v1.FeedUpdate0\x01\x12k\n" +
-	"\x10GetStoreRevision\x12*.cirrus.cluster.v1.GetStoreRevisionRequest\x1a+.cirrus.cluster.v1.GetStoreRevisionResponse\x12k\n" +
+	"\x10GetStoreRevision\x12*.cirrus.cluster.v1.GetStoreRevisionRequest\x1a+.cirrus.cluster.v1.GetStoreRevisionResponse\x12n\n" +
+	"\x11ReportFormerNodes\x12+.cirrus.cluster.v1.ReportFormerNodesRequest\x1a,.cirrus.cluster.v1.ReportFormerNodesResponse\x12k\n" +
 	"\x10RenewCertificate\x12*.cirrus.cluster.v1.RenewCertificateRequest\x1a+.cirrus.cluster.v1.RenewCertificateResponse\x12b\n" +
 	"\rUpdateHolders\x12'.cirrus.cluster.v1.UpdateHoldersRequest\x1a(.cirrus.cluster.v1.UpdateHoldersResponse\x12N\n" +
 	"\vGetBootSpec\x12%.cirrus.cluster.v1.GetBootSpecRequest\x1a\x18.cirrus.host.v1.BootSpec\x12Y\n" +
@@ -1629,85 +1714,91 @@ func file_cluster_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_cluster_proto_rawDescData
 }
 
-var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_cluster_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_cluster_v1_cluster_proto_goTypes = []any{
-	(*WatchFeedRequest)(nil),         // 0: cirrus.cluster.v1.WatchFeedRequest
-	(*FeedUpdate)(nil),               // 1: cirrus.cluster.v1.FeedUpdate
-	(*NodeAddresses)(nil),            // 2: cirrus.cluster.v1.NodeAddresses
-	(*GetStoreRevisionRequest)(nil),  // 3: cirrus.cluster.v1.GetStoreRevisionRequest
-	(*GetStoreRevisionResponse)(nil), // 4: cirrus.cluster.v1.GetStoreRevisionResponse
-	(*RenewCertificateRequest)(nil),  // 5: cirrus.cluster.v1.RenewCertificateRequest
-	(*RenewCertificateResponse)(nil), // 6: cirrus.cluster.v1.RenewCertificateResponse
-	(*UpdateHoldersRequest)(nil),     // 7: cirrus.cluster.v1.UpdateHoldersRequest
-	(*HolderChange)(nil),             // 8: cirrus.cluster.v1.HolderChange
-	(*UpdateHoldersResponse)(nil),    // 9: cirrus.cluster.v1.UpdateHoldersResponse
-	(*GetBootSpecRequest)(nil),       // 10: cirrus.cluster.v1.GetBootSpecRequest
-	(*GetDataKeyRequest)(nil),        // 11: cirrus.cluster.v1.GetDataKeyRequest
-	(*GetDataKeyResponse)(nil),       // 12: cirrus.cluster.v1.GetDataKeyResponse
-	(*GetBlobRequest)(nil),           // 13: cirrus.cluster.v1.GetBlobRequest
-	(*GetBlobResponse)(nil),          // 14: cirrus.cluster.v1.GetBlobResponse
-	(*ReportUsageRequest)(nil),       // 15: cirrus.cluster.v1.ReportUsageRequest
-	(*ServiceUsage)(nil),             // 16: cirrus.cluster.v1.ServiceUsage
-	(*WakeSample)(nil),               // 17: cirrus.cluster.v1.WakeSample
-	(*ReportUsageResponse)(nil),      // 18: cirrus.cluster.v1.ReportUsageResponse
-	(*GetAcmeValueRequest)(nil),      // 19: cirrus.cluster.v1.GetAcmeValueRequest
-	(*AcmeValue)(nil),                // 20: cirrus.cluster.v1.AcmeValue
-	(*PutAcmeValueRequest)(nil),      // 21: cirrus.cluster.v1.PutAcmeValueRequest
-	(*PutAcmeValueResponse)(nil),     // 22: cirrus.cluster.v1.PutAcmeValueResponse
-	(*DeleteAcmeValueRequest)(nil),   // 23: cirrus.cluster.v1.DeleteAcmeValueRequest
-	(*DeleteAcmeValueResponse)(nil),  // 24: cirrus.cluster.v1.DeleteAcmeValueResponse
-	(*ListAcmeKeysRequest)(nil),      // 25: cirrus.cluster.v1.ListAcmeKeysRequest
-	(*ListAcmeKeysResponse)(nil),     // 26: cirrus.cluster.v1.ListAcmeKeysResponse
-	(*SetAcmeLockRequest)(nil),       // 27: cirrus.cluster.v1.SetAcmeLockRequest
-	(*SetAcmeLockResponse)(nil),      // 28: cirrus.cluster.v1.SetAcmeLockResponse
-	(*ClusterRecord)(nil),            // 29: cirrus.cluster.v1.ClusterRecord
-	(*NodeRecord)(nil),               // 30: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),              // 31: cirrus.cluster.v1.ShardRecord
-	(*ServiceRecord)(nil),            // 32: cirrus.cluster.v1.ServiceRecord
-	(*DomainRecord)(nil),             // 33: cirrus.cluster.v1.DomainRecord
-	(*v1.BootSpec)(nil),              // 34: cirrus.host.v1.BootSpec
+	(*WatchFeedRequest)(nil),          // 0: cirrus.cluster.v1.WatchFeedRequest
+	(*FeedUpdate)(nil),                // 1: cirrus.cluster.v1.FeedUpdate
+	(*NodeAddresses)(nil),             // 2: cirrus.cluster.v1.NodeAddresses
+	(*GetStoreRevisionRequest)(nil),   // 3: cirrus.cluster.v1.GetStoreRevisionRequest
+	(*GetStoreRevisionResponse)(nil),  // 4: cirrus.cluster.v1.GetStoreRevisionResponse
+	(*ReportFormerNodesRequest)(nil),  // 5: cirrus.cluster.v1.ReportFormerNodesRequest
+	(*ReportFormerNodesResponse)(nil), // 6: cirrus.cluster.v1.ReportFormerNodesResponse
+	(*RenewCertificateRequest)(nil),   // 7: cirrus.cluster.v1.RenewCertificateRequest
+	(*RenewCertificateResponse)(nil),  // 8: cirrus.cluster.v1.RenewCertificateResponse
+	(*UpdateHoldersRequest)(nil),      // 9: cirrus.cluster.v1.UpdateHoldersRequest
+	(*HolderChange)(nil),              // 10: cirrus.cluster.v1.HolderChange
+	(*UpdateHoldersResponse)(nil),     // 11: cirrus.cluster.v1.UpdateHoldersResponse
+	(*GetBootSpecRequest)(nil),        // 12: cirrus.cluster.v1.GetBootSpecRequest
+	(*GetDataKeyRequest)(nil),         // 13: cirrus.cluster.v1.GetDataKeyRequest
+	(*GetDataKeyResponse)(nil),        // 14: cirrus.cluster.v1.GetDataKeyResponse
+	(*GetBlobRequest)(nil),            // 15: cirrus.cluster.v1.GetBlobRequest
+	(*GetBlobResponse)(nil),           // 16: cirrus.cluster.v1.GetBlobResponse
+	(*ReportUsageRequest)(nil),        // 17: cirrus.cluster.v1.ReportUsageRequest
+	(*ServiceUsage)(nil),              // 18: cirrus.cluster.v1.ServiceUsage
+	(*WakeSample)(nil),                // 19: cirrus.cluster.v1.WakeSample
+	(*ReportUsageResponse)(nil),       // 20: cirrus.cluster.v1.ReportUsageResponse
+	(*GetAcmeValueRequest)(nil),       // 21: cirrus.cluster.v1.GetAcmeValueRequest
+	(*AcmeValue)(nil),                 // 22: cirrus.cluster.v1.AcmeValue
+	(*PutAcmeValueRequest)(nil),       // 23: cirrus.cluster.v1.PutAcmeValueRequest
+	(*PutAcmeValueResponse)(nil),      // 24: cirrus.cluster.v1.PutAcmeValueResponse
+	(*DeleteAcmeValueRequest)(nil),    // 25: cirrus.cluster.v1.DeleteAcmeValueRequest
+	(*DeleteAcmeValueResponse)(nil),   // 26: cirrus.cluster.v1.DeleteAcmeValueResponse
+	(*ListAcmeKeysRequest)(nil),       // 27: cirrus.cluster.v1.ListAcmeKeysRequest
+	(*ListAcmeKeysResponse)(nil),      // 28: cirrus.cluster.v1.ListAcmeKeysResponse
+	(*SetAcmeLockRequest)(nil),        // 29: cirrus.cluster.v1.SetAcmeLockRequest
+	(*SetAcmeLockResponse)(nil),       // 30: cirrus.cluster.v1.SetAcmeLockResponse
+	(*ClusterRecord)(nil),             // 31: cirrus.cluster.v1.ClusterRecord
+	(*NodeRecord)(nil),                // 32: cirrus.cluster.v1.NodeRecord
+	(*ShardRecord)(nil),               // 33: cirrus.cluster.v1.ShardRecord
+	(*ServiceRecord)(nil),             // 34: cirrus.cluster.v1.ServiceRecord
+	(*DomainRecord)(nil),              // 35: cirrus.cluster.v1.DomainRecord
+	(*NodeEndpoint)(nil),              // 36: cirrus.cluster.v1.NodeEndpoint
+	(*v1.BootSpec)(nil),               // 37: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
-	29, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
-	30, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
-	31, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
-	32, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
-	33, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
+	31, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
+	32, // 1: cirrus.cluster.v1.FeedUpdate.nodes:type_name -> cirrus.cluster.v1.NodeRecord
+	33, // 2: cirrus.cluster.v1.FeedUpdate.shards:type_name -> cirrus.cluster.v1.ShardRecord
+	34, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
+	35, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
 	2,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
-	8,  // 6: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
-	16, // 7: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	17, // 8: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 9: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	3,  // 10: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	5,  // 11: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	7,  // 12: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	10, // 13: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	11, // 14: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	13, // 15: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	15, // 16: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	19, // 17: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	21, // 18: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	23, // 19: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	25, // 20: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	27, // 21: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 22: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	4,  // 23: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	6,  // 24: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	9,  // 25: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	34, // 26: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	12, // 27: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	14, // 28: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	18, // 29: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	20, // 30: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	22, // 31: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	24, // 32: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	26, // 33: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	28, // 34: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	22, // [22:35] is the sub-list for method output_type
-	9,  // [9:22] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	36, // 6: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
+	10, // 7: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
+	18, // 8: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	19, // 9: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 10: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	3,  // 11: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	5,  // 12: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
+	7,  // 13: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	9,  // 14: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	12, // 15: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	13, // 16: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	15, // 17: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	17, // 18: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	21, // 19: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	23, // 20: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	25, // 21: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	27, // 22: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	29, // 23: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 24: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	4,  // 25: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	6,  // 26: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
+	8,  // 27: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	11, // 28: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	37, // 29: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	14, // 30: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	16, // 31: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	20, // 32: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	22, // 33: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	24, // 34: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	26, // 35: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	28, // 36: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	30, // 37: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	24, // [24:38] is the sub-list for method output_type
+	10, // [10:24] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }
@@ -1715,6 +1806,7 @@ func file_cluster_v1_cluster_proto_init() {
 	if File_cluster_v1_cluster_proto != nil {
 		return
 	}
+	file_cluster_v1_recovery_proto_init()
 	file_cluster_v1_service_proto_init()
 	file_cluster_v1_topology_proto_init()
 	type x struct{}
@@ -1723,7 +1815,7 @@ func file_cluster_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_cluster_proto_rawDesc), len(file_cluster_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,7 +44,8 @@ type Client struct {
 	dataDir    string
 	configured []string
 	// cursor, modulo len(controllers), selects the current controller.
-	cursor atomic.Uint64
+	cursor      atomic.Uint64
+	feedHistory feedHistory
 
 	mutex       sync.RWMutex
 	addresses   []string
@@ -55,6 +56,7 @@ type Client struct {
 func NewForNode(config node.Config) *Client {
 	client := &Client{httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""), dataDir: config.DataDir, configured: config.Controllers}
 	client.setAddresses(controllerlist.Load(config.DataDir, config.Controllers))
+	client.feedHistory = feedHistory{heardAt: time.Now(), firstAnnouncedAt: map[string]time.Time{}}
 	client.cursor.Store(uint64(rand.Uint32()))
 	return client
 }

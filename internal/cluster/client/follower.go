@@ -112,7 +112,7 @@ func (f *Follower) followControllers(ctx context.Context) error {
 		f.streamController.Store(&controller)
 		hasApplied, err := f.followStream(ctx, controller, timeout)
 		if errors.Is(err, ErrClusterReplaced) {
-			return err
+			return errors.Join(err, f.reportFormerNodes(ctx, controller))
 		}
 		f.client.skipController(cursor)
 		if hasApplied && ctx.Err() == nil {
@@ -169,6 +169,7 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 			}
 			f.applyMessage(message, !hasApplied)
 			f.publishRevision(message.StoreRevision)
+			f.client.feedHistory.recordMessage(f.GetCluster().GetClusterId(), time.Now())
 			message, hasApplied, timeout = nil, true, silenceTimeout
 		}
 		silence.Reset(timeout)
@@ -206,19 +207,29 @@ func (f *Follower) publishRevision(revision int64) {
 	f.advanced = make(chan struct{})
 }
 
-// ApplyService delivers a record that a controller pushed ahead of the feed. It
-// returns nil once Apply has returned for this record or a newer one.
-func (f *Follower) ApplyService(ctx context.Context, record *clusterv1.ServiceRecord) error {
+// ApplyService delivers a record that a controller of the cluster clusterID pushed ahead of
+// the feed. It returns nil once Apply has returned for this record, or if the host does
+// not serve it. If the host has a newer one, the controller must push that instead.
+func (f *Follower) ApplyService(ctx context.Context, clusterID string, record *clusterv1.ServiceRecord) error {
+	if f.GetCluster() == nil {
+		if err := f.WaitForRevision(ctx, 1); err != nil {
+			return err
+		}
+	}
+	if ownID := f.GetCluster().ClusterId; clusterID != ownID {
+		return fmt.Errorf("cluster_id %q differs from this host's %q", clusterID, ownID)
+	}
 	var isInScope bool
+	var err error
 	f.applyUpdate(func() *Update {
 		update := &Update{StoreRevision: f.records.revision}
 		if isInScope = f.records.isInScope(record.GetKey()); isInScope {
-			f.records.mergeService(record, update)
+			err = f.records.mergePushedService(record, update)
 		}
 		return update
 	})
 	if isInScope {
-		return nil
+		return err
 	}
 	// The shard is still on its way through the feed, possibly with an older record.
 	return f.WaitForRevision(ctx, record.GetStoreRevision())

@@ -1,8 +1,12 @@
 package client
 
 import (
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -44,10 +48,21 @@ type shardState struct {
 	record *clusterv1.ShardRecord
 	// isInScope is false from the host's removal until the shard is dropped.
 	isInScope bool
-	// services has the store revision of each record. The host keeps the records in its own form.
-	services map[string]int64
-	// latestRevision is the maximum of services.
+	// services identifies each record. The host keeps the records in its own form.
+	services map[string]recordVersion
+	// latestRevision is the maximum revision in services.
 	latestRevision int64
+}
+
+// recordVersion has a checksum because a store that was rolled back reuses revisions.
+type recordVersion struct {
+	revision int64
+	checksum uint32
+}
+
+func computeVersion(record *clusterv1.ServiceRecord) recordVersion {
+	encoded, _ := proto.MarshalOptions{Deterministic: true}.Marshal(record) // The record was decoded, so it is valid.
+	return recordVersion{record.StoreRevision, crc32.ChecksumIEEE(encoded)}
 }
 
 func newRecords(hostName string) *records {
@@ -104,7 +119,7 @@ func mergeNamed[Record namedRecord](known map[string]Record, received []Record) 
 func (r *records) mergeShard(record *clusterv1.ShardRecord, update *Update) {
 	shard := r.shards[record.Index]
 	if shard == nil {
-		shard = &shardState{services: map[string]int64{}}
+		shard = &shardState{services: map[string]recordVersion{}}
 		r.shards[record.Index] = shard
 	}
 	shard.isInScope = slices.Contains(record.Replicas, r.hostName) || slices.Contains(record.Holders, r.hostName)
@@ -128,11 +143,20 @@ func (r *records) isInScope(serviceKey string) bool {
 
 func (r *records) mergeService(record *clusterv1.ServiceRecord, update *Update) {
 	shard := r.findShard(record.Key)
-	if shard != nil && record.StoreRevision > shard.services[record.Key] {
-		shard.services[record.Key] = record.StoreRevision
+	if shard != nil && record.StoreRevision > shard.services[record.Key].revision {
+		shard.services[record.Key] = computeVersion(record)
 		shard.latestRevision = max(shard.latestRevision, record.StoreRevision)
 		update.Services = append(update.Services, record)
 	}
+}
+
+// mergePushedService returns nil if record, which must be in scope, is the host's record after the call.
+func (r *records) mergePushedService(record *clusterv1.ServiceRecord, update *Update) error {
+	r.mergeService(record, update)
+	if known := r.findShard(record.Key).services[record.Key]; known != computeVersion(record) {
+		return fmt.Errorf("the pushed record of %s has store revision %d, and this host has another one with store revision %d", record.Key, record.StoreRevision, known.revision)
+	}
+	return nil
 }
 
 // dropOutOfScope keeps a pushed record until the feed has passed it. Otherwise a

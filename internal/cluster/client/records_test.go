@@ -41,12 +41,21 @@ func newHostFollower() (*Follower, map[string]int64) {
 
 func TestLaggingFeedDoesNotUndoPush(t *testing.T) {
 	follower, applied := newHostFollower()
-	require.NoError(t, follower.ApplyService(t.Context(), &clusterv1.ServiceRecord{StoreRevision: 100, Key: "web"}))
+	require.NoError(t, follower.ApplyService(t.Context(), "", &clusterv1.ServiceRecord{StoreRevision: 100, Key: "web"}))
 	follower.applyMessage(newMessage(20, "other", 0), false)
 	follower.applyMessage(newMessage(30, "self", 5), false)
 	require.EqualValues(t, 100, applied["web"])
 	follower.applyMessage(newMessage(110, "other", 0), false)
 	require.Empty(t, applied)
+}
+
+func TestPushThatIsNotAppliedFails(t *testing.T) {
+	follower, applied := newHostFollower()
+	require.NoError(t, follower.ApplyService(t.Context(), "", &clusterv1.ServiceRecord{StoreRevision: 5, Key: "web"}), "the feed delivered the same record")
+	require.ErrorContains(t, follower.ApplyService(t.Context(), "", &clusterv1.ServiceRecord{StoreRevision: 4, Key: "web"}), "another one with store revision 5")
+	require.ErrorContains(t, follower.ApplyService(t.Context(), "", &clusterv1.ServiceRecord{StoreRevision: 5, Key: "web", MaxConcurrency: 1}), "another one")
+	require.ErrorContains(t, follower.ApplyService(t.Context(), "restored", &clusterv1.ServiceRecord{StoreRevision: 6, Key: "web"}), `cluster_id "restored"`)
+	require.EqualValues(t, 5, applied["web"])
 }
 
 func TestReconnectDropsShardsThatMovedMeanwhile(t *testing.T) {
@@ -64,9 +73,9 @@ func TestPushOutsideScopeWaitsForFeed(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	record := &clusterv1.ServiceRecord{StoreRevision: 100, Key: "web"}
-	require.ErrorIs(t, follower.ApplyService(ctx, record), context.Canceled)
+	require.ErrorIs(t, follower.ApplyService(ctx, "", record), context.Canceled)
 	follower.publishRevision(100)
-	require.NoError(t, follower.ApplyService(ctx, record))
+	require.NoError(t, follower.ApplyService(ctx, "", record))
 }
 
 func TestCorruptCacheIsRejected(t *testing.T) {

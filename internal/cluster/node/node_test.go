@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 
@@ -35,6 +36,29 @@ func TestHandlerSeesCallerAndRefusesOtherRoles(t *testing.T) {
 	}
 	cancel()
 	require.NoError(t, <-result)
+}
+
+func TestNodesOfDifferentProtocolVersionsRefuseEachOther(t *testing.T) {
+	identity := pkitest.NewIssuer(t)(pki.RoleHost, "host")
+	mux := http.NewServeMux()
+	mux.HandleFunc("/service/Procedure", func(http.ResponseWriter, *http.Request) { t.Error("the call was executed") })
+
+	firstReleaseServer := httptest.NewUnstartedServer(mux)
+	firstReleaseServer.TLS, firstReleaseServer.EnableHTTP2 = identity.ServerTLS(), true
+	firstReleaseServer.StartTLS()
+	defer firstReleaseServer.Close()
+	_, err := NewRPCClient(identity, pki.RoleHost, "").Get(FormatRPCURL(firstReleaseServer.Listener.Addr().String()) + "/service/Procedure")
+	require.ErrorContains(t, err, "incompatible releases")
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = ServeRPC(t.Context(), listener, identity, mux) }()
+	firstReleaseClient := &http.Client{Transport: &http.Transport{TLSClientConfig: identity.ClientTLS(pki.RoleHost, ""), ForceAttemptHTTP2: true}}
+	response, err := firstReleaseClient.Post("https://"+listener.Addr().String()+"/service/Procedure", "application/proto", nil)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Contains(t, string(body), "incompatible releases")
 }
 
 func TestOpenRefusesAForeignOrBusyDataDirectory(t *testing.T) {

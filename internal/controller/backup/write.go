@@ -1,5 +1,5 @@
 // Package backup writes and restores an archive of everything that cannot be
-// recomputed: the cluster's keys, the users' records and their artifacts.
+// recomputed: the cluster's keys, the users' records and their artifacts, and the nodes' addresses.
 //
 // The archive is a Zstandard stream of a tar file with the entries header.json,
 // records/KEY, blobs/PROJECT/DIGEST, artifacts/PROJECT/DIGEST and end.
@@ -79,10 +79,11 @@ func readRecords(ctx context.Context, s *store.Store, files credentials.Files) (
 	cluster, revision := s.Cluster.Get(store.SingletonKey), s.GetRevision()
 	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, cluster.ShardCount, files})
 	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName]bool{}
-	exportError := s.Export(ctx, revision, func(key string, value []byte) error {
+	addRecord := func(key string, value []byte) error {
 		entries = append(entries, entry{entryRecords + "/" + key, value})
 		return nil
-	})
+	}
+	exportError := errors.Join(s.Export(ctx, revision, addRecord), s.ExportNodes(addRecord))
 	scanError := s.Services.Scan(ctx, "", revision, func(key string, record *clusterv1.ServiceRecord) error {
 		project := naming.ResolveProjectID(key, record.ProjectId)
 		for _, retained := range record.Revisions {

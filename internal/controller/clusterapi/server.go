@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
 	"cirrus.example/cirrus/internal/controller/feed"
+	"cirrus.example/cirrus/internal/controller/relocation"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
@@ -26,19 +27,20 @@ import (
 
 // allowedRoles has every procedure. One that is missing is not served.
 var allowedRoles = map[string][]pki.Role{
-	clusterv1connect.ClusterServiceWatchFeedProcedure:        {pki.RoleHost, pki.RoleRouter},
-	clusterv1connect.ClusterServiceGetStoreRevisionProcedure: {pki.RoleHost, pki.RoleRouter},
-	clusterv1connect.ClusterServiceRenewCertificateProcedure: {pki.RoleHost, pki.RoleRouter},
-	clusterv1connect.ClusterServiceUpdateHoldersProcedure:    {pki.RoleHost},
-	clusterv1connect.ClusterServiceGetBootSpecProcedure:      {pki.RoleHost},
-	clusterv1connect.ClusterServiceGetDataKeyProcedure:       {pki.RoleHost},
-	clusterv1connect.ClusterServiceGetBlobProcedure:          {pki.RoleHost},
-	clusterv1connect.ClusterServiceReportUsageProcedure:      {pki.RoleHost},
-	clusterv1connect.ClusterServiceGetAcmeValueProcedure:     {pki.RoleRouter},
-	clusterv1connect.ClusterServicePutAcmeValueProcedure:     {pki.RoleRouter},
-	clusterv1connect.ClusterServiceDeleteAcmeValueProcedure:  {pki.RoleRouter},
-	clusterv1connect.ClusterServiceListAcmeKeysProcedure:     {pki.RoleRouter},
-	clusterv1connect.ClusterServiceSetAcmeLockProcedure:      {pki.RoleRouter},
+	clusterv1connect.ClusterServiceWatchFeedProcedure:         {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceGetStoreRevisionProcedure:  {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceReportFormerNodesProcedure: {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceRenewCertificateProcedure:  {pki.RoleHost, pki.RoleRouter},
+	clusterv1connect.ClusterServiceUpdateHoldersProcedure:     {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetBootSpecProcedure:       {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetDataKeyProcedure:        {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetBlobProcedure:           {pki.RoleHost},
+	clusterv1connect.ClusterServiceReportUsageProcedure:       {pki.RoleHost},
+	clusterv1connect.ClusterServiceGetAcmeValueProcedure:      {pki.RoleRouter},
+	clusterv1connect.ClusterServicePutAcmeValueProcedure:      {pki.RoleRouter},
+	clusterv1connect.ClusterServiceDeleteAcmeValueProcedure:   {pki.RoleRouter},
+	clusterv1connect.ClusterServiceListAcmeKeysProcedure:      {pki.RoleRouter},
+	clusterv1connect.ClusterServiceSetAcmeLockProcedure:       {pki.RoleRouter},
 }
 
 // Server implements clusterv1connect.ClusterServiceHandler.
@@ -46,6 +48,7 @@ type Server struct {
 	*domains.AcmeStorage
 	Store       *store.Store
 	Credentials *credentials.Credentials
+	Announcer   *relocation.Announcer
 	Hub         *feed.Hub
 	Deployer    *deploy.Deployer
 	Repository  *artifacts.Repository
@@ -80,6 +83,11 @@ func (s *Server) GetStoreRevision(ctx context.Context, _ *connect.Request[cluste
 	revision, err := s.Store.Sync(ctx)
 	s.Hub.ReportProgress(node.GetCaller(ctx))
 	return connect.NewResponse(&clusterv1.GetStoreRevisionResponse{StoreRevision: revision}), err
+}
+
+// ReportFormerNodes stores the nodes that the caller knew before a restore.
+func (s *Server) ReportFormerNodes(ctx context.Context, request *connect.Request[clusterv1.ReportFormerNodesRequest]) (*connect.Response[clusterv1.ReportFormerNodesResponse], error) {
+	return connect.NewResponse(&clusterv1.ReportFormerNodesResponse{}), s.Announcer.AddNodes(ctx, request.Msg.Nodes)
 }
 
 // RenewCertificate signs a new key for the caller.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,7 @@ import (
 	"cirrus.example/cirrus/api/host/v1/hostv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/membership/agent"
 )
 
@@ -70,11 +72,13 @@ func StartHost(t testing.TB, config node.Config, hooks Hooks) *Host {
 		OnStatus: func(status agent.Status) { h.incarnation.Store(status.Incarnation) },
 	})
 	require.NoError(t, err)
-	_, handler := hostv1connect.NewHostServiceHandler(h)
+	mux := http.NewServeMux()
+	mux.Handle(hostv1connect.NewHostServiceHandler(h))
+	h.Client.RegisterRecoveryServices(mux, pki.RoleHost)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return node.ServeRPC(ctx, listener, config.Identity, handler) })
+	group.Go(func() error { return node.ServeRPC(ctx, listener, config.Identity, mux) })
 	group.Go(func() error { return h.Follower.Run(ctx) })
 	group.Go(func() error { return h.Agent.Run(ctx) })
 	h.Stop = sync.OnceFunc(func() {
@@ -155,5 +159,5 @@ func (h *Host) ApplyRecord(ctx context.Context, request *connect.Request[hostv1.
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), h.Follower.ApplyService(ctx, record)
+	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), h.Follower.ApplyService(ctx, request.Msg.ClusterId, record)
 }

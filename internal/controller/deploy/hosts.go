@@ -164,15 +164,11 @@ func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSna
 // fenced. The mirror must have reached the commit. A host that joins the shard
 // later does so at a later store revision, so its feed has the record.
 func (d *Deployer) PushRecord(ctx context.Context, key string) error {
-	record, err := proto.Marshal(d.config.Store.Services.Get(key))
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	var group errgroup.Group
 	for _, host := range store.ListShardHosts(d.config.Store.FindShard(key)) {
-		group.Go(func() error { return d.pushToHost(ctx, host, &hostv1.ApplyRecordRequest{Record: record}) })
+		group.Go(func() error { return d.pushToHost(ctx, host, key) })
 	}
 	if err := group.Wait(); err != nil {
 		return rpcerror.NewUnavailable("the change is committed, but a host has not confirmed it: %w", err)
@@ -180,16 +176,25 @@ func (d *Deployer) PushRecord(ctx context.Context, key string) error {
 	return nil
 }
 
-func (d *Deployer) pushToHost(ctx context.Context, host string, request *hostv1.ApplyRecordRequest) error {
+// pushToHost reads the record again for each attempt, because a host refuses one that is older than its own.
+func (d *Deployer) pushToHost(ctx context.Context, host, key string) error {
+	s := d.config.Store
 	for {
-		err := d.config.Hosts.Call(ctx, host, func(ctx context.Context, client hostpool.Client) error {
+		record := s.Services.Get(key)
+		encoded, err := proto.Marshal(record)
+		if err != nil {
+			return err
+		}
+		request := &hostv1.ApplyRecordRequest{Record: encoded, ClusterId: s.Cluster.Get(store.SingletonKey).ClusterId}
+		err = d.config.Hosts.Call(ctx, host, func(ctx context.Context, client hostpool.Client) error {
 			_, err := client.ApplyRecord(ctx, connect.NewRequest(request))
 			return err
 		})
 		if err == nil || errors.Is(err, hostpool.ErrFenced) {
 			return nil
 		}
-		if !sleepFor(ctx, hostRetryDelay) {
+		isSuperseded := s.Services.GetEncoded(key).GetStoreRevision() != record.GetStoreRevision()
+		if ctx.Err() != nil || (!isSuperseded && !sleepFor(ctx, hostRetryDelay)) {
 			return err
 		}
 	}

@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -59,8 +61,14 @@ func enqueue[T any](target *subscriber, list *[]T, record T) {
 // Serve sends the feed of caller, which is a host or a router, until ctx ends or the stream fails.
 func (h *Hub) Serve(ctx context.Context, caller pki.Peer, request *clusterv1.WatchFeedRequest, send func(*clusterv1.FeedUpdate) error) error {
 	// The node may come from a controller whose mirror was ahead of this one.
-	if _, err := h.store.Sync(ctx); err != nil {
+	revision, err := h.store.Sync(ctx)
+	if err != nil {
 		return err
+	}
+	// Only restore and recover may rewind a feed, and both change the cluster ID.
+	if request.AfterRevision > revision && request.ClusterId == h.store.Cluster.Get(store.SingletonKey).ClusterId {
+		evidence := fmt.Sprintf("node %q had seen store revision %d when the store was at %d", caller.Name, request.AfterRevision, revision)
+		return cmp.Or(h.store.MarkRolledBack(ctx, evidence), rpcerror.NewUnavailable("%s", evidence))
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

@@ -6,6 +6,7 @@ import (
 	"connectrpc.com/connect"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/deploy"
@@ -20,8 +21,12 @@ func (s *Server) Deploy(ctx context.Context, request *cirrusv1.DeployRequest) (*
 
 // DeployWithProgress creates a revision and reports each step.
 func (s *Server) DeployWithProgress(ctx context.Context, request *cirrusv1.DeployRequest, stream *connect.ServerStream[cirrusv1.DeployEvent]) error {
-	result, err := s.deployRevision(ctx, request, func(step, message string) {
-		_ = stream.Send(&cirrusv1.DeployEvent{Step: step, Message: message}) // A broken stream ends ctx.
+	var result *cirrusv1.DeployResponse
+	err := s.runChange(ctx, cirrusv1connect.CirrusServiceDeployWithProgressProcedure, func() (err error) {
+		result, err = s.deployRevision(ctx, request, func(step, message string) {
+			_ = stream.Send(&cirrusv1.DeployEvent{Step: step, Message: message}) // A broken stream ends ctx.
+		})
+		return err
 	})
 	if err != nil {
 		return err

@@ -77,6 +77,13 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 		}
 		nodes = append(nodes, node)
 	}
+	for _, record := range s.Store.FormerNodes.List() {
+		if former := record.Node; s.Store.Nodes.Get(former.Name) == nil {
+			nodes = append(nodes, &cirrusv1.Node{
+				Name: former.Name, Role: formatRole(former.Role), State: "missing", Address: former.ClusterAddress, Problem: s.Announcer.DescribeProblem(former.Name),
+			})
+		}
+	}
 	for _, node := range nodes {
 		if node.State == stateActive && node.Problem != "" {
 			node.State = stateUnhealthy
@@ -118,6 +125,11 @@ func (s *Server) RemoveNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 			}
 		}
 		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
+	}
+	if s.Store.FormerNodes.Get(request.Name) != nil {
+		if err := s.Store.FormerNodes.DeleteKeys(ctx, []string{request.Name}); err != nil || s.Store.Nodes.Get(request.Name) == nil {
+			return &cirrusv1.RemoveNodeResponse{}, err
+		}
 	}
 	warning := s.describeOutageWithout(request.Name)
 	if warning != "" && store.IsInService(s.Store.Nodes.Get(request.Name)) {

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/quorum"
+	"cirrus.example/cirrus/internal/controller/relocation"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/usage"
@@ -35,6 +36,8 @@ const (
 // Server implements the handlers of CirrusService, AdminService and JoinService.
 type Server struct {
 	*access.Manager
+	Announcer   *relocation.Announcer
+	Barrier     *quorum.Barrier
 	Store       *store.Store
 	Catalog     *catalog.Catalog
 	Credentials *credentials.Credentials
@@ -53,7 +56,7 @@ type Server struct {
 // Register adds the API to mux.
 func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(minCompressionSize),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}))
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptChanges)))
 	path, handler := cirrusv1connect.NewCirrusServiceHandler(s, options)
 	mux.Handle(path, s.wrapHandler(handler, access.UserScopes...))
 	_, handler = cirrusv1connect.NewCirrusServiceHandler(s, options, connect.WithReadMaxBytes(maxUploadSize))

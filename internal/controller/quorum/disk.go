@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,13 +16,16 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // absentPeerTimeout is how long a start without a leader waits for the evidence of
-// every peer before it accepts that of a majority.
+// both all voters and the recorders, before it accepts that of either.
 const absentPeerTimeout = 5 * time.Second
+
+const recoveryAdvice = "start the missing controllers, or run cirrus recover on the newest disk, which gives up the changes that it lacks"
 
 // logPosition describes the Raft log on the local disk.
 type logPosition struct {
@@ -47,9 +51,9 @@ func hasEverHadStore(dataDir string) bool {
 	return err == nil || HasLog(dataDir)
 }
 
-// checkDisk reports whether the member can resume from its disk. Raft assumes that
-// a voter never forgets an entry that it acknowledged, so a disk that is behind
-// what the peers saw on it is set aside.
+// checkDisk reports whether the member can resume from its disk. Raft assumes that a voter
+// never forgets an entry that it acknowledged, so a disk that is behind what other nodes
+// saw on it does not vote. It is kept for `cirrus recover` until another controller leads.
 func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
 	if !HasLog(m.config.DataDir) {
 		return false, nil
@@ -60,19 +64,31 @@ func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
 		return false, os.RemoveAll(getStoreDirectory(m.config.DataDir))
 	}
 	startTime := time.Now()
-	err = retryUntilSuccess(ctx, "verify that the store on this disk is current", func() error {
-		statuses := m.PollPeers(ctx, true)
+	err = m.retryStartStep(ctx, "verify that the store on this disk is current", func() error {
+		statuses, err := m.pollBeforeStart(ctx, true)
+		if err != nil {
+			return err
+		}
+		m.mergeProgress(statuses)
 		hasLeader := findLeader(statuses) != nil
-		if defect != nil && !hasLeader {
-			return fmt.Errorf("no other controller leads the store, and the local log is unreadable: %w", defect)
+		var recorderError error
+		if !hasLeader && defect == nil {
+			recorderError = m.readRecorders(ctx)
 		}
 		if defect == nil {
-			defect = findDefect(position, statuses)
+			defect = m.findDefect(position, statuses)
 		}
-		if defect != nil || hasLeader {
+		switch {
+		case hasLeader:
 			return nil
+		case defect != nil:
+			return fmt.Errorf("%w, and no other controller leads the store; %s", defect, recoveryAdvice)
 		}
-		return checkEvidence(m.config.Name, m.ListMembers(), statuses, time.Since(startTime))
+		if err := m.checkEvidence(statuses, recorderError, time.Since(startTime)); err != nil || recorderError == nil {
+			return err
+		}
+		m.expectLateEvidence(position)
+		return nil
 	})
 	if err != nil || defect == nil {
 		return err == nil, err
@@ -89,32 +105,53 @@ func discardStore(dataDir string) error {
 	return errors.Join(os.Rename(getStoreDirectory(dataDir), getDiscardedDirectory(dataDir)), atomicfile.SyncDirectory(dataDir))
 }
 
-// findDefect returns the proof, if statuses contain one, that the log at position must not vote.
-func findDefect(position logPosition, statuses map[string]*PeerStatus) error {
-	for name, status := range statuses {
-		index := max(status.State.GetDurableIndexes()[position.memberID], status.AcknowledgedIndexes[position.memberID])
-		if index > position.lastIndex {
-			return fmt.Errorf("the log on this disk ends at index %d, but %s saw it reach index %d", position.lastIndex, name, index)
-		}
-		if status.IsLeader && !containsMember(status.State.GetMembers(), position.memberID) {
-			return fmt.Errorf("member %x on this disk is no longer part of the cluster", position.memberID)
-		}
+// checkPosition returns an error if recorded shows that the log once extended beyond position.
+func checkPosition(position logPosition, recorded *clusterv1.LogProgress) error {
+	if index := recorded.DurableIndexes[position.memberID]; index > position.lastIndex {
+		return fmt.Errorf("the disk was rolled back: its log ends at index %d, but had reached index %d", position.lastIndex, index)
 	}
 	return nil
 }
 
-// checkEvidence returns nil if enough peers have answered to trust the disk without a leader.
-func checkEvidence(self string, members []*controllerv1.Member, statuses map[string]*PeerStatus, elapsed time.Duration) error {
+// findDefect returns the proof, if m.progress or statuses contain one, that the log at position must not vote.
+func (m *Member) findDefect(position logPosition, statuses map[string]*PeerStatus) error {
+	leader := findLeader(statuses)
+	if err := checkPosition(position, m.progress.Get()); err != nil || leader == nil {
+		return err
+	}
+	members := leader.State.GetMembers()
+	memberIndex := slices.IndexFunc(members, func(member *controllerv1.Member) bool { return member.Id == position.memberID })
+	if memberIndex < 0 {
+		return fmt.Errorf("member %x on this disk is no longer part of the cluster", position.memberID)
+	}
+	// The disk may be a clone whose original is paused. Both would then vote under one member ID.
+	if address := members[memberIndex].StoreAddress; address != m.config.StoreAddress {
+		return fmt.Errorf("member %x on this disk last ran at %s", position.memberID, address)
+	}
+	return checkPosition(position, &clusterv1.LogProgress{DurableIndexes: leader.AcknowledgedIndexes})
+}
+
+// checkEvidence returns nil if enough nodes have answered to trust the disk without a
+// leader. recorderError is the result of readRecorders.
+func (m *Member) checkEvidence(statuses map[string]*PeerStatus, recorderError error, elapsed time.Duration) error {
+	members := m.ListMembers()
 	var absent []string
 	for _, member := range members {
-		if !member.IsLearner && member.Name != self && statuses[member.Name] == nil {
+		if !member.IsLearner && member.Name != m.config.Name && statuses[member.Name] == nil {
 			absent = append(absent, member.Name)
 		}
 	}
-	if len(absent) == 0 || (elapsed > absentPeerTimeout && 2*len(absent) < CountVoters(members)) {
+	switch {
+	case len(absent) == 0 && elapsed <= absentPeerTimeout && !errors.Is(recorderError, errNoRecorders):
+		return recorderError
+	case len(absent) == 0:
 		return nil
+	case recorderError != nil:
+		return fmt.Errorf("cannot exclude a rollback of this disk: controllers %v do not answer, and %w; %s", absent, recorderError, recoveryAdvice)
+	case elapsed <= absentPeerTimeout || 2*len(absent) >= CountVoters(members):
+		return fmt.Errorf("controllers %v do not answer", absent)
 	}
-	return fmt.Errorf("controllers %v do not answer", absent)
+	return nil
 }
 
 func readLogPosition(dataDir string) (logPosition, error) {

@@ -31,8 +31,11 @@ var errNoLeader = errors.New("no controller in --controllers leads the store")
 // as a learner, in a new cluster too, so an empty disk never has a vote.
 func (m *Member) createOrJoin(ctx context.Context) (server *Server, err error) {
 	startTime := time.Now()
-	err = retryUntilSuccess(ctx, "join the other controllers", func() (err error) {
-		statuses := m.PollPeers(ctx, false)
+	err = m.retryStartStep(ctx, "join the other controllers", func() error {
+		statuses, err := m.pollBeforeStart(ctx, false)
+		if err != nil {
+			return err
+		}
 		if m.isFounder(statuses) {
 			config := m.buildEtcdConfig(nil)
 			config.InitialClusterToken = rand.Text()
@@ -136,6 +139,7 @@ func (m *Member) AddLearner(ctx context.Context, request *connect.Request[contro
 			}
 		}
 		slog.Info("adding a controller as a learner", "controller", name)
+		m.unreadRecorders.Clear()
 		_, err := etcd.AddMember(ctx, *membership.NewMemberAsLearner(name, formatURLs(request.Msg.StoreAddress), rand.Text(), nil))
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,9 +16,12 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/membership/peer"
 )
 
 const (
@@ -46,22 +50,59 @@ type Config struct {
 type Member struct {
 	config     Config
 	httpClient *http.Client
+	processID  uint64
+	progress   *progress.File
+	// startError is why Start has not returned, or nil.
+	startError atomic.Pointer[error]
+	// unreadRecorders maps the name of a recorder to the logPosition that checkLateEvidence verifies.
+	unreadRecorders sync.Map
 	// server is nil until the etcd member runs.
 	server atomic.Pointer[Server]
 	// changeMutex serializes changes of the membership.
 	changeMutex sync.Mutex
 
-	mutex sync.Mutex
-	state *controllerv1.PeerState
+	// storedMembers is the member list from before this start.
+	storedMembers []*controllerv1.Member
+
+	mutex       sync.Mutex
+	nodeClients map[clientKey]*peer.Client[nodeServices]
 }
 
 // NewMember returns a member that has not started.
 func NewMember(config Config) *Member {
-	return &Member{
-		config:     config,
-		httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""),
-		state:      loadPeerState(config.DataDir),
+	state := loadPeerState(config.DataDir)
+	m := &Member{
+		config:        config,
+		httpClient:    node.NewRPCClient(config.Identity, pki.RoleController, ""),
+		processID:     rand.Uint64(),
+		progress:      progress.Open(config.DataDir, pki.RoleController),
+		storedMembers: state.Members,
+		nodeClients:   map[clientKey]*peer.Client[nodeServices]{},
 	}
+	m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: state.DurableIndexes})
+	return m
+}
+
+// RegisterProgressService adds the service to the mux of the cluster listener.
+func (m *Member) RegisterProgressService(mux *http.ServeMux) {
+	m.progress.Register(mux)
+}
+
+// GetStartError returns what Start is waiting for, or nil.
+func (m *Member) GetStartError() error {
+	if err := m.startError.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// retryStartStep is retryUntilSuccess for an attempt whose error GetStartError returns.
+func (m *Member) retryStartStep(ctx context.Context, goal string, attempt func() error) error {
+	return retryUntilSuccess(ctx, goal, func() error {
+		err := attempt()
+		m.startError.Store(&err)
+		return err
+	})
 }
 
 // Start returns once the etcd member has caught up, as a voter or as a learner. The caller closes the server.
@@ -156,9 +197,7 @@ func (m *Member) Promote(ctx context.Context) error {
 func (m *Member) ListMembers() []*controllerv1.Member {
 	server := m.server.Load()
 	if server == nil || !server.isReady() {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return m.state.Members
+		return m.storedMembers
 	}
 	var members []*controllerv1.Member
 	for _, member := range server.etcd.Server.Cluster().Members() {

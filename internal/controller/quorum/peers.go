@@ -6,8 +6,6 @@ import (
 	"expvar"
 	"io/fs"
 	"log/slog"
-	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,10 +17,11 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
-	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 	"cirrus.example/cirrus/internal/util/version"
 )
 
@@ -46,7 +45,7 @@ func getPeerStatePath(dataDir string) string {
 // loadPeerState treats an unusable file as absent, because Run rebuilds it.
 func loadPeerState(dataDir string) *controllerv1.PeerState {
 	state := &controllerv1.PeerState{}
-	data, err := os.ReadFile(getPeerStatePath(dataDir))
+	data, err := checkedfile.ReadText(getPeerStatePath(dataDir))
 	if err == nil {
 		err = protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, state)
 	}
@@ -59,11 +58,11 @@ func loadPeerState(dataDir string) *controllerv1.PeerState {
 	return state
 }
 
-// Run records how far each peer's log has come, as evidence for that peer's next
-// start. It returns nil when ctx ends, and an error if the etcd member stops.
+// Run stores the member list and exchanges progress with the other controllers. It returns
+// nil when ctx ends, and an error if the etcd member stops or its process was rolled back.
 func (m *Member) Run(ctx context.Context) error {
 	var saved *controllerv1.PeerState
-	var statuses map[string]*PeerStatus
+	etcd := m.server.Load().etcd.Server
 	reclamation := rate.Sometimes{Interval: reclaimInterval}
 	for {
 		reclamation.Do(func() {
@@ -71,56 +70,64 @@ func (m *Member) Run(ctx context.Context) error {
 				slog.Error("cannot reclaim space in the full store", "error", err)
 			}
 		})
-		if state := m.mergeState(statuses); !proto.Equal(state, saved) {
+		if state := m.refreshState(); !proto.Equal(state, saved) {
 			data, err := protojson.Marshal(state)
-			if err = errors.Join(err, atomicfile.Write(getPeerStatePath(m.config.DataDir), data, 0o600)); err != nil {
+			if err = errors.Join(err, checkedfile.WriteText(getPeerStatePath(m.config.DataDir), data)); err != nil {
 				slog.Error("cannot store the list of controllers", "error", err)
+			} else {
+				saved = state
 			}
-			saved = state
+		}
+		if err := m.progress.Flush(ctx); err != nil && ctx.Err() == nil {
+			slog.Error("cannot store the controllers' progress", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-m.server.Load().etcd.Server.StopNotify():
+		case <-etcd.StopNotify():
 			return errStopped
 		case <-time.After(pollInterval):
-			statuses = m.PollPeers(ctx, false)
+		}
+		m.mergeProgress(m.PollPeers(ctx, false))
+		if etcd.Lead() == raft.None {
+			_ = m.readRecorders(ctx) // Any answer can reveal a rollback.
+		}
+		// A process that resumes from a memory image of its machine has passed checkDisk already.
+		recorded := m.progress.Get()
+		if err := checkPosition(logPosition{uint64(etcd.MemberID()), etcd.AppliedIndex()}, recorded); err != nil {
+			return err
 		}
 	}
 }
 
-// mergeState adds the local member's progress and that in statuses, and returns a copy of the result.
-func (m *Member) mergeState(statuses map[string]*PeerStatus) *controllerv1.PeerState {
-	members := m.ListMembers()
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	indexes := map[uint64]uint64{}
-	maps.Copy(indexes, m.state.DurableIndexes)
+// refreshState adds the local member's index to m.progress, and returns the current member list.
+func (m *Member) refreshState() *controllerv1.PeerState {
 	if server := m.server.Load(); server != nil && server.isReady() {
 		// etcd applies an entry only after it is committed and in the local log. An index
 		// that is merely acknowledged would not do: a new leader may truncate it.
-		id := uint64(server.etcd.Server.MemberID())
-		indexes[id] = max(indexes[id], server.etcd.Server.AppliedIndex())
+		m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: map[uint64]uint64{uint64(server.etcd.Server.MemberID()): server.etcd.Server.AppliedIndex()}})
 	}
+	return &controllerv1.PeerState{FormatVersion: peerStateVersion, Members: m.ListMembers()}
+}
+
+func (m *Member) mergeProgress(statuses map[string]*PeerStatus) {
 	for _, status := range statuses {
-		for id, index := range status.State.GetDurableIndexes() {
-			if containsMember(members, id) {
-				indexes[id] = max(indexes[id], index)
-			}
-		}
+		m.progress.Merge(status.Progress)
 	}
-	m.state = &controllerv1.PeerState{FormatVersion: peerStateVersion, Members: members, DurableIndexes: indexes}
-	return proto.CloneOf(m.state)
 }
 
 // GetStatus implements controllerv1connect.QuorumServiceHandler.
 func (m *Member) GetStatus(ctx context.Context, request *connect.Request[controllerv1.GetStatusRequest]) (*connect.Response[controllerv1.Status], error) {
 	status := &controllerv1.Status{
-		Name:     m.config.Name,
-		Machine:  m.config.Machine,
-		Zone:     m.config.Zone,
-		Version:  version.Get(),
-		HasStore: hasEverHadStore(m.config.DataDir),
+		Name:      m.config.Name,
+		Machine:   m.config.Machine,
+		Zone:      m.config.Zone,
+		Version:   version.Get(),
+		HasStore:  hasEverHadStore(m.config.DataDir),
+		ProcessId: m.processID,
+	}
+	if processID := request.Msg.StartingProcessId; processID != 0 {
+		status.DuplicateAddress = m.findDuplicate(ctx, node.GetCaller(ctx).Name, processID)
 	}
 	if server := m.server.Load(); server != nil && server.isReady() && server.IsLeader() {
 		status.IsLeader = !request.Msg.ConfirmLeadership || server.confirmQuorum(ctx) == nil
@@ -128,7 +135,8 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 			status.AcknowledgedIndexes = server.readAcknowledgedIndexes()
 		}
 	}
-	status.State = m.mergeState(nil)
+	status.State = m.refreshState()
+	status.Progress = m.progress.Get()
 	return connect.NewResponse(status), nil
 }
 
@@ -147,6 +155,10 @@ func (s *Server) readAcknowledgedIndexes() map[uint64]uint64 {
 
 // PollPeers returns, by name, the status of each controller that answers, including this one.
 func (m *Member) PollPeers(ctx context.Context, confirmLeadership bool) map[string]*PeerStatus {
+	return m.requestStatuses(ctx, &controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership})
+}
+
+func (m *Member) requestStatuses(ctx context.Context, request *controllerv1.GetStatusRequest) map[string]*PeerStatus {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	addresses := slices.Concat(m.ListPeerAddresses(), m.config.Controllers, []string{m.config.ClusterAddress})
@@ -156,11 +168,15 @@ func (m *Member) PollPeers(ctx context.Context, confirmLeadership bool) map[stri
 	var group sync.WaitGroup
 	for _, address := range slices.Compact(addresses) {
 		group.Go(func() {
-			response, err := m.newClient(address).GetStatus(ctx, connect.NewRequest(&controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership}))
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				statuses[response.Msg.Name] = &PeerStatus{Status: response.Msg, Address: address}
+			response, err := m.newClient(address).GetStatus(ctx, connect.NewRequest(request))
+			if err != nil {
+				return
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			// A waiting duplicate must not hide the member of its name.
+			if name := response.Msg.Name; statuses[name] == nil || address == m.getRegisteredAddress(name) {
+				statuses[name] = &PeerStatus{Status: response.Msg, Address: address}
 			}
 		})
 	}
@@ -179,8 +195,4 @@ func findLeader(statuses map[string]*PeerStatus) *PeerStatus {
 		}
 	}
 	return nil
-}
-
-func containsMember(members []*controllerv1.Member, id uint64) bool {
-	return slices.ContainsFunc(members, func(member *controllerv1.Member) bool { return member.Id == id })
 }

@@ -29,7 +29,7 @@ func (m *Member) repairStore(ctx context.Context) error {
 		}
 		return dbcheck.RebuildDatabase(getStoreDirectory(dataDir), getDiscardedDirectory(dataDir))
 	})
-	return retryUntilSuccess(ctx, "repair the store", func() error {
+	return m.retryStartStep(ctx, "repair the store", func() error {
 		if findLeader(m.PollPeers(ctx, true)) != nil {
 			return discardStore(dataDir)
 		}

@@ -4,6 +4,7 @@ package quorum
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/url"
@@ -21,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"cirrus.example/cirrus/internal/cluster/progress"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
@@ -90,6 +92,14 @@ func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error)
 	config.ForceNewCluster = HasLog(dataDir)
 	if config.ForceNewCluster {
 		if err := salvageStore(dataDir); err != nil {
+			return nil, err
+		}
+	}
+	// A new store gets a random member ID. A recovered one keeps its ID, so it must ignore
+	// the progress of its former cluster until it has loaded its new cluster ID.
+	config.InitialClusterToken = rand.Text()
+	if config.ForceNewCluster {
+		if err := progress.Reset(ctx, dataDir); err != nil {
 			return nil, err
 		}
 	}

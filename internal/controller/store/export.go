@@ -37,7 +37,7 @@ func (s *Store) ReplaceClusterID(ctx context.Context) error {
 	if record == nil {
 		return errors.New("the store has no cluster record")
 	}
-	record.ClusterId = rand.Text()
+	record.ClusterId, record.RollbackEvidence = rand.Text(), ""
 	txn := s.Begin()
 	s.Cluster.Put(txn, SingletonKey, record)
 	_, err := txn.Commit(ctx)

@@ -6,6 +6,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ import (
 )
 
 const (
-	// SingletonKey is the only key of the tables Cluster and Witnesses.
+	// SingletonKey is the only key of the tables Cluster, Witnesses and Recorders.
 	SingletonKey = "singleton"
 	// FormatVersion identifies the keys and the encoding of the records.
 	FormatVersion = 1
@@ -40,6 +41,8 @@ const (
 type Store struct {
 	Cluster     *Table[*clusterv1.ClusterRecord]
 	Witnesses   *Table[*clusterv1.WitnessRecord]
+	Recorders   *Table[*clusterv1.RecorderRecord]
+	FormerNodes *Table[*clusterv1.FormerNodeRecord]
 	Nodes       *Table[*clusterv1.NodeRecord]
 	Shards      *Table[*clusterv1.ShardRecord]
 	Services    *EncodedTable[*clusterv1.ServiceRecord]
@@ -93,6 +96,8 @@ func Open(ctx context.Context, client *clientv3.Client, isLeader func() bool) (*
 func (s *Store) defineTables() {
 	s.Cluster = newTable[*clusterv1.ClusterRecord](s, "cluster")
 	s.Witnesses = newTable[*clusterv1.WitnessRecord](s, "witnesses")
+	s.Recorders = newTable[*clusterv1.RecorderRecord](s, "recorders")
+	s.FormerNodes = newTable[*clusterv1.FormerNodeRecord](s, "former-nodes")
 	s.Nodes = newTable[*clusterv1.NodeRecord](s, "nodes", "incarnation")
 	s.Shards = newTable[*clusterv1.ShardRecord](s, "shards", "epoch")
 	s.Services = newEncodedTable[*clusterv1.ServiceRecord](s, "services", "generation", "create_revision")
@@ -132,7 +137,7 @@ func (s *Store) Sync(ctx context.Context) (int64, error) {
 	if err != nil {
 		return 0, convertError(err)
 	}
-	return response.Header.Revision, s.WaitForRevision(ctx, response.Header.Revision)
+	return response.Header.Revision, cmp.Or(s.WaitForRevision(ctx, response.Header.Revision), s.checkRollback())
 }
 
 // GetRevision returns the store revision up to which the mirror and its observers are complete.

@@ -28,12 +28,12 @@ const (
 	idleTimeout    = time.Minute
 )
 
-// escrowProtocolName is the ALPN identifier. The handshake with a host of another version fails.
-var escrowProtocolName = "cirrus-escrow/" + strconv.Itoa(version.Protocol)
+// ProtocolName is the ALPN identifier. The handshake with a host of another version fails.
+var ProtocolName = "cirrus-escrow/" + strconv.Itoa(version.Protocol)
 
 // NewProtocol returns the protocol that accepts the escrow connections of other hosts.
 func (n *Network) NewProtocol() node.Protocol {
-	return node.Protocol{Name: escrowProtocolName, Serve: func(connection *tls.Conn) {
+	return node.Protocol{Name: ProtocolName, Serve: func(connection *tls.Conn) {
 		if peer := pki.PeerOf(connection.ConnectionState()); peer.Role == pki.RoleHost {
 			n.serveConnection(peer.Name, connection)
 		}
@@ -52,7 +52,7 @@ func (n *Network) ensureConnection(peer *hostv1.Peer) (*tls.Conn, error) {
 		return nil, errUnknownHost
 	}
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: networkTimeout}, Config: n.config.Identity.ClientTLS(pki.RoleHost, peer.Name)}
-	dialer.Config.NextProtos = []string{escrowProtocolName}
+	dialer.Config.NextProtos = []string{ProtocolName}
 	dialed, err := dialer.DialContext(n.ctx, "tcp", peer.ClusterAddress)
 	if err != nil {
 		return nil, err

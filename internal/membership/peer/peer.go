@@ -45,15 +45,16 @@ type Router = Client[membershipv1connect.WitnessServiceClient]
 
 // NewController returns a client of the controller at address.
 func NewController(identity *pki.Identity, address string) *Controller {
-	return newClient(identity, pki.Peer{Role: pki.RoleController}, address, membershipv1connect.NewMembershipServiceClient)
+	return NewClient(identity, pki.Peer{Role: pki.RoleController}, address, membershipv1connect.NewMembershipServiceClient)
 }
 
 // NewRouter returns a client that accepts replies only from the named router.
 func NewRouter(identity *pki.Identity, router membership.Endpoint) *Router {
-	return newClient(identity, pki.Peer{Role: pki.RoleRouter, Name: router.Name}, router.Address, membershipv1connect.NewWitnessServiceClient)
+	return NewClient(identity, pki.Peer{Role: pki.RoleRouter, Name: router.Name}, router.Address, membershipv1connect.NewWitnessServiceClient)
 }
 
-func newClient[Service any](identity *pki.Identity, server pki.Peer, address string, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service) *Client[Service] {
+// NewClient returns a client that accepts replies only from server.
+func NewClient[Service any](identity *pki.Identity, server pki.Peer, address string, newService func(connect.HTTPClient, string, ...connect.ClientOption) Service) *Client[Service] {
 	newConnection := func() *connection[Service] {
 		httpClient := node.NewRPCClient(identity, server.Role, server.Name)
 		return &connection[Service]{httpClient: httpClient, service: newService(httpClient, node.FormatRPCURL(address))}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"strings"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -15,6 +16,11 @@ func DecodeRole(role pki.Role) membership.Role {
 		return membership.RoleHost
 	}
 	return membership.RoleRouter
+}
+
+// DecodePeer returns the role and name that the certificate of endpoint must have.
+func DecodePeer(endpoint *clusterv1.NodeEndpoint) pki.Peer {
+	return pki.Peer{Role: pki.Role(strings.ToLower(strings.TrimPrefix(endpoint.Role.String(), "NODE_ROLE_"))), Name: endpoint.Name}
 }
 
 // EncodeRenewRequest omits Name, Role and SourceIP, which the receiver takes from the connection.

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,30 @@ func (c *Cluster) UpgradeNode(machine *Machine, executable string) {
 	restart := c.beginFault("upgrade "+machine.Name, machines, &promise.Fault{
 		FailedRouters: listRouterAddresses(machines), AffectsControllers: machine.Role == pki.RoleController,
 	})
+	c.stopGracefully(machine)
+	c.executable, restart.undo = executable, machine.startNode
+	restart.Repair()
+	c.WaitForRecovery()
+}
+
+// UpgradeAllNodes stops every node with SIGTERM, and returns when all are ready with executable.
+// whileMixed runs when the first controller has been upgraded and the others have not.
+func (c *Cluster) UpgradeAllNodes(executable string, whileMixed func()) {
+	first := c.Controllers[0]
+	outage := c.failMachines("upgrade", slices.Concat(c.Routers, c.Hosts, c.Controllers), func(machine *Machine) {
+		c.stopGracefully(machine)
+		if machine == first {
+			c.executable = executable
+			first.startNode()
+			whileMixed()
+			c.stopGracefully(first)
+		}
+	}, (*Machine).startNode)
+	outage.Repair()
+	c.WaitForRecovery()
+}
+
+func (c *Cluster) stopGracefully(machine *Machine) {
 	machine.process.isExitExpected.Store(true)
 	machine.signalNode(syscall.SIGTERM)
 	select {
@@ -25,7 +50,4 @@ func (c *Cluster) UpgradeNode(machine *Machine, executable string) {
 	case <-time.After(harness.WaitTimeout):
 		require.FailNow(c.t, machine.Name+" did not exit after SIGTERM")
 	}
-	c.executable, restart.undo = executable, machine.startNode
-	restart.Repair()
-	c.WaitForRecovery()
 }

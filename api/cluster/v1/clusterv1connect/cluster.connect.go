@@ -40,6 +40,9 @@ const (
 	// ClusterServiceGetStoreRevisionProcedure is the fully-qualified name of the ClusterService's
 	// GetStoreRevision RPC.
 	ClusterServiceGetStoreRevisionProcedure = "/cirrus.cluster.v1.ClusterService/GetStoreRevision"
+	// ClusterServiceReportFormerNodesProcedure is the fully-qualified name of the ClusterService's
+	// ReportFormerNodes RPC.
+	ClusterServiceReportFormerNodesProcedure = "/cirrus.cluster.v1.ClusterService/ReportFormerNodes"
 	// ClusterServiceRenewCertificateProcedure is the fully-qualified name of the ClusterService's
 	// RenewCertificate RPC.
 	ClusterServiceRenewCertificateProcedure = "/cirrus.cluster.v1.ClusterService/RenewCertificate"
@@ -84,6 +87,8 @@ type ClusterServiceClient interface {
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
+	// Names the nodes that the caller knew in a cluster with another ID.
+	ReportFormerNodes(context.Context, *connect.Request[v1.ReportFormerNodesRequest]) (*connect.Response[v1.ReportFormerNodesResponse], error)
 	// Signs a new key for the caller's role and name.
 	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
 	// Hosts only. A change applies if the shard record is unchanged and the caller, in
@@ -126,6 +131,12 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+ClusterServiceGetStoreRevisionProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("GetStoreRevision")),
+			connect.WithClientOptions(opts...),
+		),
+		reportFormerNodes: connect.NewClient[v1.ReportFormerNodesRequest, v1.ReportFormerNodesResponse](
+			httpClient,
+			baseURL+ClusterServiceReportFormerNodesProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ReportFormerNodes")),
 			connect.WithClientOptions(opts...),
 		),
 		renewCertificate: connect.NewClient[v1.RenewCertificateRequest, v1.RenewCertificateResponse](
@@ -199,19 +210,20 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // clusterServiceClient implements ClusterServiceClient.
 type clusterServiceClient struct {
-	watchFeed        *connect.Client[v1.WatchFeedRequest, v1.FeedUpdate]
-	getStoreRevision *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
-	renewCertificate *connect.Client[v1.RenewCertificateRequest, v1.RenewCertificateResponse]
-	updateHolders    *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
-	getBootSpec      *connect.Client[v1.GetBootSpecRequest, v11.BootSpec]
-	getDataKey       *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
-	getBlob          *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
-	reportUsage      *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
-	getAcmeValue     *connect.Client[v1.GetAcmeValueRequest, v1.AcmeValue]
-	putAcmeValue     *connect.Client[v1.PutAcmeValueRequest, v1.PutAcmeValueResponse]
-	deleteAcmeValue  *connect.Client[v1.DeleteAcmeValueRequest, v1.DeleteAcmeValueResponse]
-	listAcmeKeys     *connect.Client[v1.ListAcmeKeysRequest, v1.ListAcmeKeysResponse]
-	setAcmeLock      *connect.Client[v1.SetAcmeLockRequest, v1.SetAcmeLockResponse]
+	watchFeed         *connect.Client[v1.WatchFeedRequest, v1.FeedUpdate]
+	getStoreRevision  *connect.Client[v1.GetStoreRevisionRequest, v1.GetStoreRevisionResponse]
+	reportFormerNodes *connect.Client[v1.ReportFormerNodesRequest, v1.ReportFormerNodesResponse]
+	renewCertificate  *connect.Client[v1.RenewCertificateRequest, v1.RenewCertificateResponse]
+	updateHolders     *connect.Client[v1.UpdateHoldersRequest, v1.UpdateHoldersResponse]
+	getBootSpec       *connect.Client[v1.GetBootSpecRequest, v11.BootSpec]
+	getDataKey        *connect.Client[v1.GetDataKeyRequest, v1.GetDataKeyResponse]
+	getBlob           *connect.Client[v1.GetBlobRequest, v1.GetBlobResponse]
+	reportUsage       *connect.Client[v1.ReportUsageRequest, v1.ReportUsageResponse]
+	getAcmeValue      *connect.Client[v1.GetAcmeValueRequest, v1.AcmeValue]
+	putAcmeValue      *connect.Client[v1.PutAcmeValueRequest, v1.PutAcmeValueResponse]
+	deleteAcmeValue   *connect.Client[v1.DeleteAcmeValueRequest, v1.DeleteAcmeValueResponse]
+	listAcmeKeys      *connect.Client[v1.ListAcmeKeysRequest, v1.ListAcmeKeysResponse]
+	setAcmeLock       *connect.Client[v1.SetAcmeLockRequest, v1.SetAcmeLockResponse]
 }
 
 // WatchFeed calls cirrus.cluster.v1.ClusterService.WatchFeed.
@@ -222,6 +234,11 @@ func (c *clusterServiceClient) WatchFeed(ctx context.Context, req *connect.Reque
 // GetStoreRevision calls cirrus.cluster.v1.ClusterService.GetStoreRevision.
 func (c *clusterServiceClient) GetStoreRevision(ctx context.Context, req *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error) {
 	return c.getStoreRevision.CallUnary(ctx, req)
+}
+
+// ReportFormerNodes calls cirrus.cluster.v1.ClusterService.ReportFormerNodes.
+func (c *clusterServiceClient) ReportFormerNodes(ctx context.Context, req *connect.Request[v1.ReportFormerNodesRequest]) (*connect.Response[v1.ReportFormerNodesResponse], error) {
+	return c.reportFormerNodes.CallUnary(ctx, req)
 }
 
 // RenewCertificate calls cirrus.cluster.v1.ClusterService.RenewCertificate.
@@ -289,6 +306,8 @@ type ClusterServiceHandler interface {
 	// Returns the current store revision after a linearizable read, and makes the
 	// caller's feed on this controller report its progress at once.
 	GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error)
+	// Names the nodes that the caller knew in a cluster with another ID.
+	ReportFormerNodes(context.Context, *connect.Request[v1.ReportFormerNodesRequest]) (*connect.Response[v1.ReportFormerNodesResponse], error)
 	// Signs a new key for the caller's role and name.
 	RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error)
 	// Hosts only. A change applies if the shard record is unchanged and the caller, in
@@ -327,6 +346,12 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		ClusterServiceGetStoreRevisionProcedure,
 		svc.GetStoreRevision,
 		connect.WithSchema(clusterServiceMethods.ByName("GetStoreRevision")),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceReportFormerNodesHandler := connect.NewUnaryHandler(
+		ClusterServiceReportFormerNodesProcedure,
+		svc.ReportFormerNodes,
+		connect.WithSchema(clusterServiceMethods.ByName("ReportFormerNodes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceRenewCertificateHandler := connect.NewUnaryHandler(
@@ -401,6 +426,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceWatchFeedHandler.ServeHTTP(w, r)
 		case ClusterServiceGetStoreRevisionProcedure:
 			clusterServiceGetStoreRevisionHandler.ServeHTTP(w, r)
+		case ClusterServiceReportFormerNodesProcedure:
+			clusterServiceReportFormerNodesHandler.ServeHTTP(w, r)
 		case ClusterServiceRenewCertificateProcedure:
 			clusterServiceRenewCertificateHandler.ServeHTTP(w, r)
 		case ClusterServiceUpdateHoldersProcedure:
@@ -438,6 +465,10 @@ func (UnimplementedClusterServiceHandler) WatchFeed(context.Context, *connect.Re
 
 func (UnimplementedClusterServiceHandler) GetStoreRevision(context.Context, *connect.Request[v1.GetStoreRevisionRequest]) (*connect.Response[v1.GetStoreRevisionResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.GetStoreRevision is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ReportFormerNodes(context.Context, *connect.Request[v1.ReportFormerNodesRequest]) (*connect.Response[v1.ReportFormerNodesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.cluster.v1.ClusterService.ReportFormerNodes is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) RenewCertificate(context.Context, *connect.Request[v1.RenewCertificateRequest]) (*connect.Response[v1.RenewCertificateResponse], error) {
