@@ -62,11 +62,12 @@ type Identity struct {
 	// SourceIP is the address from which the process called a controller, which sets it.
 	SourceIP string
 	// ProcessID is random and differs for each start of the node.
-	ProcessID      uint64
-	ClusterAddress string
-	SessionAddress string
-	ClientAddress  string
-	Version        string
+	ProcessID        uint64
+	ClusterAddress   string
+	SessionAddress   string
+	ClientAddress    string
+	TLSClientAddress string
+	Version          string
 }
 
 // Record is the stored state of one node.

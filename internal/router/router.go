@@ -80,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 		tableLoaded:  make(chan struct{}),
 		statusSignal: make(chan struct{}, 1),
 	}
-	if err := r.createAgent(clusterListener.Addr(), listeners.Plain.Addr()); err != nil {
+	if err := r.createAgent(clusterListener.Addr(), listeners); err != nil {
 		return err
 	}
 	store, err := certificates.NewStore(config.Certificates, &r.table, certificates.NewClusterStorage(r.controllers, filepath.Join(config.DataDir, "acme")), listeners.TLS)
@@ -100,13 +100,18 @@ func Run(ctx context.Context, config Config) error {
 	return r.runTasks(ctx, listeners, clusterListener)
 }
 
-func (r *router) createAgent(clusterAddress, clientAddress net.Addr) (err error) {
+func (r *router) createAgent(clusterAddress net.Addr, listeners ingress.Listeners) (err error) {
+	var tlsAddress string
+	if listeners.TLS != nil {
+		tlsAddress = r.config.Advertise(listeners.TLS.Addr())
+	}
 	r.agent, err = agent.New(agent.Config{
-		Node:           r.config.Config,
-		ClusterAddress: r.config.Advertise(clusterAddress),
-		ClientAddress:  r.config.Advertise(clientAddress),
-		Version:        version.Get(),
-		OnStatus:       r.handleStatus,
+		Node:             r.config.Config,
+		ClusterAddress:   r.config.Advertise(clusterAddress),
+		ClientAddress:    r.config.Advertise(listeners.Plain.Addr()),
+		TLSClientAddress: tlsAddress,
+		Version:          version.Get(),
+		OnStatus:         r.handleStatus,
 	})
 	if err != nil {
 		return err

@@ -290,6 +290,8 @@ type NodeRecord struct {
 	SessionAddress string `protobuf:"bytes,9,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
 	// Routers only: HOST:PORT of the plain-HTTP client listener.
 	ClientAddress string `protobuf:"bytes,10,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	// Routers only: HOST:PORT of the TLS client listener, if there is one.
+	TlsClientAddress string `protobuf:"bytes,40,opt,name=tls_client_address,json=tlsClientAddress,proto3" json:"tls_client_address,omitempty"`
 	// The node hands over its duties: an operator asked for it, or the node is shutting down.
 	Draining bool   `protobuf:"varint,11,opt,name=draining,proto3" json:"draining,omitempty"`
 	Version  string `protobuf:"bytes,12,opt,name=version,proto3" json:"version,omitempty"`
@@ -411,6 +413,13 @@ func (x *NodeRecord) GetSessionAddress() string {
 func (x *NodeRecord) GetClientAddress() string {
 	if x != nil {
 		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *NodeRecord) GetTlsClientAddress() string {
+	if x != nil {
+		return x.TlsClientAddress
 	}
 	return ""
 }
@@ -841,7 +850,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\xeb\a\n" +
+	" \x01(\tR\x10rollbackEvidence\"\x99\b\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -854,7 +863,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0fcluster_address\x18\b \x01(\tR\x0eclusterAddress\x12'\n" +
 	"\x0fsession_address\x18\t \x01(\tR\x0esessionAddress\x12%\n" +
 	"\x0eclient_address\x18\n" +
-	" \x01(\tR\rclientAddress\x12\x1a\n" +
+	" \x01(\tR\rclientAddress\x12,\n" +
+	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x1a\n" +
 	"\bdraining\x18\v \x01(\bR\bdraining\x12\x18\n" +
 	"\aversion\x18\f \x01(\tR\aversion\x12(\n" +
 	"\x10open_slots_known\x18\r \x01(\bR\x0eopenSlotsKnown\x12K\n" +

@@ -90,6 +90,7 @@ type RenewRequest struct {
 	ClusterAddress         string                 `protobuf:"bytes,5,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
 	SessionAddress         string                 `protobuf:"bytes,6,opt,name=session_address,json=sessionAddress,proto3" json:"session_address,omitempty"`
 	ClientAddress          string                 `protobuf:"bytes,7,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	TlsClientAddress       string                 `protobuf:"bytes,40,opt,name=tls_client_address,json=tlsClientAddress,proto3" json:"tls_client_address,omitempty"`
 	Version                string                 `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	Incarnation            int64                  `protobuf:"varint,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Phase                  v1.NodePhase           `protobuf:"varint,10,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
@@ -176,6 +177,13 @@ func (x *RenewRequest) GetSessionAddress() string {
 func (x *RenewRequest) GetClientAddress() string {
 	if x != nil {
 		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *RenewRequest) GetTlsClientAddress() string {
+	if x != nil {
+		return x.TlsClientAddress
 	}
 	return ""
 }
@@ -881,7 +889,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xf2\x03\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xa0\x04\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -890,7 +898,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"process_id\x18\x04 \x01(\x06R\tprocessId\x12'\n" +
 	"\x0fcluster_address\x18\x05 \x01(\tR\x0eclusterAddress\x12'\n" +
 	"\x0fsession_address\x18\x06 \x01(\tR\x0esessionAddress\x12%\n" +
-	"\x0eclient_address\x18\a \x01(\tR\rclientAddress\x12\x18\n" +
+	"\x0eclient_address\x18\a \x01(\tR\rclientAddress\x12,\n" +
+	"\x12tls_client_address\x18( \x01(\tR\x10tlsClientAddress\x12\x18\n" +
 	"\aversion\x18\b \x01(\tR\aversion\x12 \n" +
 	"\vincarnation\x18\t \x01(\x03R\vincarnation\x122\n" +
 	"\x05phase\x18\n" +

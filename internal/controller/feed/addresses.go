@@ -15,7 +15,7 @@ func extractAddresses(record *clusterv1.NodeRecord) *clusterv1.NodeAddresses {
 	}
 	if record.State != clusterv1.NodeState_NODE_STATE_REMOVED {
 		addresses.PrivateListeners = omitEmpty(record.ClusterAddress, record.SessionAddress)
-		addresses.PublicListeners = omitEmpty(record.ClientAddress)
+		addresses.PublicListeners = omitEmpty(record.ClientAddress, record.TlsClientAddress)
 	}
 	return addresses
 }

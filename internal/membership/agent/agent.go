@@ -24,10 +24,11 @@ type Config struct {
 	// Node.Identity determines whether the node registers as a host or as a router.
 	Node node.Config
 	// The addresses are the advertised ones. Hosts have a SessionAddress and routers a ClientAddress.
-	ClusterAddress string
-	SessionAddress string
-	ClientAddress  string
-	Version        string
+	ClusterAddress   string
+	SessionAddress   string
+	ClientAddress    string
+	TLSClientAddress string
+	Version          string
 	// ReadClock is the clock of the deadlines in Status. A host passes
 	// CLOCK_BOOTTIME. The default is the monotonic time since New.
 	ReadClock func() time.Duration
@@ -104,17 +105,18 @@ func New(config Config) (*Agent, error) {
 		return nil, err
 	}
 	identity := membership.Identity{
-		Name:           config.Node.Identity.Name,
-		Role:           wire.DecodeRole(config.Node.Identity.Role),
-		Machine:        config.Node.Machine,
-		Zone:           config.Node.Zone,
-		DiskID:         diskID,
-		LockID:         lockID,
-		ProcessID:      rand.Uint64(),
-		ClusterAddress: config.ClusterAddress,
-		SessionAddress: config.SessionAddress,
-		ClientAddress:  config.ClientAddress,
-		Version:        config.Version,
+		Name:             config.Node.Identity.Name,
+		Role:             wire.DecodeRole(config.Node.Identity.Role),
+		Machine:          config.Node.Machine,
+		Zone:             config.Node.Zone,
+		DiskID:           diskID,
+		LockID:           lockID,
+		ProcessID:        rand.Uint64(),
+		ClusterAddress:   config.ClusterAddress,
+		SessionAddress:   config.SessionAddress,
+		ClientAddress:    config.ClientAddress,
+		TLSClientAddress: config.TLSClientAddress,
+		Version:          config.Version,
 	}
 	return &Agent{
 		config:            config,
