@@ -41,8 +41,8 @@ func prependOption(environment map[string]string, key, option string) {
 	environment[key] = strings.TrimSpace(option + " " + environment[key])
 }
 
-// setRuntimeSizes tells runtimes the instance's limits. A sandbox has no
-// /sys/fs/cgroup, so they would size heaps and thread pools for the whole machine.
+// setRuntimeSizes sizes heaps and thread pools for the instance's limits. By
+// default, runtimes leave most of a machine's memory to other programs.
 func setRuntimeSizes(environment map[string]string, limits cgroup.Limits) {
 	cpuCount := (limits.CPUMillicores + 999) / 1000
 	if environment["GOMAXPROCS"] == "" {

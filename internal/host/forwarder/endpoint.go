@@ -30,10 +30,11 @@ type Instance interface {
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
-	instance Instance
-	protocol Protocol
-	reuse    reusePolicy
-	silence  silenceTracker
+	instance    Instance
+	protocol    Protocol
+	privatePath *privatePath // nil unless HidePath has set it
+	reuse       reusePolicy
+	silence     silenceTracker
 
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap

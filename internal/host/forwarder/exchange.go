@@ -38,6 +38,7 @@ type exchange struct {
 	startTime time.Duration
 	deadline  time.Duration // counted from startTime; zero means none
 	ticket    requestTicket // zero unless the request has an endpoint and no response head
+	charge    quotaCharge
 
 	state           exchangeState
 	headCount       uint8
@@ -128,7 +129,7 @@ func (e *exchange) getRemainingTime() time.Duration {
 }
 
 func (e *exchange) startTimer() {
-	delay := e.getRemainingTime()
+	delay := min(e.getRemainingTime(), socketSampleInterval)
 	if e.isLeasedDeferred {
 		delay = min(delay, session.MaxLeasedDelay)
 	}
@@ -141,12 +142,21 @@ func (e *exchange) OnTimer() {
 		return
 	}
 	e.sendDeferredLeased()
+	e.sampleSocketMemory()
 	e.startTimer()
 }
 
 // startRelay takes a connection only now that the head is here, so that a
 // reused one cannot age while the head is on its way.
 func (e *exchange) startRelay(head *session.RequestHead) {
+	if e.endpoint.privatePath.matchesRequest(head.Text) {
+		e.answerNotFound()
+		return
+	}
+	if !e.acquireQuota() {
+		e.reject(OutcomeCanceled, failure.NoCapacity, session.RetryElsewhere)
+		return
+	}
 	var err error
 	pool := e.router.getPool(e.endpoint)
 	// HTTP/2 has no Upgrade. Servers that offer WebSockets beside h2c accept HTTP/1.1 on the same port.

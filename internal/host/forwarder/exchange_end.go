@@ -115,6 +115,7 @@ func (e *exchange) release(outcome Outcome) {
 	if e.early != nil {
 		e.early.body.Reset()
 	}
+	e.releaseQuota()
 	if e.lease != nil {
 		e.lease.Release(outcome, e.hasResponse)
 	}

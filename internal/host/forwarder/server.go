@@ -35,6 +35,7 @@ type Config struct {
 	Admitter   Admitter
 	LoopCount  int // zero selects one loop for every four CPUs
 	Timeouts   session.Timeouts
+	Quotas     *Quotas               // optional
 	Logger     *slog.Logger          // optional
 	Registerer prometheus.Registerer // optional
 }

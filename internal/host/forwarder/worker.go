@@ -12,6 +12,7 @@ import (
 
 // worker is the forwarder's state on one loop. Only its counters are read elsewhere.
 type worker struct {
+	quotas   *Quotas
 	loop     *reactor.Loop
 	admitter Admitter
 	logger   *slog.Logger
@@ -44,8 +45,8 @@ type routerSession struct {
 
 func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *worker {
 	return &worker{
-		loop:           loop,
-		admitter:       config.Admitter,
+		loop:     loop,
+		admitter: config.Admitter, quotas: config.Quotas,
 		logger:         config.Logger,
 		timeouts:       config.Timeouts,
 		sessions:       map[*routerSession]struct{}{},

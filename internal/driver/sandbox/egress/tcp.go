@@ -114,12 +114,13 @@ func (r *relay) writeData(destination, source *net.TCPConn, data []byte) (int, e
 		return length, err
 	}
 	memory, size := r.endpoint.proxy.config.SocketMemory, readBufferSize(destination, unix.SO_SNDBUF)+readBufferSize(source, unix.SO_RCVBUF)
-	if !memory.TryAcquire(r.owner.Project, size) {
+	memory.AddUsage(r.owner.Project, size)
+	defer memory.Release(r.owner.Project, size)
+	if memory.IsExceeded(r.owner.Project) {
 		err = fmt.Errorf("the stalled connection to %s was reset: the project has reached its share of the host's socket memory", r.transfer.destination)
 		r.owner.writeNotice("%v", err)
 		return length, err
 	}
-	defer memory.Release(r.owner.Project, size)
 	_ = destination.SetWriteDeadline(time.Time{})
 	remainingLength, err := destination.Write(data[length:])
 	return length + remainingLength, err

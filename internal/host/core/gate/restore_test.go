@@ -151,4 +151,3 @@ func TestInstancesThatExitBeforeAnyResponseBackOff(t *testing.T) {
 		})
 	}
 }
-
