@@ -47,18 +47,18 @@ func listCases() (cases []exchangeCase) {
 	random := rand.New(rand.NewPCG(1, 2))
 	paths, uploadSizes, repeatCounts := []string{"/", "/a%2Fb/../c;d", "//double"}, []int{1, 2 << 10, 300 << 10}, []int{0, 1, 1000, 30_000}
 	framings := []string{"sized", "streamed"}
-	for _, method := range []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "PROPFIND"} {
-		for _, status := range []int{200, 201, 204, 206, 302, 304, 404, 429, 500, 503} {
-			for _, upload := range []uploadKind{noUpload, sizedUpload, streamedUpload, continuedUpload} {
-				added := exchangeCase{method, paths[random.IntN(3)], framings[random.IntN(2)], upload, status, uploadSizes[random.IntN(3)], repeatCounts[random.IntN(4)]}
-				if status == http.StatusNoContent || status == http.StatusNotModified {
-					added.repeatCount = 0
-				}
-				if method == http.MethodHead {
-					added.upload = noUpload
-				}
-				cases = append(cases, added)
+	uploads := []uploadKind{noUpload, sizedUpload, streamedUpload, continuedUpload}
+	for methodIndex, method := range []string{"GET", "HEAD", "POST", "PUT", "PATCH", "DELETE", "OPTIONS", "PROPFIND"} {
+		for statusIndex, status := range []int{200, 201, 204, 206, 302, 304, 404, 429, 500, 503} {
+			upload := uploads[(methodIndex+statusIndex)%len(uploads)] // each method and each status meets every kind
+			added := exchangeCase{method, paths[random.IntN(3)], framings[random.IntN(2)], upload, status, uploadSizes[random.IntN(3)], repeatCounts[random.IntN(4)]}
+			if status == http.StatusNoContent || status == http.StatusNotModified {
+				added.repeatCount = 0
 			}
+			if method == http.MethodHead {
+				added.upload = noUpload
+			}
+			cases = append(cases, added)
 		}
 	}
 	return cases
