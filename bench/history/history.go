@@ -35,7 +35,9 @@ const (
 	ConnectFailed Outcome = "connect_failed"
 	// Broken: the client saw a transport error, or the deploy was not acknowledged.
 	Broken Outcome = "broken"
-	// TimedOut: the client stopped waiting.
+	// DeadlineExceeded: the client disconnected at the timeout of its traffic entry. Every byte until then was correct.
+	DeadlineExceeded Outcome = "deadline_exceeded"
+	// TimedOut: the client stopped waiting at the generator's timeout, which no working platform reaches.
 	TimedOut Outcome = "timed_out"
 	// Wrong: the response had an unexpected status or wrong bytes, or ended cleanly but early.
 	Wrong Outcome = "wrong"

@@ -31,7 +31,10 @@ const (
 	abortWindow = 5 * time.Millisecond
 )
 
-var errPlatform = errors.New("platform error")
+var (
+	errPlatform       = errors.New("platform error")
+	errTrafficTimeout = errors.New("timeout of the traffic entry")
+)
 
 // exchange is one request or stream in progress.
 type exchange struct {
@@ -54,6 +57,11 @@ func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
 		return history.ConnectFailed, err
 	}
 	_ = e.connection.SetDeadline(time.Now().Add(2*duration + cmp.Or(e.generator.Timeout, defaultTimeout)))
+	if timeout := e.Traffic.Timeout.Duration; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(0, e.record.StartTime).Add(timeout), errTrafficTimeout)
+		defer cancel()
+	}
 	if e.AbortPosition > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(e.AbortPosition*float64(duration+abortWindow)))
@@ -82,6 +90,8 @@ func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
 		return history.PlatformError, nil
 	case errors.Is(err, payload.ErrMismatch):
 		return history.Wrong, err
+	case wasAborted && errors.Is(context.Cause(ctx), errTrafficTimeout):
+		return history.DeadlineExceeded, nil
 	case wasAborted:
 		return history.Aborted, nil
 	case errors.Is(err, os.ErrDeadlineExceeded):

@@ -1,4 +1,4 @@
-// Package load runs a workload's schedule in open loop against routers and verifies every response.
+// Package load runs a workload's schedule against routers and verifies every response.
 package load
 
 import (
@@ -68,7 +68,8 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 
 	streamContext, abortStreams := context.WithCancel(ctx)
 	var operations sync.WaitGroup
-	var records []*history.Record
+	var records, clientRecords []*history.Record
+	var clientRecordsMutex sync.Mutex
 	limits := map[string]chan struct{}{}
 	for _, traffic := range g.Workload.Traffic {
 		if traffic.MaxConnections > 0 {
@@ -95,6 +96,15 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 			operations.Go(func() { handler(operation, start.Add(operation.Offset)) })
 			continue
 		}
+		if operation.Traffic.Arrival.IsClosedLoop() {
+			operations.Go(func() {
+				added := g.runClient(streamContext, start, operation, *record)
+				clientRecordsMutex.Lock()
+				defer clientRecordsMutex.Unlock()
+				clientRecords = append(clientRecords, added...)
+			})
+			continue
+		}
 		records = append(records, record)
 		limit := limits[operation.Traffic.Name]
 		operations.Go(func() {
@@ -109,6 +119,25 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 	abortStreams()
 	operations.Wait()
 	g.pool.closeIdle(0)
+	return append(records, clientRecords...)
+}
+
+// runClient runs a closed-loop client until ctx ends. Each record starts as a copy of template.
+func (g *Generator) runClient(ctx context.Context, start time.Time, first workload.Operation, template history.Record) (records []*history.Record) {
+	for operation := range g.Workload.GenerateClientOperations(first) {
+		record := template
+		record.ID += "-" + strconv.Itoa(len(records))
+		record.ScheduledTime, record.IsWarmup = time.Now().UnixNano(), time.Since(start) < g.Workload.Warmup.Duration
+		g.runOperation(ctx, operation, &record)
+		records = append(records, &record)
+		select {
+		case <-time.After(first.Traffic.Arrival.ThinkTime.Duration):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
 	return records
 }
 

@@ -44,7 +44,8 @@ func (d Distribution) sampleMillis(random *rand.Rand) time.Duration {
 // Arrival describes when operations start.
 type Arrival struct {
 	// Type is "poisson" (Rate per second), "burst" (Count operations evenly
-	// spread over Window) or "periodic" (such a burst every Period).
+	// spread over Window), "periodic" (such a burst every Period) or "closed"
+	// (Count clients that start like a burst and run one operation after another).
 	Type   string   `json:"type"`
 	Start  Duration `json:"start"`
 	Rate   float64  `json:"rate"`
@@ -53,7 +54,12 @@ type Arrival struct {
 	Period Duration `json:"period"`
 	// Ramp is the time over which a Poisson rate rises linearly from zero.
 	Ramp Duration `json:"ramp"`
+	// ThinkTime is a closed-loop client's pause between two operations.
+	ThinkTime Duration `json:"think_time"`
 }
+
+// IsClosedLoop reports whether each scheduled operation starts a client. See Workload.GenerateClientOperations.
+func (a Arrival) IsClosedLoop() bool { return a.Type == "closed" }
 
 func (a Arrival) validate() error {
 	switch {
@@ -61,10 +67,10 @@ func (a Arrival) validate() error {
 		return fmt.Errorf("arrival rate %v must be positive", a.Rate)
 	case a.Type == "periodic" && a.Period.Duration <= a.Window.Duration:
 		return fmt.Errorf("arrival period %s must be above window %s", a.Period, a.Window)
-	case (a.Type == "burst" || a.Type == "periodic") && a.Count <= 0:
+	case (a.Type == "burst" || a.Type == "periodic" || a.IsClosedLoop()) && a.Count <= 0:
 		return fmt.Errorf("arrival count %d must be positive", a.Count)
 	}
-	return checkChoice("arrival type", a.Type, "poisson", "burst", "periodic")
+	return checkChoice("arrival type", a.Type, "poisson", "burst", "periodic", "closed")
 }
 
 // generateOffsets yields increasing offsets, without end for "poisson" and "periodic".

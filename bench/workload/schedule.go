@@ -66,25 +66,42 @@ func (w *Workload) generateTraffic(index int) iter.Seq[Operation] {
 		random := rand.New(rand.NewPCG(w.Seed, uint64(index)))
 		pickService := traffic.Popularity.newPicker(group.Count, random)
 		for offset := range traffic.Arrival.generateOffsets(random) {
-			operation := Operation{
-				Offset:            offset,
-				Traffic:           traffic,
-				Group:             group,
-				ServiceIndex:      pickService(),
-				RequestBytes:      int64(traffic.RequestBytes.sample(random)),
-				ResponseBytes:     int64(traffic.ResponseBytes.sample(random)),
-				AppDelay:          traffic.AppDelayMillis.sampleMillis(random),
-				MessageCount:      max(1, int(traffic.MessageCount.sample(random))),
-				MessageInterval:   traffic.MessageIntervalMillis.sampleMillis(random),
-				UsesNewConnection: random.Float64() < traffic.NewConnectionFraction,
-				ReadsSlowly:       random.Float64() < traffic.SlowReaderFraction,
-			}
-			if random.Float64() < traffic.AbortFraction {
-				operation.AbortPosition = 1 - random.Float64()
-			}
+			operation := traffic.sampleOperation(group, pickService(), random)
+			operation.Offset = offset
 			if offset >= w.GetEnd() || !yield(operation) {
 				return
 			}
 		}
 	}
+}
+
+// GenerateClientOperations yields, without end, the operations of the closed-loop
+// client that first starts. They all address its service and have its Index and Offset.
+func (w *Workload) GenerateClientOperations(first Operation) iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		random := rand.New(rand.NewPCG(w.Seed, uint64(len(w.Traffic)+first.Index)))
+		for operation := first; yield(operation); {
+			operation = first.Traffic.sampleOperation(first.Group, first.ServiceIndex, random)
+			operation.Index, operation.Offset = first.Index, first.Offset
+		}
+	}
+}
+
+func (t *Traffic) sampleOperation(group *Group, serviceIndex int, random *rand.Rand) Operation {
+	operation := Operation{
+		Traffic:           t,
+		Group:             group,
+		ServiceIndex:      serviceIndex,
+		RequestBytes:      int64(t.RequestBytes.sample(random)),
+		ResponseBytes:     int64(t.ResponseBytes.sample(random)),
+		AppDelay:          t.AppDelayMillis.sampleMillis(random),
+		MessageCount:      max(1, int(t.MessageCount.sample(random))),
+		MessageInterval:   t.MessageIntervalMillis.sampleMillis(random),
+		UsesNewConnection: random.Float64() < t.NewConnectionFraction,
+		ReadsSlowly:       random.Float64() < t.SlowReaderFraction,
+	}
+	if random.Float64() < t.AbortFraction {
+		operation.AbortPosition = 1 - random.Float64()
+	}
+	return operation
 }

@@ -64,6 +64,8 @@ type Traffic struct {
 	// and that counts as latency. Without it, a brief stall at a high rate starts
 	// so many connections that no target recovers.
 	MaxConnections int `json:"max_connections"`
+	// Timeout, if positive, is how long after an operation's start its client disconnects.
+	Timeout Duration `json:"timeout"`
 	// NewConnectionFraction of the requests do not use a pooled connection. Streams never do.
 	NewConnectionFraction float64      `json:"new_connection_fraction"`
 	SlowReaderFraction    float64      `json:"slow_reader_fraction"`
