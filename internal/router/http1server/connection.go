@@ -90,6 +90,7 @@ type requestFlags struct {
 // attach puts the connection on a worker's loop. conn is nil if that failed.
 func (c *connection) attach(owner *worker, conn *reactor.Conn) {
 	if conn == nil {
+		c.projectCharge.Release()
 		owner.server.config.OnClosed()
 		return
 	}

@@ -81,7 +81,6 @@ func (s uploadScript) disconnectAt(t *testing.T, f *fixture, offset int, appCall
 
 // The fixture's cleanup requires that no connection, request or lease remains.
 func TestDisconnectAtEveryByteOffsetReleasesEverything(t *testing.T) {
-	t.Parallel()
 	var head, body bytes.Buffer
 	headWriter, bodyWriter := frameClient{Framer: http2.NewFramer(&head, nil)}, frameClient{Framer: http2.NewFramer(&body, nil)}
 	require.NoError(t, headWriter.WriteSettings())

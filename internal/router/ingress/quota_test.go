@@ -23,7 +23,6 @@ const (
 func useSmallConnectionLimit(f *fixture) { f.maxClients = smallConnectionLimit }
 
 func TestIdleConnectionsDoNotStopAnotherProject(t *testing.T) {
-	t.Parallel()
 	for name, openIdle := range map[string]func(*fixture){
 		"without a request": func(f *fixture) { f.sendRaw("") },
 		"HTTP/1.1":          func(f *fixture) { require.Equal(f.t, "ok", f.sendRaw(getRequest).readResponse().body) },
@@ -48,7 +47,6 @@ func TestIdleConnectionsDoNotStopAnotherProject(t *testing.T) {
 }
 
 func TestStreamsOfOneProjectLeaveConnectionsForAnother(t *testing.T) {
-	t.Parallel()
 	runForEachProtocol(t, func(t *testing.T, protocol string) {
 		f := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
 			writeOK(w, r)
@@ -143,7 +141,6 @@ func TestStalledUploadsAreLimitedByProject(t *testing.T) {
 }
 
 func TestStalledUploadKeepsLittleSocketMemory(t *testing.T) {
-	t.Parallel()
 	hasStalled := make(chan struct{})
 	f := startFixture(t, func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.CopyN(io.Discard, r.Body, 64<<20) // lets autotuning enlarge the buffers
