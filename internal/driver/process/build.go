@@ -164,6 +164,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		Port:               appPort,
 		Path:               path,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
+		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
 			manifest.PIDs = nil // of an attempt that a TransientError ended

@@ -97,3 +97,12 @@ func TestKernelStateIsRestoredOrSelectsBoot(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestedCloneResetsConnections(t *testing.T) {
+	d := startDriver(t, Config{})
+	const script = `net.createServer().listen(9000).on("connection", (socket) => socket.on("error", () => {}));
+		const failure = events.once(net.connect(9000), "error");
+		http.createServer(async (_, response) => response.end((await failure)[0].code)).listen(8080)`
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartClone})
+	require.Equal(t, "ECONNRESET", callApp(t, restoreSnapshot(t, d, spec), "/", ""))
+}

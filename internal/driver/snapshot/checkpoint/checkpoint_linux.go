@@ -53,6 +53,9 @@ type Options struct {
 	// ScratchDirectories are paths in the sandbox whose contents are saved. They
 	// must exist and be empty at a restore.
 	ScratchDirectories []string
+	// ResetsConnections saves each TCP connection as reset by its peer, instead of
+	// failing. It is for a user who asks for clones of an app that reconnects.
+	ResetsConnections bool
 	// PauseGuard is Pause of the sandbox's guard, if it has one. A thread can have only one tracer.
 	PauseGuard func() (resume func())
 	// WhileStopped, if set, runs before memory is saved. Every restore applies

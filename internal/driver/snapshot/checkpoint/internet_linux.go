@@ -51,7 +51,7 @@ func (s *saver) saveTCPState(open *openFile, file *image.File) error {
 			return newUnsupportedError("an unaccepted TCP connection on port %d", port)
 		}
 	case info.State == unix.BPF_TCP_CLOSE && info.Segs_out == 0 && info.Segs_in == 0: // never connected
-	case port == s.Port:
+	case port == s.Port, s.ResetsConnections:
 		// To the app, the host is a client that has disconnected. If the client is the app
 		// itself, its own socket fails the checkpoint.
 		file.Kind, file.Socket = image.FileConnection, image.Socket{Family: socket.Family, Type: socket.Type}

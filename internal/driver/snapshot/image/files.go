@@ -77,7 +77,7 @@ const (
 	FileProcess                    // Number: the pid of a pidfd, or 0 if it has been reaped
 	FileSocket                     // Socket: unconnected, listening or datagram
 	FileSocketPair                 // Socket, Queue; Peer, or NoIndex if it is closed
-	FileConnection                 // Socket: a connection from the host to the app's port, restored as reset
+	FileConnection                 // Socket: a TCP connection, restored as reset
 )
 
 // File is an open file description, which descriptors may share.
