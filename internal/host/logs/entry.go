@@ -1,7 +1,9 @@
 package logs
 
 import (
+	"bytes"
 	"fmt"
+	"hash/crc32"
 	"strconv"
 	"strings"
 	"time"
@@ -23,15 +25,35 @@ type Entry struct {
 	Text     string // valid UTF-8 without a line feed
 }
 
-// appendEntry encodes an entry as the line "UNIX_NANOSECONDS REVISION SOURCE TEXT".
+// appendEntry encodes an entry as the line "c1:CRC32 UNIX_NANOSECONDS REVISION SOURCE TEXT".
 func appendEntry(data []byte, entry Entry) []byte {
-	return fmt.Appendf(data, "%d %d %s %s\n", entry.Time.UnixNano(), uint64(entry.Revision), entry.Source, entry.Text)
+	start := len(data)
+	data = append(data, make([]byte, checksumLength)...)
+	data = fmt.Appendf(data, "%d %d %s %s\n", entry.Time.UnixNano(), uint64(entry.Revision), entry.Source, entry.Text)
+	copy(data[start:], formatChecksum(data[start+checksumLength:]))
+	return data
 }
 
-// appendDecoded skips the lines that a power loss has damaged.
+const checksumLength = len("c1:01234567 ")
+
+// formatChecksum returns the prefix of a line: the version of the format, and the CRC-32 of the rest.
+func formatChecksum(rest []byte) string {
+	return fmt.Sprintf("c1:%08x ", crc32.ChecksumIEEE(rest))
+}
+
+// removeChecksum returns line unchanged unless it starts with its checksum. A line of the
+// first release, which has none, then parses as an entry, and a corrupt one does not.
+func removeChecksum(line []byte) []byte {
+	if len(line) > checksumLength && string(line[:checksumLength]) == formatChecksum(line[checksumLength:]) {
+		return line[checksumLength:]
+	}
+	return line
+}
+
+// appendDecoded skips the lines that are corrupt.
 func appendDecoded(entries []Entry, data []byte) []Entry {
-	for line := range strings.Lines(strings.ToValidUTF8(string(data), "\uFFFD")) {
-		line, isComplete := strings.CutSuffix(line, "\n")
+	for encoded := range bytes.Lines(data) {
+		line, isComplete := strings.CutSuffix(strings.ToValidUTF8(string(removeChecksum(encoded)), "\uFFFD"), "\n")
 		fields := strings.SplitN(line, " ", 4)
 		if !isComplete || len(fields) != 4 {
 			continue
