@@ -109,7 +109,7 @@ func (t *failoverTransport) sendAttempt(request *http.Request) (response *http.R
 		return nil, false, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s requires TLS; use the scheme https", origin))
 	case response.Header.Get(apiheader.Delivery) == apiheader.DeliveryNone:
 		_ = response.Body.Close()
-		return nil, true, fmt.Errorf("%s is starting, or reaches no majority of the controllers", origin)
+		return nil, true, fmt.Errorf("%s is starting, has an unusable disk, or reaches no majority of the controllers", origin)
 	}
 	t.learnControllers(response)
 	return response, false, nil

@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
+
+	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
 const (
@@ -40,7 +43,8 @@ func (t *failoverTransport) sendWithWatchdog(request *http.Request) (*http.Respo
 	return response, nil
 }
 
-// probeController fails only on silence. A controller that refuses new connections may still be finishing its calls.
+// probeController fails on silence, and if the controller states that it processes no calls.
+// A controller that refuses new connections may still be finishing its calls.
 func (t *failoverTransport) probeController(ctx context.Context, url string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, fmt.Errorf("controller %s has not answered for %s", url, probeTimeout))
 	defer cancel()
@@ -49,7 +53,10 @@ func (t *failoverTransport) probeController(ctx context.Context, url string) err
 		return err
 	}
 	if response, err := t.base.RoundTrip(probe); err == nil {
-		return response.Body.Close()
+		if response.Header.Get(apiheader.Delivery) == apiheader.DeliveryNone {
+			err = fmt.Errorf("controller %s has stopped processing calls", url)
+		}
+		return errors.Join(err, response.Body.Close())
 	}
 	return context.Cause(ctx)
 }

@@ -106,16 +106,23 @@ func (c *controller) registerGauge(name, help string, read func() int) {
 	c.metrics.MustRegister(prometheus.NewGaugeFunc(options, func() float64 { return float64(read()) }))
 }
 
-// deferredHandler answers "unavailable" until it has a mux, so that clients move to another controller at once.
+// deferredHandler answers "unavailable" until it has a mux, and while the disk is unusable,
+// so that clients move to another controller at once.
 type deferredHandler struct {
 	mux atomic.Pointer[http.ServeMux]
+	// diskHealth is set before mux.
+	diskHealth *health.Monitor
 }
 
 func (h *deferredHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if mux := h.mux.Load(); mux != nil {
+	mux, err := h.mux.Load(), errStarting
+	if mux != nil {
+		err = h.diskHealth.GetError()
+	}
+	if err == nil {
 		mux.ServeHTTP(w, r)
 		return
 	}
 	w.Header().Set(apiheader.Delivery, apiheader.DeliveryNone)
-	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, errStarting))
+	_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeUnavailable, err))
 }

@@ -121,7 +121,9 @@ func (c *controller) serve(ctx context.Context, clusterListener, apiListener net
 
 // runStore starts the store, and runs everything that depends on it.
 func (c *controller) runStore(ctx context.Context) error {
-	c.health.addCheck(health.StartMonitor(ctx, health.NewDiskProbe(c.config.DataDir)).GetError)
+	diskHealth := health.StartMonitor(ctx, health.NewDiskProbe(c.config.DataDir))
+	c.api.diskHealth, c.clusterRPCs.diskHealth = diskHealth, diskHealth
+	c.health.addCheck(diskHealth.GetError)
 	c.health.addCheck(c.member.GetStartError)
 	server, err := c.member.Start(ctx)
 	if err != nil {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			if !isServing.Load() {
 				return errStarting
 			}
-			if err := h.checkAdmitting(); err != nil {
+			if err := cmp.Or(h.diskHealth.GetError(), h.checkAdmitting()); err != nil {
 				return err
 			}
 			// A rolling upgrade waits here, so that it does not delete every replica's snapshots in quick succession.

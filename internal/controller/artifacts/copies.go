@@ -20,20 +20,23 @@ import (
 // This file maintains one invariant: a majority of the voters has a complete copy of each
 // artifact that a revision uses. A deploy, a promotion and a removal could each break it.
 
+const stragglerTimeout = time.Minute
+
 var errNotRepaired = errors.New("the controller is checking its copies of the artifacts")
 
 func (r *Repository) listVoters() []*controllerv1.Member {
 	return slices.DeleteFunc(slices.Clone(r.config.ListMembers()), (*controllerv1.Member).GetIsLearner)
 }
 
-// copyToMajority returns once a majority has verified its copy. The other controllers repair themselves.
+// copyToMajority returns once a majority has verified its copy. The others continue for stragglerTimeout.
 func (r *Repository) copyToMajority(ctx context.Context, project, digest string, blobs []string) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	copyContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, cancel)()
+	defer time.AfterFunc(stragglerTimeout, cancel)
 	voters := r.listVoters()
 	results := make(chan error, len(voters))
 	for _, voter := range voters {
-		go func() { results <- r.requestCopy(ctx, voter, project, digest, blobs) }()
+		go func() { results <- r.requestCopy(copyContext, voter, project, digest, blobs) }()
 	}
 	var failures error
 	copyCount, code := 0, connect.CodeUnavailable

@@ -81,8 +81,8 @@ func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 }
 
 func (h *scriptedHost) Release(forwarder.Outcome, bool) { h.leaseCount.Add(-1) }
-func (h *scriptedHost) Exited() <-chan struct{}   { return nil }
-func (h *scriptedHost) IsCrashing() bool          { return false }
+func (h *scriptedHost) Exited() <-chan struct{}         { return nil }
+func (h *scriptedHost) IsCrashing() bool                { return false }
 
 func (*scriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
 func (*scriptedHost) ForksPerConnection() bool              { return false }
