@@ -194,6 +194,9 @@ func (a *admission) acquire(host *routing.Host) {
 	}
 	if a.window != nil {
 		message.IsThrottled, message.HeldCount = true, a.window.throttle.takeUnreportedCount()
+		message.ArrivalCount = message.HeldCount
+	} else {
+		message.ArrivalCount = 1
 	}
 	if len(replicas) > 0 && host != replicas[0] && !d.checkUsable(replicas[0]) {
 		d.counters.failovers++
@@ -219,7 +222,7 @@ func (a *admission) handleLease(leased *session.Leased) {
 	if !e.isSent {
 		a.sendRequest()
 	}
-	if leased.IsRestoring {
+	if leased.IsPending() {
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
 	if a.window != nil && !a.window.throttle.isOverloadReported {

@@ -142,7 +142,7 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 	case target.acceptsData:
 		return false
 	case received.kind == frameLeased && c.leased.decode(received.payload):
-		if !c.leased.IsRestoring {
+		if !c.leased.IsPending() {
 			c.silence.unwatch(target)
 		}
 		handler.OnLeased(&c.leased)

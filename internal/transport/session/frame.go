@@ -144,7 +144,8 @@ func (r *payloadReader) readFlags(flags ...*bool) {
 }
 
 func (a *Acquire) encode(output []byte) []byte {
-	output = appendFlags(output, a.IsPreview, a.RejectsSuperseded, a.MayDeferLeased, a.IsThrottled)
+	output = appendFlags(output, a.IsPreview, a.RejectsSuperseded, a.MayDeferLeased, a.IsThrottled, a.MayRejectFull)
+	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(a.ArrivalCount)), uint64(a.QueuedTime))
 	output = binary.AppendUvarint(output, uint64(a.Revision))
 	if output = appendStrings(output, a.Service, a.Domain); a.IsThrottled {
 		output = binary.AppendUvarint(output, uint64(a.HeldCount))
@@ -154,7 +155,9 @@ func (a *Acquire) encode(output []byte) []byte {
 
 func (a *Acquire) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&a.IsPreview, &a.RejectsSuperseded, &a.MayDeferLeased, &a.IsThrottled)
+	reader.readFlags(&a.IsPreview, &a.RejectsSuperseded, &a.MayDeferLeased, &a.IsThrottled, &a.MayRejectFull)
+	a.ArrivalCount = uint32(reader.readUint())
+	a.QueuedTime = time.Duration(reader.readUint())
 	a.Revision = naming.Revision(reader.readUint())
 	a.Service = reader.readString(a.Service)
 	a.Domain = reader.readString(a.Domain)
@@ -165,14 +168,14 @@ func (a *Acquire) decode(payload []byte) (ok bool) {
 }
 
 func (l *Leased) encode(output []byte) []byte {
-	output = binary.AppendUvarint(appendFlags(output, l.IsSuperseded, l.IsRestoring), uint64(l.Revision))
+	output = binary.AppendUvarint(appendFlags(output, l.IsSuperseded, l.IsRestoring, l.IsQueued, l.IsOverloaded, l.UsesReplicas), uint64(l.Revision))
 	output = binary.AppendUvarint(output, uint64(l.WakeDuration))
 	return appendStrings(appendStrings(output, l.Instance), l.Holders...)
 }
 
 func (l *Leased) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&l.IsSuperseded, &l.IsRestoring)
+	reader.readFlags(&l.IsSuperseded, &l.IsRestoring, &l.IsQueued, &l.IsOverloaded, &l.UsesReplicas)
 	l.Revision = naming.Revision(reader.readUint())
 	l.WakeDuration = time.Duration(reader.readUint())
 	l.Instance = reader.readString(l.Instance)
@@ -181,12 +184,14 @@ func (l *Leased) decode(payload []byte) (ok bool) {
 }
 
 func (r *Rejection) encode(output []byte) []byte {
+	output = appendFlags(output, r.IsOverloaded, r.UsesReplicas)
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(r.Code)), uint64(r.Retry))
 	return appendStrings(output, r.Holders...)
 }
 
 func (r *Rejection) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
+	reader.readFlags(&r.IsOverloaded, &r.UsesReplicas)
 	r.Code = failure.Code(reader.readUint())
 	r.Retry = Retry(reader.readUint())
 	r.Holders = reader.readStrings(r.Holders)

@@ -51,22 +51,42 @@ type Acquire struct {
 	// The host then counts HeldCount new requests as demand, in place of this one.
 	IsThrottled bool
 	HeldCount   uint32
+	// MayRejectFull asks for RetryFull in place of a wait for a slot. The router has another host to try.
+	MayRejectFull bool
+	// ArrivalCount is the number of requests for Service that have reached the router's event
+	// loop since its previous Acquire for Service, to any host. It includes refused requests.
+	ArrivalCount uint32
+	// QueuedTime is the integral of the length of the router's queue over the same period.
+	QueuedTime time.Duration
 }
 
 // MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.
 const MaxLeasedDelay = 100 * time.Millisecond
 
-// Leased reports that the stream holds a lease. One with IsRestoring is followed
-// by another without it once the instance accepts the request, or by a Rejection.
+// LoadFlags describe the service in every Leased and Rejection.
+type LoadFlags struct {
+	// IsOverloaded means that demand exceeds the service's hosts, and that no further host can help.
+	IsOverloaded bool
+	// UsesReplicas means that the service runs on replicas that the shard record does not list in its spread.
+	UsesReplicas bool
+}
+
+// Leased reports that the stream holds a lease. One with IsPending is followed
+// by another once the instance accepts the request, or by a Rejection.
 type Leased struct {
+	LoadFlags
 	Revision     naming.Revision
 	Instance     string
 	IsSuperseded bool     // the client connection must close after the response
 	IsRestoring  bool     // the request waits for a restore
+	IsQueued     bool     // the request waits for a slot, under the service's queue_timeout
 	Holders      []string // names of other hosts that admit requests for the service
 	// WakeDuration is how long the request waited for a restore, or zero if it did not.
 	WakeDuration time.Duration
 }
+
+// IsPending reports that the host has taken the request, and has no instance for it yet.
+func (l *Leased) IsPending() bool { return l.IsRestoring || l.IsQueued }
 
 // Retry tells a router what to do after a Rejection.
 type Retry uint8
@@ -85,10 +105,13 @@ const (
 	// RetryLater means that the host has more of the service's requests than it
 	// has CPU for. The router holds them, and Holders is the service's spread.
 	RetryLater
+	// RetryFull means that the host has no free slot. It answers only an Acquire with MayRejectFull.
+	RetryFull
 )
 
 // Rejection guarantees that no byte of the request reached an instance.
 type Rejection struct {
+	LoadFlags
 	Code    failure.Code // the refusal, should the router not retry
 	Retry   Retry
 	Holders []string // names of hosts to try, best first
