@@ -69,7 +69,7 @@ func (s *shard) buildReport(service *service, now time.Duration) Report {
 	report := Report{service.Record.Key, reportState{
 		GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
 		Slots: service.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
-		NeedsVerdict: usage.NeedsVerdict, ArrivalCount: usage.ArrivalCount,
+		NeedsSaturationProof: usage.NeedsSaturationProof, ArrivalCount: usage.ArrivalCount,
 		MinimumDemand: int(service.minimumDemand), HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
 	}}
 	service.hasOverflowed = false

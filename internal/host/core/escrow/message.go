@@ -95,10 +95,10 @@ type reportState struct {
 	CapVersion    uint64 `json:"cap_version,omitempty"`
 	Slots         int    `json:"slots,omitempty"`
 	// The next four fields are those of gate.Usage.
-	OpenCount    int    `json:"open,omitempty"`
-	QueueLength  int    `json:"queued,omitempty"`
-	NeedsVerdict bool   `json:"needs_verdict,omitempty"`
-	ArrivalCount uint64 `json:"arrivals,omitempty"`
+	OpenCount            int    `json:"open,omitempty"`
+	QueueLength          int    `json:"queued,omitempty"`
+	NeedsSaturationProof bool   `json:"needs_verdict,omitempty"`
+	ArrivalCount         uint64 `json:"arrivals,omitempty"`
 	// MinimumDemand is the result of the last probe.
 	MinimumDemand int `json:"minimum_demand,omitempty"`
 	// HasOverflowed means that the holder redirected a request since its previous report.

@@ -52,6 +52,17 @@ type Shard struct {
 	Replicas []string
 	// Holders lists the other hosts that may have grants or leases: former replicas and spill targets.
 	Holders []string
+	Spreads []Spread
+}
+
+// Spread is the stored form of the hosts that one service uses beyond its home.
+type Spread struct {
+	Service string
+	// Holders lists the members of Shard.Holders that were added for Service. A host
+	// that any spread lists here gets slots only of the services that list it.
+	Holders []string
+	// ReadyHosts lists the hosts to which routers send requests. Empty means the home.
+	ReadyHosts []string
 }
 
 // HolderUpdate changes Shard.Holders, on the condition that the shard record is

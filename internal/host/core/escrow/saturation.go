@@ -53,13 +53,13 @@ func (s *service) runProbeRounds(now time.Duration) {
 }
 
 func (s *service) needsVerdict(now time.Duration) bool {
-	needsVerdict := s.GetUsage().NeedsVerdict
+	needsVerdict := s.GetUsage().NeedsSaturationProof
 	for _, account := range s.ledger.accounts {
 		if account.report.CapVersion > s.Record.CapVersion {
 			return false // This host does not know the cap yet.
 		}
 		isVerdictInFlight := account.hasVerdict || account.grant.IsSaturated && !account.isAcknowledged()
-		needsVerdict = needsVerdict || account.report.NeedsVerdict && !isVerdictInFlight && account.link.canReceiveSlots(now)
+		needsVerdict = needsVerdict || account.report.NeedsSaturationProof && !isVerdictInFlight && account.link.canReceiveSlots(now)
 	}
 	return needsVerdict
 }
@@ -90,7 +90,7 @@ func (s *service) finishRound(now time.Duration) bool {
 	scaler.roundDeadline = 0
 	isSaturated := demand > max(s.Record.Cap, scaler.roundCap)
 	for _, account := range s.ledger.accounts {
-		if isSaturated && account.probe == probeSent && account.report.NeedsVerdict {
+		if isSaturated && account.probe == probeSent && account.report.NeedsSaturationProof {
 			account.hasVerdict = true
 		}
 		account.probe = probeNone

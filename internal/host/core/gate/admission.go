@@ -10,6 +10,9 @@ import (
 // The numbers of requests between calls of Observer.NoteGrowth, normally and on a busy host.
 const growthNoticeInterval, busyGrowthNoticeInterval = 256, 8
 
+// relayCPUTime estimates the CPU time that one request costs outside its instance.
+const relayCPUTime = 250 * time.Microsecond
+
 // Acquire admits, queues or rejects request. If the reaper has already claimed
 // the last instance, the request waits for a new one.
 func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Decision {
@@ -18,6 +21,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	lease.session, lease.stream = request.Session, request.Stream
 	lease.requestedRevision, lease.isPreview = request.Revision, request.Preview
 	lease.acquiredAt = now
+	service.counters.QueuedTime += request.QueuedTime
 
 	if !g.CanAdmit(now) {
 		return g.rejectLease(lease, failure.Unavailable, now)
@@ -49,6 +53,12 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		lease.pool.waiters.pushBack(lease)
 	case service.grant.IsWholeCap && service.Record.QueueTimeout == 0:
 		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
+	case request.MayRejectFull:
+		decision := lease.buildDecision(Rejected, now)
+		decision.Code, decision.IsFull = failure.Unavailable, true
+		g.leases.recycle(lease)
+		g.updateService(service, now)
+		return decision
 	case activity.slotQueue.length >= g.config.MaxQueueLength:
 		return g.rejectLease(lease, failure.QueueFull, now)
 	default:
@@ -78,8 +88,8 @@ func (g *Gate) CountArrivals(service *Service, request *Request, now time.Durati
 	} else if request.IsThrottled {
 		count = uint64(request.HeldCount)
 	}
-	service.arrivalCount += count
-	if service.arrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.arrivalCount%busyGrowthNoticeInterval < count {
+	service.counters.ArrivalCount += count
+	if service.counters.ArrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.counters.ArrivalCount%busyGrowthNoticeInterval < count {
 		service.Observer.NoteGrowth(now)
 	}
 	return service.isAtOpenLimit()
@@ -88,6 +98,7 @@ func (g *Gate) CountArrivals(service *Service, request *Request, now time.Durati
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
 func (g *Gate) startWaiting(lease *lease, now time.Duration) Decision {
 	decision := lease.buildDecision(Pending, now)
+	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
 	start := len(g.output.Decisions)
 	g.updateService(lease.service, now)
 	for i := start; i < len(g.output.Decisions); i++ {
@@ -137,6 +148,8 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	instance.requestCount++
 	instance.isPreviewed = lease.isPreview
 	g.leaseCount++
+	lease.service.counters.AdmittedCount++
+	lease.service.counters.BusyTime += relayCPUTime
 	decision := lease.buildDecision(Leased, now)
 	decision.Instance = instance.id
 	return decision
@@ -225,10 +238,9 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 	if code == failure.ServiceNotFound && !lease.service.Observer.IsAuthoritative() {
 		code = failure.Unavailable
 	}
-	decision := Decision{
-		Status: Rejected, Code: code,
-		Lease: lease.id, Session: lease.session, Stream: lease.stream, Waited: now - lease.acquiredAt,
-	}
+	lease.pool = nil // A rejection names no revision.
+	decision := lease.buildDecision(Rejected, now)
+	decision.Code = code
 	switch code {
 	case failure.ServiceNotFound:
 		// A connection whose pinned revision is gone can still reach the service without its pin.
@@ -281,6 +293,7 @@ func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
 
 func (l *lease) buildDecision(status Status, now time.Duration) Decision {
 	decision := Decision{Status: status, Lease: l.id, Session: l.session, Stream: l.stream, Waited: now - l.acquiredAt}
+	decision.IsOverloaded, decision.UsesReplicas = l.service.grant.IsOverloaded, l.service.grant.UsesReplicas
 	if l.pool != nil {
 		decision.Revision = l.pool.revision.Number
 		decision.Deadline = l.pool.revision.Deadline

@@ -15,6 +15,10 @@ type Grant struct {
 	IsWholeCap bool
 	// IsWatched makes every release call Observer.NoteUsage.
 	IsWatched bool
+	// IsOverloaded means that the service needs more hosts and can get none.
+	IsOverloaded bool
+	// UsesReplicas tells routers to use all replicas, although the shard record does not list them as ready.
+	UsesReplicas bool
 	// Spread is the value of Decision.Hosts in a lease.
 	Spread []string
 }
@@ -24,10 +28,19 @@ type Usage struct {
 	// OpenCount counts the requests that hold a slot, and QueueLength those that wait for one.
 	OpenCount   int
 	QueueLength int
-	// NeedsVerdict means that some request waits for a slot without proof that the service was at its cap.
-	NeedsVerdict bool
-	// ArrivalCount is the cumulative number of requests, including those refused at the cap.
-	ArrivalCount uint64
+	// NeedsSaturationProof means that some request waits for a slot without proof that the service was at its cap.
+	NeedsSaturationProof bool
+	Counters
+}
+
+// Counters holds the cumulative load of a service on this host, from which its home sizes the spread.
+type Counters struct {
+	// ArrivalCount counts the requests that reached routers, and AdmittedCount those that reached an instance.
+	ArrivalCount, AdmittedCount uint64
+	// QueuedTime is the sum of Request.QueuedTime.
+	QueuedTime time.Duration
+	// BusyTime is the runnable time of the ready instances, summed over cores, plus the host process's time for the service.
+	BusyTime time.Duration
 }
 
 // probeState supports the proof that a service was at its cap. Demand is the
@@ -45,11 +58,11 @@ func (s *Service) GetGrant() Grant { return s.grant }
 
 // GetUsage returns the current usage.
 func (s *Service) GetUsage() Usage {
-	usage := Usage{ArrivalCount: s.arrivalCount}
+	usage := Usage{Counters: s.counters}
 	if activity := s.activity; activity != nil {
 		usage.OpenCount = activity.openCount
 		usage.QueueLength = activity.slotQueue.length
-		usage.NeedsVerdict = usage.QueueLength > 0 && activity.slotQueue.tail.ticket > activity.probe.confirmedTicket
+		usage.NeedsSaturationProof = usage.QueueLength > 0 && activity.slotQueue.tail.ticket > activity.probe.confirmedTicket
 	}
 	return usage
 }
@@ -59,7 +72,7 @@ func (s *Service) CountArrivalsSinceWake() int {
 	if s.activity == nil {
 		return 0
 	}
-	return int(s.arrivalCount - s.activity.arrivalsAtWake)
+	return int(s.counters.ArrivalCount - s.activity.arrivalsAtWake)
 }
 
 // SetGrant replaces the grant of service and admits the requests that fit.

@@ -27,8 +27,8 @@ type Service struct {
 	Record   Record
 	Observer Observer
 
-	grant        Grant
-	arrivalCount uint64
+	grant    Grant
+	counters Counters
 	// splitPhase survives dormancy, so that sparse traffic is split by weight too.
 	splitPhase uint32
 	activity   *activity // nil while dormant
@@ -80,7 +80,7 @@ func (g *Gate) RemoveService(service *Service, now time.Duration) {
 
 func (g *Gate) activateService(service *Service) *activity {
 	if service.activity == nil {
-		service.activity = &activity{arrivalsAtWake: service.arrivalCount}
+		service.activity = &activity{arrivalsAtWake: service.counters.ArrivalCount}
 		service.activity.timer.Fire = func(now time.Duration) { g.updateService(service, now) }
 	}
 	return service.activity

@@ -70,6 +70,10 @@ type Request struct {
 	Session           SessionID
 	// Stream is an opaque value that every Decision on this request repeats.
 	Stream uint64
+	// MayRejectFull rejects the request, with Decision.IsFull, where it would wait for a slot.
+	MayRejectFull bool
+	// QueuedTime is the time that the service's requests have spent in the router's queue since its previous Request.
+	QueuedTime time.Duration
 	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
 	IsOverloaded bool
 	// IsThrottled makes the request count as HeldCount arrivals, which a router has held back.
@@ -102,6 +106,14 @@ type Decision struct {
 	Superseded bool
 	// IsShed means that the request was rejected for lack of CPU. Hosts is then the spread.
 	IsShed bool
+	// IsFull means that the request was rejected because of Request.MayRejectFull.
+	IsFull bool
+	// IsFinal means that the router must not retry a rejection with Unavailable.
+	IsFinal bool
+	// IsQueued means that a Pending request waits for a slot under a queue timeout above zero.
+	IsQueued bool
+	// IsOverloaded and UsesReplicas repeat the fields of the service's Grant.
+	IsOverloaded, UsesReplicas bool
 	// Woke means that the request waited for a restore.
 	Woke     bool
 	Lease    LeaseID
