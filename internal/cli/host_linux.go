@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/host"
 )
 
@@ -18,19 +19,19 @@ func init() {
 
 func newHostCommand() *cobra.Command {
 	var config host.Config
-	var deniedNetworks []string
+	var allowedNetworks, deniedNetworks []string
 	var decryptedCacheSize string
 	command := &cobra.Command{
 		Use:   "host",
 		Short: "Run a host, which stores snapshots and runs instances",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			for _, text := range deniedNetworks {
-				network, err := netip.ParsePrefix(text)
-				if err != nil {
-					return fmt.Errorf("--deny-network %q is not of the form ADDRESS/BITS: %w", text, err)
-				}
-				config.DeniedNetworks = append(config.DeniedNetworks, network)
+			var err error
+			if config.EgressPolicy.AllowedNetworks, err = parseNetworks("--allow-network", allowedNetworks); err != nil {
+				return err
+			}
+			if config.EgressPolicy.DeniedNetworks, err = parseNetworks("--deny-network", deniedNetworks); err != nil {
+				return err
 			}
 			if decryptedCacheSize != "" {
 				size, err := humanize.ParseBytes(decryptedCacheSize)
@@ -46,9 +47,23 @@ func newHostCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.SessionListen, "session-listen", ":7420", "address for sessions from routers")
 	flags.BoolVar(&config.AllowPartialIsolation, "allow-partial-isolation", false, "start even if this machine cannot enforce every isolation guarantee")
-	flags.StringSliceVar(&deniedNetworks, "deny-network", nil, "network that instances cannot reach, as ADDRESS/BITS; repeatable (default: link-local)")
+	flags.StringSliceVar(&allowedNetworks, "allow-network", nil, "private network that instances can reach, as ADDRESS/BITS; repeatable; a node or metadata address needs /32")
+	flags.StringSliceVar(&deniedNetworks, "deny-network", nil, "network that instances cannot reach, in addition to private, node and metadata addresses, as ADDRESS/BITS; repeatable")
+	flags.BoolVar(&config.EgressPolicy.AllowsHostAccess, "allow-host-access", false,
+		"let instances reach every port of this machine's 127.0.0.1 as "+egress.HostName+" and *.localhost; for development")
 	flags.IntVar(&config.EventLoopCount, "event-loops", 0, "threads that forward requests (default: by the number of cores)")
 	flags.DurationVar(&config.GarbageDelay, "garbage-delay", host.DefaultGarbageDelay, "minimum age of an unreferenced snapshot or artifact that is deleted")
 	flags.StringVar(&decryptedCacheSize, "decrypted-cache-size", "", "memory for the decrypted snapshots of dormant services with secrets (default: an eighth of the memory)")
 	return command
+}
+
+func parseNetworks(flag string, texts []string) (networks []netip.Prefix, err error) {
+	for _, text := range texts {
+		network, err := netip.ParsePrefix(text)
+		if err != nil {
+			return nil, fmt.Errorf("%s %q is not of the form ADDRESS/BITS: %w", flag, text, err)
+		}
+		networks = append(networks, network)
+	}
+	return networks, nil
 }

@@ -2,10 +2,10 @@ package host
 
 import (
 	"fmt"
-	"net/netip"
 	"time"
 
 	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 )
 
 // DefaultGarbageDelay is the default of Config.GarbageDelay.
@@ -23,8 +23,8 @@ type Config struct {
 	SessionListen string
 	// AllowPartialIsolation lets the host start on a machine that cannot enforce every isolation guarantee.
 	AllowPartialIsolation bool
-	// DeniedNetworks are unreachable from instances. Nil selects the link-local networks.
-	DeniedNetworks []netip.Prefix
+	// EgressPolicy selects the destinations that instances can reach.
+	EgressPolicy egress.Policy
 	// EventLoopCount is the number of threads that forward requests. Zero selects the forwarder's default.
 	EventLoopCount int
 	// GarbageDelay is the minimum age of a snapshot or artifact that is deleted

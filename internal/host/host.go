@@ -52,6 +52,8 @@ type host struct {
 	clusterListener net.Listener
 	sessionListener net.Listener
 	driver          driver.Driver
+	quotas          *forwarder.Quotas
+	nodeAddresses   *nodeAddresses
 	controllers     *clusterclient.Client
 
 	follower    *clusterclient.Follower
@@ -82,8 +84,9 @@ func readClock() time.Duration {
 // assemble creates the components. Their background work ends with ctx.
 func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 	h.follower = clusterclient.NewFollower(h.controllers, clusterclient.FollowerConfig{
-		HostName: h.config.Name,
-		Apply:    func(update *clusterclient.Update) { h.shell.ApplyUpdate(update) },
+		ObserveMessage: h.nodeAddresses.applyMessage,
+		HostName:       h.config.Name,
+		Apply:          func(update *clusterclient.Update) { h.shell.ApplyUpdate(update) },
 	})
 	h.catalog = catalog.New(h.config.Name)
 	h.network = peers.NewNetwork(ctx, peers.Config{
@@ -132,6 +135,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		return err
 	}
 	h.forwarder, err = forwarder.New(forwarder.Config{
+		Quotas:     h.quotas,
 		TLS:        h.config.Identity.ServerTLS(pki.RoleRouter),
 		Hello:      session.Hello{Name: h.config.Name},
 		Admitter:   h.shell,

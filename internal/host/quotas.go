@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/util/quota"
 )
 
@@ -16,16 +17,12 @@ const (
 	socketMemoryDivisor = 16
 )
 
-// quotas are the resources that the streams and outbound connections of all projects share.
-type quotas struct {
-	Descriptors, SocketMemory *quota.Pool
-}
-
-func newQuotas() (quotas, error) {
+// newQuotas sizes the resources that the streams and outbound connections of all projects share.
+func newQuotas() (*forwarder.Quotas, error) {
 	var limit unix.Rlimit
 	var machine unix.Sysinfo_t
 	err := errors.Join(unix.Getrlimit(unix.RLIMIT_NOFILE, &limit), unix.Sysinfo(&machine))
-	return quotas{
+	return &forwarder.Quotas{
 		Descriptors:  quota.NewPool(int64(limit.Cur) * descriptorPoolPercent / 100),
 		SocketMemory: quota.NewPool(int64(machine.Totalram) * int64(machine.Unit) / socketMemoryDivisor),
 	}, err

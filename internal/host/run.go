@@ -55,15 +55,21 @@ func Run(ctx context.Context, config Config) (err error) {
 		return fmt.Errorf("--session-listen: %w", err)
 	}
 	defer h.sessionListener.Close()
-	h.driver, err = process.New(process.Config{
+	if h.quotas, err = newQuotas(); err != nil {
+		return err
+	}
+	processes, err := process.New(process.Config{
 		StateDirectory:        filepath.Join(config.DataDir, "driver"),
 		AllowPartialIsolation: config.AllowPartialIsolation,
-		DeniedNetworks:        config.DeniedNetworks,
+		EgressPolicy:          config.EgressPolicy,
+		Descriptors:           h.quotas.Descriptors,
+		SocketMemory:          h.quotas.SocketMemory,
 		Logger:                slog.Default(),
 	})
 	if err != nil {
 		return err
 	}
+	h.driver, h.nodeAddresses = processes, newNodeAddresses(config.Controllers, processes.SetCluster)
 	defer func() { err = errors.Join(err, h.driver.Close()) }()
 	for _, gap := range h.driver.ListIsolationGaps() {
 		slog.Warn(gap.String())
@@ -113,6 +119,7 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	}
 	close(componentsCreated)
 	components.Go(func() error { return h.follower.Run(componentContext) })
+	components.Go(func() error { return h.nodeAddresses.followNames(componentContext) })
 	components.Go(func() error { return h.agent.Run(componentContext) })
 	components.Go(func() error {
 		h.reportUsagePeriodically(componentContext)

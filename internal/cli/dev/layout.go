@@ -196,6 +196,6 @@ func (l *Layout) BuildArguments(spec NodeSpec) []string {
 	case pki.RoleRouter:
 		return append(arguments, "--listen", spec.formatAddress(spec.Port), "--tls-listen", spec.formatAddress(spec.SecondaryPort))
 	default:
-		return append(arguments, "--session-listen", spec.formatAddress(spec.Port), "--allow-partial-isolation")
+		return append(arguments, "--session-listen", spec.formatAddress(spec.Port), "--allow-partial-isolation", "--allow-host-access", "--allow-network=0.0.0.0/0")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,8 +45,6 @@ var defaultLimits = driver.Limits{MemoryBytes: 512 << 20, CPUMillicores: 2000, M
 
 // Config configures a Driver.
 type Config struct {
-	DeniedNetworks []netip.Prefix // added to those of EgressPolicy
-
 	// StateDirectory is private to the driver. Nothing in it has to survive a restart.
 	StateDirectory string
 	// AllowPartialIsolation lets the driver start although it has isolation gaps.
@@ -145,7 +142,6 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if d.layers, err = newLayerStore(directory); err != nil {
 		return err
 	}
-	config.EgressPolicy.DeniedNetworks = slices.Concat(config.EgressPolicy.DeniedNetworks, config.DeniedNetworks)
 	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
 		Policy:              config.EgressPolicy,
 		SocketMemory:        cmp.Or(config.SocketMemory, quota.NewPool(quota.Unlimited)),

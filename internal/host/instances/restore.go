@@ -39,7 +39,9 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.unlockCore(now)
 	}
 	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
+	project, _ := naming.SplitKey(i.serviceKey)
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
+		Project:           project,
 		Snapshot:          i.files.Snapshot.Snapshot,
 		SnapshotPath:      i.files.Snapshot.Path,
 		ArtifactDirectory: i.files.Artifact.Path,
@@ -55,6 +57,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		protocol = forwarder.ProtocolH2C
 	}
 	i.endpoint = forwarder.NewEndpoint(i.process, protocol, &i.baseline.BaselineTracker)
+	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
 		s.endProcess(i, 0)
 	}

@@ -42,6 +42,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 	defer output.Close()
 	err = p.config.Snapshots.Create(request.SnapshotKey, secrets, func(outputPath string) error {
 		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
+			Project:           spec.Project,
 			ArtifactDirectory: artifact.Path,
 			OutputPath:        outputPath,
 			Command:           spec.Command,
