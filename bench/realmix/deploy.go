@@ -102,5 +102,6 @@ func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Se
 		return err
 	}
 	service.HostName = address.Hostname()
+	service.Class += ", " + result.GetStartMode()
 	return nil
 }

@@ -4,12 +4,8 @@ package apps
 
 import (
 	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +23,7 @@ func TestAppsThatUsePostgresDuringBoot(t *testing.T) {
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
-	sandboxtest.AddRemoteMachine(t, func() { startPostgres(t) })
+	sandboxtest.AddRemoteMachine(t, func() { harness.StartPostgres(t) })
 	cluster := harness.StartCluster(t, smallestCluster)
 	const secretFlag = "--secret=DATABASE_URL=postgres://app@" + sandboxtest.RemoteAddress + "/postgres"
 	cluster.RunCommand(t, "deploy", service, buildApp(t, "examples/postgres", installCommand+" --offline"),
@@ -50,32 +46,4 @@ func TestAppsThatUsePostgresDuringBoot(t *testing.T) {
 		require.Equal(t, strconv.Itoa(index+1), cluster.Get(t, "migrating", "/").Body, "%s", cluster.ReadAppLog(t, "migrating"))
 		cluster.WaitUntilAsleep(t, "migrating")
 	}
-}
-
-// startPostgres runs a server in the network namespace of the calling thread.
-func startPostgres(t *testing.T) {
-	binDirectories, _ := filepath.Glob("/usr/lib/postgresql/*/bin")
-	require.NotEmpty(t, binDirectories, "PostgreSQL is not installed; run scripts/setup-test-dependencies")
-	directory := t.TempDir()
-	newCommand := func(name string, arguments ...string) *exec.Cmd {
-		command := exec.Command(filepath.Join(binDirectories[0], name), arguments...)
-		// PostgreSQL refuses to run as root, so it gets user ID 1 in a user namespace.
-		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGQUIT}
-		sandboxtest.AddUserNamespace(command.SysProcAttr)
-		command.SysProcAttr.UidMappings[0].ContainerID = 1
-		return command
-	}
-	_, err := harness.CaptureOutput(newCommand("initdb", "--no-sync", "--no-locale", "--username=app", directory))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "pg_hba.conf"), []byte("host all all samenet trust\n"), 0o600))
-
-	server := newCommand("postgres", "-D", directory, "-h", sandboxtest.RemoteAddress, "-k", "", "-F")
-	require.NoError(t, server.Start())
-	t.Cleanup(func() {
-		require.NoError(t, server.Process.Signal(syscall.SIGINT))
-		require.NoError(t, server.Wait())
-	})
-	harness.WaitUntil(t, "PostgreSQL accepts connections", func() bool {
-		return newCommand("pg_isready", "--host", sandboxtest.RemoteAddress).Run() == nil
-	})
 }
