@@ -93,8 +93,9 @@ type Record struct {
 	// known to have exited. Nobody can report the requests of that process.
 	PredecessorMayRun bool
 	// Problem is the failed health check that the process last reported, or empty. Such a host
-	// hands over its shards, but keeps admitting requests, since no other host may be healthy.
-	Problem string
+	// hands over its shards. It stops admitting requests only with DrainsForProblem.
+	Problem          string
+	DrainsForProblem bool
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool
@@ -117,7 +118,7 @@ func (r Record) AssignRevision(revision int64) Record {
 
 // IsDraining reports whether the node should hand over its duties and get no new ones.
 func (r Record) IsDraining() bool {
-	return r.DrainRequested || r.RemovalRequested || r.Phase != Running
+	return r.DrainRequested || r.RemovalRequested || r.DrainsForProblem || r.Phase != Running
 }
 
 // getSuspectRevision returns the store revision since which renewals are

@@ -311,6 +311,7 @@ type NodeRecord struct {
 	DrainRequested    bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
 	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
 	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	DrainsForProblem  bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
 	LockId            string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -511,6 +512,13 @@ func (x *NodeRecord) GetRemovalRequested() bool {
 func (x *NodeRecord) GetPredecessorMayRun() bool {
 	if x != nil {
 		return x.PredecessorMayRun
+	}
+	return false
+}
+
+func (x *NodeRecord) GetDrainsForProblem() bool {
+	if x != nil {
+		return x.DrainsForProblem
 	}
 	return false
 }
@@ -850,7 +858,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"shardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\x99\b\n" +
+	" \x01(\tR\x10rollbackEvidence\"\xc7\b\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -879,7 +887,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\trestarted\x18\x18 \x01(\bR\trestarted\x12'\n" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
 	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12.\n" +
-	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12\x17\n" +
+	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12,\n" +
+	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12\x17\n" +
 	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +

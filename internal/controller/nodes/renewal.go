@@ -43,6 +43,9 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 			record, witnesses = s.store.Nodes.Get(request.Name), s.store.Witnesses.Get(store.SingletonKey)
 		})
 		reply, write := membership.DecideRenewal(request, wire.DecodeRecord(record), wire.DecodeWitnessSet(witnesses.GetCurrent()))
+		if reply.Verdict == membership.Granted {
+			write = s.planAutomaticDrain(record)
+		}
 		if write == nil {
 			return connect.NewResponse(wire.EncodeRenewReply(reply)), nil
 		}

@@ -84,9 +84,11 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 			})
 		}
 	}
+	// A controller with a frozen disk does not learn that it has lost the leadership.
+	hasHealthyLeader := slices.ContainsFunc(nodes, func(node *cirrusv1.Node) bool { return node.Leader && node.Problem == "" })
 	for _, node := range nodes {
 		if node.State == stateActive && node.Problem != "" {
-			node.State = stateUnhealthy
+			node.State, node.Leader = stateUnhealthy, node.Leader && !hasHealthyLeader
 		}
 	}
 	slices.SortFunc(nodes, func(a, b *cirrusv1.Node) int {
