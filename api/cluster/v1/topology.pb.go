@@ -556,7 +556,8 @@ type ShardRecord struct {
 	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
 	Leaving string `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// The key of the service that the last change of holders added hosts for, if any. They download its files at once.
-	SpreadingService string `protobuf:"bytes,12,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
+	SpreadingService string    `protobuf:"bytes,12,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
+	Spreads          []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -661,6 +662,77 @@ func (x *ShardRecord) GetSpreadingService() string {
 	return ""
 }
 
+func (x *ShardRecord) GetSpreads() []*Spread {
+	if x != nil {
+		return x.Spreads
+	}
+	return nil
+}
+
+// Spread lists the hosts that one service uses beyond its home.
+type Spread struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	// The members of ShardRecord.holders that were added for this service. A host that any spread
+	// lists here gets slots only of the services that list it, so other deploys do not wait for it.
+	Holders []string `protobuf:"bytes,2,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The hosts to which routers send requests. Empty means the home.
+	ReadyHosts    []string `protobuf:"bytes,3,rep,name=ready_hosts,json=readyHosts,proto3" json:"ready_hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spread) Reset() {
+	*x = Spread{}
+	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spread) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spread) ProtoMessage() {}
+
+func (x *Spread) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spread.ProtoReflect.Descriptor instead.
+func (*Spread) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Spread) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *Spread) GetHolders() []string {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *Spread) GetReadyHosts() []string {
+	if x != nil {
+		return x.ReadyHosts
+	}
+	return nil
+}
+
 // WitnessRecord lists the routers that renew admission leases when no controller can.
 type WitnessRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,7 +746,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +758,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +771,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WitnessRecord) GetStoreRevision() int64 {
@@ -735,7 +807,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +819,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +832,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessSet) GetVersion() int64 {
@@ -795,7 +867,7 @@ type WitnessMember struct {
 
 func (x *WitnessMember) Reset() {
 	*x = WitnessMember{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	mi := &file_cluster_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +879,7 @@ func (x *WitnessMember) String() string {
 func (*WitnessMember) ProtoMessage() {}
 
 func (x *WitnessMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	mi := &file_cluster_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +892,7 @@ func (x *WitnessMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessMember.ProtoReflect.Descriptor instead.
 func (*WitnessMember) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessMember) GetName() string {
@@ -893,7 +965,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa5\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xda\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -905,7 +977,14 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\ajoining\x18\n" +
 	" \x03(\tR\ajoining\x12\x18\n" +
 	"\aleaving\x18\v \x01(\tR\aleaving\x12+\n" +
-	"\x11spreading_service\x18\f \x01(\tR\x10spreadingService\"\xa8\x01\n" +
+	"\x11spreading_service\x18\f \x01(\tR\x10spreadingService\x123\n" +
+	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreads\"d\n" +
+	"\x06Spread\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\tR\n" +
+	"serviceKey\x12\x18\n" +
+	"\aholders\x18\x02 \x03(\tR\aholders\x12\x1f\n" +
+	"\vready_hosts\x18\x03 \x03(\tR\n" +
+	"readyHosts\"\xa8\x01\n" +
 	"\rWitnessRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x127\n" +
 	"\acurrent\x18\x02 \x01(\v2\x1d.cirrus.cluster.v1.WitnessSetR\acurrent\x127\n" +
@@ -949,7 +1028,7 @@ func file_cluster_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cluster_v1_topology_proto_goTypes = []any{
 	(NodeRole)(0),         // 0: cirrus.cluster.v1.NodeRole
 	(NodeState)(0),        // 1: cirrus.cluster.v1.NodeState
@@ -957,24 +1036,26 @@ var file_cluster_v1_topology_proto_goTypes = []any{
 	(*ClusterRecord)(nil), // 3: cirrus.cluster.v1.ClusterRecord
 	(*NodeRecord)(nil),    // 4: cirrus.cluster.v1.NodeRecord
 	(*ShardRecord)(nil),   // 5: cirrus.cluster.v1.ShardRecord
-	(*WitnessRecord)(nil), // 6: cirrus.cluster.v1.WitnessRecord
-	(*WitnessSet)(nil),    // 7: cirrus.cluster.v1.WitnessSet
-	(*WitnessMember)(nil), // 8: cirrus.cluster.v1.WitnessMember
-	nil,                   // 9: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	(*Spread)(nil),        // 6: cirrus.cluster.v1.Spread
+	(*WitnessRecord)(nil), // 7: cirrus.cluster.v1.WitnessRecord
+	(*WitnessSet)(nil),    // 8: cirrus.cluster.v1.WitnessSet
+	(*WitnessMember)(nil), // 9: cirrus.cluster.v1.WitnessMember
+	nil,                   // 10: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
 }
 var file_cluster_v1_topology_proto_depIdxs = []int32{
-	0, // 0: cirrus.cluster.v1.NodeRecord.role:type_name -> cirrus.cluster.v1.NodeRole
-	1, // 1: cirrus.cluster.v1.NodeRecord.state:type_name -> cirrus.cluster.v1.NodeState
-	9, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
-	2, // 3: cirrus.cluster.v1.NodeRecord.phase:type_name -> cirrus.cluster.v1.NodePhase
-	7, // 4: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
-	7, // 5: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
-	8, // 6: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	0,  // 0: cirrus.cluster.v1.NodeRecord.role:type_name -> cirrus.cluster.v1.NodeRole
+	1,  // 1: cirrus.cluster.v1.NodeRecord.state:type_name -> cirrus.cluster.v1.NodeState
+	10, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	2,  // 3: cirrus.cluster.v1.NodeRecord.phase:type_name -> cirrus.cluster.v1.NodePhase
+	6,  // 4: cirrus.cluster.v1.ShardRecord.spreads:type_name -> cirrus.cluster.v1.Spread
+	8,  // 5: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
+	8,  // 6: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
+	9,  // 7: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_topology_proto_init() }
@@ -988,7 +1069,7 @@ func file_cluster_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_topology_proto_rawDesc), len(file_cluster_v1_topology_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
