@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,6 +117,57 @@ func TestMajorityRestartsWithoutThirdController(t *testing.T) {
 	require.Equal(t, "unreachable", c.getNodeState("controller-0"))
 	require.NoError(t, getError(c.api.RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: "controller-0"})))
 	require.Empty(t, c.getNodeState("controller-0"))
+}
+
+// Controller 0 has every change, and the other two return with disks from before the last one.
+func TestMajorityOfOldDisksDoesNotVote(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	c.deployApp("web", "one")
+	for _, index := range []int{1, 2} {
+		c.stops[index]()
+		require.NoError(t, os.CopyFS(c.configs[index].DataDir+".old", os.DirFS(c.configs[index].DataDir)))
+		c.startController(index)
+		c.waitForController(index)
+	}
+	c.deployApp("web", "two")
+	for index := range c.configs {
+		c.stops[index]()
+	}
+	for _, index := range []int{1, 2} {
+		require.NoError(t, os.RemoveAll(c.configs[index].DataDir))
+		require.NoError(t, os.Rename(c.configs[index].DataDir+".old", c.configs[index].DataDir))
+		c.startController(index)
+	}
+	c.requireUnavailable()
+}
+
+func TestChangeIsAcknowledgedOnlyWithRecordersOrEveryController(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	c.deployApp("web", "one")
+	c.waitForRecorders()
+	setProject := func() error {
+		return getError(c.api.SetProject(t.Context(), &cirrusv1.SetProjectRequest{Name: "team"}))
+	}
+	c.hosts[0].Stop()
+	require.NoError(t, c.api.Retry(t.Context(), setProject))
+
+	c.stops[2]()
+	harness.WaitUntil(t, "a change is committed but not acknowledged", func() bool {
+		err := getError(c.newClient(c.secrets.AdminToken, c.configs[0]).CreateToken(t.Context(), &cirrusv1.CreateTokenRequest{Scope: "join-host"}))
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "nodes [controller-2 host-0] do not answer")
+	})
+	require.NoError(t, getError(c.api.RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: "controller-2"})))
+	require.NoError(t, c.api.Retry(t.Context(), setProject))
+}
+
+// waitForRecorders returns once every controller knows a recorder.
+func (c *testCluster) waitForRecorders() {
+	for _, config := range c.configs {
+		harness.WaitUntil(c.t, "the controller knows a recorder", func() bool {
+			return len(progress.Open(config.DataDir, pki.RoleController).Get().Recorders.GetCurrent()) > 0
+		})
+	}
 }
 
 func TestStorePortAcceptsOnlyControllers(t *testing.T) {

@@ -1,7 +1,10 @@
 package controllers_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -67,6 +70,8 @@ func TestClonedHostDoesNotRaiseTheCap(t *testing.T) {
 	site := installCluster(t, "8")
 	original, router := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
 	clone := original.cloneMachine()
+	// The driver's state names the original's processes, which another kernel would not have.
+	require.NoError(t, os.RemoveAll(filepath.Join(clone.dataDir, "driver")))
 	clone.extraArguments = append(clone.extraArguments, "--data-dir", original.dataDir)
 	clone.commandPrefix = []string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" "$1" && shift && exec "$@"`, clone.dataDir, original.dataDir}
 	site.deployTestApp("web", "--max-concurrency", "1")
@@ -76,10 +81,16 @@ func TestClonedHostDoesNotRaiseTheCap(t *testing.T) {
 	defer stream.Close()
 
 	clone.startProcess()
+	// A new router has no session to the original, so it connects to whichever process is registered.
+	harness.WaitUntil(t, "the clone has asked for the name", func() bool {
+		return clone.readReadiness() == "ok" || strings.Contains(readFile(t, clone.dataDir+".log"), "another process is registered")
+	})
+	httpClient = site.joinNode(pki.RoleRouter, "router-1").newHTTPClient()
 	for deadline := time.Now().Add(refusalPeriod); time.Now().Before(deadline); {
 		require.NoError(t, stream.ReadEvent())
 		_, err := harness.OpenEventStream(httpClient, "web", "second", 1, time.Millisecond)
 		require.ErrorContains(t, err, "status 429")
+		require.NotEqual(t, "ok", clone.readReadiness())
 	}
 	require.Equal(t, original.ip+":7401", site.getNode("host-0").Address)
 

@@ -67,11 +67,19 @@ func (b *Barrier) RecordCommits(ctx context.Context) error {
 			return cmp.Or(cause, err)
 		}
 		defer b.roundSlot.Release(1)
+		if b.store.Recorders.Get(store.SingletonKey) == nil { // Run may not have seen the first node yet.
+			if err := b.startSetChange(ctx); err != nil {
+				return err
+			}
+		}
 		recorders := b.store.Recorders.Get(store.SingletonKey)
 		if b.recordedIndex >= index && b.recordedSet == recorders && time.Since(b.recordedAt) < refreshInterval {
 			return nil
 		}
-		cause = b.runRoundLocked(ctx, recorders)
+		err := b.runRoundLocked(ctx, recorders)
+		if err == nil || cause == nil || ctx.Err() == nil { // An interrupted round would blame every node.
+			cause = err
+		}
 		return cause
 	})
 	if err != nil {
@@ -178,24 +186,30 @@ func (b *Barrier) Run(ctx context.Context) error {
 // updateRecorders changes the set in two steps, as Raft's joint consensus does. Between
 // them both sets store the change, so a disk that knows only the previous set finds the current one.
 func (b *Barrier) updateRecorders(ctx context.Context) error {
-	record := b.store.Recorders.Get(store.SingletonKey)
 	if b.hasNodeChanged.Swap(false) {
-		selected := selectRecorders(b.store.Nodes.List(), record.GetCurrent())
-		if !slices.EqualFunc(selected, record.GetCurrent(), func(a, b *clusterv1.NodeEndpoint) bool { return proto.Equal(a, b) }) {
-			previous := record.GetPrevious()
-			if len(previous) == 0 {
-				previous = record.GetCurrent()
-			}
-			if err := b.replaceRecord(ctx, record, &clusterv1.RecorderRecord{Current: selected, Previous: previous}); err != nil {
-				return err
-			}
-			record = b.store.Recorders.Get(store.SingletonKey)
+		if err := b.startSetChange(ctx); err != nil {
+			return err
 		}
 	}
+	record := b.store.Recorders.Get(store.SingletonKey)
 	if err := b.RecordCommits(ctx); err != nil || len(record.GetPrevious()) == 0 {
 		return err
 	}
 	return b.replaceRecord(ctx, record, &clusterv1.RecorderRecord{Current: record.Current})
+}
+
+// startSetChange stores the set that the node records call for, unless it is the current one.
+func (b *Barrier) startSetChange(ctx context.Context) error {
+	record := b.store.Recorders.Get(store.SingletonKey)
+	selected := selectRecorders(b.store.Nodes.List(), record.GetCurrent())
+	if slices.EqualFunc(selected, record.GetCurrent(), func(a, b *clusterv1.NodeEndpoint) bool { return proto.Equal(a, b) }) {
+		return nil
+	}
+	previous := record.GetPrevious()
+	if len(previous) == 0 {
+		previous = record.GetCurrent()
+	}
+	return b.replaceRecord(ctx, record, &clusterv1.RecorderRecord{Current: selected, Previous: previous})
 }
 
 func (b *Barrier) replaceRecord(ctx context.Context, expected, replacement *clusterv1.RecorderRecord) error {
@@ -206,7 +220,8 @@ func (b *Barrier) replaceRecord(ctx context.Context, expected, replacement *clus
 	return err
 }
 
-// WaitForIndex implements controllerv1connect.QuorumServiceHandler.
+// WaitForIndex implements controllerv1connect.QuorumServiceHandler. The index must be
+// committed: a new leader may truncate any other, and a healthy disk would then look old.
 func (m *Member) WaitForIndex(ctx context.Context, request *connect.Request[controllerv1.WaitForIndexRequest]) (*connect.Response[controllerv1.WaitForIndexResponse], error) {
 	server := m.server.Load()
 	if server == nil || uint64(server.etcd.Server.MemberID()) != request.Msg.MemberId {
@@ -219,5 +234,7 @@ func (m *Member) WaitForIndex(ctx context.Context, request *connect.Request[cont
 		case <-time.After(delay):
 		}
 	}
-	return connect.NewResponse(&controllerv1.WaitForIndexResponse{}), nil
+	// etcd applies an entry while it still writes the entry to its log. Its Raft loop answers
+	// a linearizable read only after that write, so the entry is durable when the read returns.
+	return connect.NewResponse(&controllerv1.WaitForIndexResponse{}), server.confirmQuorum(ctx)
 }

@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
-	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
@@ -70,7 +69,7 @@ func (m *Member) Run(ctx context.Context) error {
 				slog.Error("cannot reclaim space in the full store", "error", err)
 			}
 		})
-		if state := m.refreshState(); !proto.Equal(state, saved) {
+		if state := m.buildPeerState(); !proto.Equal(state, saved) {
 			data, err := protojson.Marshal(state)
 			if err = errors.Join(err, checkedfile.WriteText(getPeerStatePath(m.config.DataDir), data)); err != nil {
 				slog.Error("cannot store the list of controllers", "error", err)
@@ -100,13 +99,7 @@ func (m *Member) Run(ctx context.Context) error {
 	}
 }
 
-// refreshState adds the local member's index to m.progress, and returns the current member list.
-func (m *Member) refreshState() *controllerv1.PeerState {
-	if server := m.server.Load(); server != nil && server.isReady() {
-		// etcd applies an entry only after it is committed and in the local log. An index
-		// that is merely acknowledged would not do: a new leader may truncate it.
-		m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: map[uint64]uint64{uint64(server.etcd.Server.MemberID()): server.etcd.Server.AppliedIndex()}})
-	}
+func (m *Member) buildPeerState() *controllerv1.PeerState {
 	return &controllerv1.PeerState{FormatVersion: peerStateVersion, Members: m.ListMembers()}
 }
 
@@ -135,7 +128,7 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 			status.AcknowledgedIndexes = server.readAcknowledgedIndexes()
 		}
 	}
-	status.State = m.refreshState()
+	status.State = m.buildPeerState()
 	status.Progress = m.progress.Get()
 	return connect.NewResponse(status), nil
 }

@@ -61,7 +61,7 @@ const (
 // QuorumServiceClient is a client for the cirrus.controller.v1.QuorumService service.
 type QuorumServiceClient interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
-	// Returns once the member has applied the Raft log up to an index.
+	// Returns once the member has applied and fsynced the Raft log up to an index.
 	WaitForIndex(context.Context, *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error)
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
@@ -137,7 +137,7 @@ func (c *quorumServiceClient) PromoteLearner(ctx context.Context, req *connect.R
 // QuorumServiceHandler is an implementation of the cirrus.controller.v1.QuorumService service.
 type QuorumServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
-	// Returns once the member has applied the Raft log up to an index.
+	// Returns once the member has applied and fsynced the Raft log up to an index.
 	WaitForIndex(context.Context, *connect.Request[v1.WaitForIndexRequest]) (*connect.Response[v1.WaitForIndexResponse], error)
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)

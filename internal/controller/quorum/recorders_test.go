@@ -1,0 +1,62 @@
+package quorum
+
+import (
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/membership"
+)
+
+func TestReadAndWriteQuorumsOverlap(t *testing.T) {
+	for recorderCount := 1; recorderCount <= membership.MaxWitnessCount; recorderCount++ {
+		expectedOverlap := 2
+		if recorderCount < 3 {
+			expectedOverlap = 1
+		}
+		require.Equal(t, expectedOverlap, computeReadQuorum(recorderCount)+computeWriteQuorum(recorderCount)-recorderCount, "%d recorders", recorderCount)
+	}
+}
+
+func TestReadRecorders(t *testing.T) {
+	issueIdentity := pkitest.NewIssuer(t)
+	startRecorder := func(name string, content *clusterv1.LogProgress) []*clusterv1.NodeEndpoint {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		file, mux, identity := progress.Open(t.TempDir(), pki.RoleHost), http.NewServeMux(), issueIdentity(pki.RoleHost, name)
+		file.Merge(content)
+		file.Register(mux)
+		go func() { _ = node.ServeRPC(t.Context(), listener, identity, mux) }()
+		return []*clusterv1.NodeEndpoint{{Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, ClusterAddress: listener.Addr().String()}}
+	}
+	buildProgress := func(index uint64, recorders *clusterv1.RecorderRecord) *clusterv1.LogProgress {
+		return &clusterv1.LogProgress{ClusterId: "own", DurableIndexes: map[uint64]uint64{1: index}, Recorders: recorders}
+	}
+	current, erased := startRecorder("current", buildProgress(30, nil)), startRecorder("erased", nil)
+	foreign := startRecorder("foreign", &clusterv1.LogProgress{ClusterId: "other", DurableIndexes: map[uint64]uint64{1: 99}})
+	for name, scenario := range map[string]struct {
+		known         []*clusterv1.NodeEndpoint
+		hasQuorum     bool
+		expectedIndex uint64
+	}{
+		"current set":     {current, true, 30},
+		"empty disk":      {erased, false, 10},
+		"another cluster": {foreign, false, 10},
+		"replaced set":    {startRecorder("replaced", buildProgress(20, &clusterv1.RecorderRecord{StoreRevision: 2, Current: current})), true, 30},
+		"incomplete change of the set": {
+			startRecorder("changing", buildProgress(20, &clusterv1.RecorderRecord{StoreRevision: 2, Current: current, Previous: erased})), false, 30,
+		},
+	} {
+		member := NewMember(Config{Config: node.Config{DataDir: t.TempDir(), Identity: issueIdentity(pki.RoleController, "controller")}})
+		member.progress.Merge(buildProgress(10, &clusterv1.RecorderRecord{StoreRevision: 1, Current: scenario.known}))
+		require.Equal(t, scenario.hasQuorum, member.readRecorders(t.Context()) == nil, name)
+		require.Equal(t, scenario.expectedIndex, member.progress.Get().DurableIndexes[1], name)
+	}
+}
