@@ -71,6 +71,8 @@ func newLoadCommand() *cobra.Command {
 	command := &cobra.Command{Use: "load WORKLOAD", Short: "Send one part of a workload's traffic to any cluster", Args: cobra.ExactArgs(1)}
 	flags := command.Flags()
 	flags.StringSliceVar(&generator.Routers, "routers", []string{"127.0.0.1:8080"}, "plain-HTTP addresses of the routers")
+	flags.StringSliceVar(&generator.TLSAddresses, "tls-addresses", nil, "TLS address of each router, for the endpoint tls")
+	flags.StringSliceVar(&generator.ProxyAddresses, "proxy-addresses", nil, "address of each router's proxy, for the endpoint proxy")
 	flags.StringVar(&generator.Domain, "domain", "localhost", "the cluster's domain")
 	addPartFlags(command, &generator.PartIndex, &generator.PartCount)
 	startSeconds := flags.Int64("start-at", 0, "Unix time at which the schedule starts; give every generator the same (default: now)")

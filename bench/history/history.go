@@ -50,8 +50,10 @@ type Record struct {
 	Traffic string        `json:"traffic"`
 	Kind    workload.Kind `json:"kind"`
 	Service string        `json:"service"`
-	// Router is the address that the client connected to.
-	Router string `json:"router,omitempty"`
+	// Router is the plain-HTTP address of the router to whose Endpoint the client connected.
+	Router   string            `json:"router,omitempty"`
+	Endpoint workload.Endpoint `json:"endpoint,omitempty"`
+	Protocol workload.Protocol `json:"protocol,omitempty"`
 	// Connection is the ID of the operation that opened the connection, and ConnectTime is when it began to.
 	Connection  string `json:"connection,omitempty"`
 	ConnectTime int64  `json:"connect_time,omitempty"`
@@ -69,12 +71,15 @@ type Record struct {
 	Error        string  `json:"error,omitempty"`
 	Status       int     `json:"status,omitempty"`
 	MessageCount int     `json:"message_count,omitempty"`
+	// GRPCCode is the name of a failed call's status code, such as "Unavailable".
+	GRPCCode string `json:"grpc_code,omitempty"`
 
 	// These come from response headers. For a deploy, Revision is the acknowledged
 	// revision and AppVersion is what its instances send as App-Version.
 	Revision   string `json:"revision,omitempty"`
 	AppVersion string `json:"app_version,omitempty"`
 	Instance   string `json:"instance,omitempty"`
+	BootID     string `json:"boot_id,omitempty"`
 	IsWake     bool   `json:"is_wake,omitempty"`
 	ErrorCode  string `json:"error_code,omitempty"`
 	Delivery   string `json:"delivery,omitempty"`

@@ -1,16 +1,13 @@
 package load
 
 import (
-	"bufio"
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -34,14 +31,27 @@ const (
 var (
 	errPlatform       = errors.New("platform error")
 	errTrafficTimeout = errors.New("timeout of the traffic entry")
+	errTruncated      = errors.New("the client closed its socket during a write")
 )
+
+// transport carries the request of one exchange in one protocol.
+type transport interface {
+	// roundTrip and the body of its response fail when ctx ends, and at the deadline of the exchange.
+	roundTrip(ctx context.Context, target string, bodySize int64) (*http.Response, error)
+	// release closes the connection or returns it to its pool.
+	release()
+}
 
 // exchange is one request or stream in progress.
 type exchange struct {
 	workload.Operation
-	generator  *Generator
-	record     *history.Record
-	connection *connection
+	generator *Generator
+	record    *history.Record
+	transport transport
+	deadline  time.Time
+	// abort ends the context of the exchange.
+	abort context.CancelFunc
+	// isReusable means that an HTTP/1.1 connection can carry another request.
 	isReusable bool
 }
 
@@ -53,36 +63,35 @@ func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
 			duration += time.Duration(e.ResponseBytes/slowReadBytes) * slowReadInterval
 		}
 	}
-	if err := e.connect(); err != nil {
+	ctx, e.abort = context.WithCancel(ctx)
+	defer e.abort()
+	e.deadline = time.Now().Add(2*duration + cmp.Or(e.generator.Timeout, defaultTimeout))
+	if err := e.connect(); errors.Is(err, errTruncated) {
+		return history.Aborted, nil
+	} else if err != nil {
 		return history.ConnectFailed, err
 	}
-	_ = e.connection.SetDeadline(time.Now().Add(2*duration + cmp.Or(e.generator.Timeout, defaultTimeout)))
+	defer e.transport.release()
 	if timeout := e.Traffic.Timeout.Duration; timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadlineCause(ctx, time.Unix(0, e.record.StartTime).Add(timeout), errTrafficTimeout)
 		defer cancel()
 	}
-	if e.AbortPosition > 0 {
+	if e.AbortPosition > 0 && !e.Traffic.AbortsUploads {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(e.AbortPosition*float64(duration+abortWindow)))
 		defer cancel()
 	}
-	cancelAbort := context.AfterFunc(ctx, func() { e.connection.Close() })
 	var err error
 	switch e.Traffic.Kind {
 	case workload.KindWebSocket:
 		err = e.runWebSocket(ctx)
 	case workload.KindEvents:
-		err = e.runEvents()
+		err = e.runEvents(ctx)
 	default:
-		err = e.runRequest()
+		err = e.runRequest(ctx)
 	}
-	wasAborted := !cancelAbort()
-	if e.isReusable && !wasAborted && !e.UsesNewConnection {
-		e.generator.pool.put(e.record.Service, e.connection)
-	} else {
-		e.connection.Close()
-	}
+	wasAborted := ctx.Err() != nil
 	switch {
 	case err == nil:
 		return history.Complete, nil
@@ -94,49 +103,35 @@ func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
 		return history.DeadlineExceeded, nil
 	case wasAborted:
 		return history.Aborted, nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	case !time.Now().Before(e.deadline):
 		return history.TimedOut, err
 	default:
 		return history.Broken, err
 	}
 }
 
-func (e *exchange) connect() error {
-	if e.Traffic.Kind == workload.KindRequest && !e.UsesNewConnection {
-		e.connection = e.generator.pool.take(e.record.Service)
+func (e *exchange) connect() (err error) {
+	e.UsesNewConnection = e.UsesNewConnection || e.truncatesUpload() || e.Traffic.Endpoint == workload.EndpointProxy
+	switch e.Traffic.Protocol {
+	case workload.ProtocolHTTP2:
+		e.transport, err = connectHTTP2(e)
+	case workload.ProtocolGRPC:
+		e.transport, err = connectGRPC(e)
+	default:
+		e.transport, err = connectHTTP1(e)
 	}
-	if e.connection == nil {
-		routers := e.generator.Routers
-		e.record.Router = routers[int(e.generator.dialCount.Add(1))%len(routers)]
-		socket, err := (&net.Dialer{Timeout: connectTimeout}).Dial("tcp", e.record.Router)
-		if err != nil {
-			return err
-		}
-		if e.generator.TLS != nil {
-			socket = tls.Client(socket, e.generator.TLS)
-		}
-		e.connection = &connection{Conn: socket, reader: bufio.NewReader(socket), id: e.record.ID, router: e.record.Router, connectTime: e.record.StartTime}
-	}
-	e.record.Router, e.record.Connection, e.record.ConnectTime = e.connection.router, e.connection.id, e.connection.connectTime
-	return nil
+	return err
 }
 
 func (e *exchange) getHost() string { return e.record.Service + "." + e.generator.Domain }
 
-func (e *exchange) sendRequest(target string, bodySize int64) (*http.Response, error) {
-	var err error
-	if bodySize == 0 {
-		_, err = fmt.Fprintf(e.connection, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", target, e.getHost())
-	} else {
-		writer := bufio.NewWriter(struct{ io.Writer }{e.connection})
-		fmt.Fprintf(writer, "POST %s&upload=%d HTTP/1.1\r\nHost: %s\r\nContent-Length: %[2]d\r\n\r\n", target, bodySize, e.getHost())
-		_, _ = payload.NewBody(e.record.ID, bodySize).WriteTo(writer)
-		err = writer.Flush()
+func (e *exchange) sendRequest(ctx context.Context, target string, bodySize int64) (*http.Response, error) {
+	if bodySize > 0 {
+		target += "&upload=" + strconv.FormatInt(bodySize, 10)
 	}
-	// A refusal can be readable although the upload failed.
-	response, readError := http.ReadResponse(e.connection.reader, nil)
-	if readError != nil {
-		return nil, errors.Join(err, readError)
+	response, err := e.transport.roundTrip(ctx, target, bodySize)
+	if err != nil {
+		return nil, err
 	}
 	return response, e.recordResponse(response, http.StatusOK)
 }
@@ -146,7 +141,7 @@ func (e *exchange) recordResponse(response *http.Response, expectedStatus int) e
 	record.FirstByteTime, record.Status = time.Now().UnixNano(), response.StatusCode
 	record.Revision, record.Instance, record.AppVersion = header.Get("Cirrus-Revision"), header.Get("Cirrus-Instance"), header.Get("App-Version")
 	record.ErrorCode, record.Delivery, record.RetryAfter = header.Get("Cirrus-Error"), header.Get("Cirrus-Delivery"), header.Get("Retry-After")
-	record.IsWake = header.Get("Cirrus-Wake") == "true"
+	record.IsWake, record.BootID = header.Get("Cirrus-Wake") == "true", header.Get("App-Boot-Id")
 	if text := header.Get("App-Delay"); text != "" {
 		nanoseconds, _ := strconv.ParseInt(text, 10, 64)
 		record.AppDelay = time.Duration(nanoseconds)
@@ -160,13 +155,13 @@ func (e *exchange) recordResponse(response *http.Response, expectedStatus int) e
 	return nil
 }
 
-func (e *exchange) runRequest() error {
+func (e *exchange) runRequest(ctx context.Context) error {
 	var target strings.Builder
 	fmt.Fprintf(&target, "/work?id=%s&size=%d", e.record.ID, e.ResponseBytes)
 	if e.AppDelay > 0 {
 		fmt.Fprintf(&target, "&delay=%dus", e.AppDelay.Microseconds())
 	}
-	response, err := e.sendRequest(target.String(), e.RequestBytes)
+	response, err := e.sendRequest(ctx, target.String(), e.RequestBytes)
 	if errors.Is(err, errPlatform) && e.RequestBytes == 0 {
 		_, readError := io.Copy(io.Discard, response.Body)
 		e.isReusable = readError == nil && !response.Close
@@ -179,8 +174,8 @@ func (e *exchange) runRequest() error {
 	return err
 }
 
-func (e *exchange) runEvents() error {
-	response, err := e.sendRequest(fmt.Sprintf("/events?id=%s&count=%d&interval=%dus", e.record.ID, e.MessageCount, e.MessageInterval.Microseconds()), 0)
+func (e *exchange) runEvents(ctx context.Context) error {
+	response, err := e.sendRequest(ctx, fmt.Sprintf("/events?id=%s&count=%d&interval=%dus", e.record.ID, e.MessageCount, e.MessageInterval.Microseconds()), 0)
 	if err != nil {
 		return err
 	}
@@ -197,7 +192,8 @@ func (e *exchange) runEvents() error {
 }
 
 func (e *exchange) runWebSocket(ctx context.Context) error {
-	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return e.connection.Conn, nil }}
+	connection := e.transport.(*http1Transport).bindContext(ctx)
+	transport := &http.Transport{DialContext: func(context.Context, string, string) (net.Conn, error) { return connection.Conn, nil }}
 	socket, response, err := websocket.Dial(context.Background(), "http://"+e.getHost()+"/websocket?id="+e.record.ID, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}})
 	if response != nil {
 		err = cmp.Or(e.recordResponse(response, http.StatusSwitchingProtocols), err)

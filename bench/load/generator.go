@@ -35,6 +35,8 @@ type Generator struct {
 	Workload *workload.Workload
 	// Routers holds plain-HTTP addresses. New connections use them in turn.
 	Routers []string
+	// TLSAddresses and ProxyAddresses hold the other endpoints of Routers, in the same order.
+	TLSAddresses, ProxyAddresses []string
 	// TLS, if set, makes Routers the addresses of TLS listeners.
 	TLS    *tls.Config
 	Domain string
@@ -52,6 +54,7 @@ type Generator struct {
 
 	dialCount atomic.Int64
 	pool      connectionPool
+	http2Pool http2Pool
 }
 
 // Run starts each operation at start plus its offset, however slow the earlier
@@ -85,6 +88,8 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 			ID:            idPrefix + strconv.Itoa(operation.Index),
 			Traffic:       operation.Traffic.Name,
 			Kind:          operation.Traffic.Kind,
+			Endpoint:      operation.Traffic.Endpoint,
+			Protocol:      operation.Traffic.Protocol,
 			Service:       operation.Group.FormatService(operation.ServiceIndex),
 			IsWarmup:      operation.Offset < g.Workload.Warmup.Duration,
 			ScheduledTime: start.Add(operation.Offset).UnixNano(),
@@ -119,6 +124,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 	abortStreams()
 	operations.Wait()
 	g.pool.closeIdle(0)
+	g.http2Pool.closeAll()
 	return append(records, clientRecords...)
 }
 

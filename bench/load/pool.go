@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"cirrus.example/cirrus/bench/workload"
 )
 
 // maxIdleTime is below every server's keep-alive timeout, so a request never races a server's close.
@@ -21,33 +23,38 @@ type connection struct {
 	idleSince   time.Time
 }
 
-// connectionPool holds idle connections by service. The zero value is ready for use.
+type poolKey struct {
+	service  string
+	endpoint workload.Endpoint
+}
+
+// connectionPool holds idle HTTP/1.1 connections. The zero value is ready for use.
 type connectionPool struct {
 	mutex     sync.Mutex
-	idle      map[string][]*connection
+	idle      map[poolKey][]*connection
 	lastSweep time.Time
 }
 
-func (p *connectionPool) take(service string) *connection {
+func (p *connectionPool) take(key poolKey) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	stack := p.idle[service]
+	stack := p.idle[key]
 	if len(stack) == 0 || time.Since(stack[len(stack)-1].idleSince) > maxIdleTime {
 		return nil
 	}
-	p.idle[service] = stack[:len(stack)-1]
+	p.idle[key] = stack[:len(stack)-1]
 	return stack[len(stack)-1]
 }
 
-func (p *connectionPool) put(service string, idle *connection) {
+func (p *connectionPool) put(key poolKey, idle *connection) {
 	now := time.Now()
 	idle.idleSince = now
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.idle == nil {
-		p.idle = map[string][]*connection{}
+		p.idle = map[poolKey][]*connection{}
 	}
-	p.idle[service] = append(p.idle[service], idle)
+	p.idle[key] = append(p.idle[key], idle)
 	if now.Sub(p.lastSweep) > time.Second {
 		p.lastSweep = now
 		go p.closeIdle(maxIdleTime)
@@ -58,8 +65,8 @@ func (p *connectionPool) closeIdle(minIdleTime time.Duration) {
 	var expired []*connection
 	cutoff := time.Now().Add(-minIdleTime)
 	p.mutex.Lock()
-	for service, stack := range p.idle {
-		p.idle[service] = slices.DeleteFunc(stack, func(idle *connection) bool {
+	for key, stack := range p.idle {
+		p.idle[key] = slices.DeleteFunc(stack, func(idle *connection) bool {
 			isExpired := !idle.idleSince.After(cutoff)
 			if isExpired {
 				expired = append(expired, idle)

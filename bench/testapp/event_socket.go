@@ -47,7 +47,7 @@ func sendEvent(event string, r *http.Request, eventTime time.Time) {
 // closed the connection of r. It asks the kernel, because r.Context ends later.
 func reportIfOpen(r *http.Request) {
 	connection, isStored := r.Context().Value(connectionKey{}).(*net.TCPConn)
-	if !isStored {
+	if !isStored || r.ProtoMajor != 1 { // An HTTP/2 connection outlives a reset stream.
 		return
 	}
 	checkTime, isOpen := time.Now(), false

@@ -5,7 +5,7 @@
 // "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
 // HASH_ROUNDS of SHA-256 for each /work request, to make it CPU-bound;
 // EVENT_SOCKET or DELIVERY_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go).
-// It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1 and h2c.
+// It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1, h2c and gRPC (see grpc.go).
 package main
 
 import (
@@ -57,7 +57,7 @@ func main() {
 	protocols := &http.Protocols{}
 	protocols.SetHTTP1(true)
 	protocols.SetUnencryptedHTTP2(true)
-	server := &http.Server{Handler: a.countRequests(a.buildRoutes()), Protocols: protocols, IdleTimeout: keepAliveTimeout}
+	server := &http.Server{Handler: a.countRequests(adaptGRPC(a.buildRoutes())), Protocols: protocols, IdleTimeout: keepAliveTimeout}
 	if os.Getenv("EVENT_SOCKET") != "" {
 		server.ConnContext = storeConnection
 	}
@@ -92,6 +92,9 @@ func (a *app) countRequests(next http.Handler) http.Handler {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("App-Version", a.version)
+		if eventSocketPath != "" {
+			w.Header().Set("App-Boot-Id", a.bootID)
+		}
 		w.Header().Set("App-Active-Count", strconv.Itoa(activeCount))
 		next.ServeHTTP(w, r)
 	})

@@ -53,6 +53,28 @@ const (
 	KindDeploy    Kind = "deploy"
 )
 
+// Protocol is what a client speaks. The zero value is HTTP/1.1.
+type Protocol string
+
+// The protocols.
+const (
+	ProtocolHTTP1 Protocol = ""
+	ProtocolHTTP2 Protocol = "http2"
+	// ProtocolGRPC needs a group with the setting protocol=h2c. Each call has its own connection.
+	ProtocolGRPC Protocol = "grpc"
+)
+
+// Endpoint is where a client connects. The zero value is a router's plain-HTTP listener.
+type Endpoint string
+
+// The endpoints.
+const (
+	EndpointPlain Endpoint = ""
+	EndpointTLS   Endpoint = "tls"
+	// EndpointProxy is a trusted HTTP proxy that pools its connections to a router. Each operation has its own connection to the proxy.
+	EndpointProxy Endpoint = "proxy"
+)
+
 // Traffic is one source of operations.
 type Traffic struct {
 	Name       string     `json:"name"`
@@ -60,6 +82,10 @@ type Traffic struct {
 	Group      string     `json:"group"`
 	Arrival    Arrival    `json:"arrival"`
 	Popularity Popularity `json:"popularity"`
+	Protocol   Protocol   `json:"protocol"`
+	Endpoint   Endpoint   `json:"endpoint"`
+	// AbortsUploads makes an abort occur at a byte of the request, even inside a TLS record or a frame, instead of at a time.
+	AbortsUploads bool `json:"aborts_uploads"`
 	// MaxConnections, if positive, bounds the operations in progress. Others wait,
 	// and that counts as latency. Without it, a brief stall at a high rate starts
 	// so many connections that no target recovers.
@@ -137,6 +163,10 @@ func (w *Workload) validate() error {
 	}
 	for _, traffic := range w.Traffic {
 		err := errors.Join(traffic.Arrival.validate(), traffic.Popularity.validate(), checkChoice("kind", traffic.Kind, KindRequest, KindEvents, KindWebSocket, KindDeploy))
+		err = errors.Join(err, checkChoice("protocol", traffic.Protocol, ProtocolHTTP1, ProtocolHTTP2, ProtocolGRPC), checkChoice("endpoint", traffic.Endpoint, EndpointPlain, EndpointTLS, EndpointProxy))
+		if traffic.Kind == KindWebSocket && traffic.Protocol != ProtocolHTTP1 {
+			err = fmt.Errorf("kind %q cannot use protocol %q", traffic.Kind, traffic.Protocol)
+		}
 		if w.findGroup(traffic.Group) == nil {
 			err = fmt.Errorf("group %q is not defined", traffic.Group)
 		}

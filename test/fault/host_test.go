@@ -193,6 +193,6 @@ func TestShortHostPausesCutNothing(t *testing.T) {
 		stopStreams()
 	}
 	for _, record := range cluster.RequirePromises() {
-		assert.False(t, record.HasFailed() && record.Delivery != "none", "%+v", record)
+		assert.False(t, hasUnscheduledFailure(record) && record.Delivery != "none", "%+v", record)
 	}
 }

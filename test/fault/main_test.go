@@ -106,6 +106,11 @@ func isAcknowledgedDeploy(record *history.Record) bool {
 	return record.Kind == workload.KindDeploy && !record.HasFailed()
 }
 
+// hasUnscheduledFailure excludes the clients whose timeout is shorter than their app's delay or a wake.
+func hasUnscheduledFailure(record *history.Record) bool {
+	return record.HasFailed() && record.Outcome != history.DeadlineExceeded
+}
+
 // requireRepeatedWakes requires that one revision woke twice, so it also slept.
 func requireRepeatedWakes(t *testing.T, records []*history.Record) {
 	t.Helper()

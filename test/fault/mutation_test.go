@@ -90,7 +90,7 @@ func TestCheckerCatchesDefect(t *testing.T) {
 			promise.OverAdmission,
 		},
 		"early-acknowledgement": {
-			[]defect{{"internal/controller/deploy", "func (d *Deployer) pushRecord(", "return nil"}, {"internal/controller/deploy", "func (d *Deployer) prepareSnapshot(", "if revision > 1 { return nil }"}},
+			[]defect{{"internal/controller/deploy", "func (d *Deployer) PushRecord(", "return nil"}, {"internal/controller/deploy", "func (d *Deployer) prepareSnapshot(", "if revision > 1 { return nil, nil }"}},
 			func(_ *testing.T, cluster *testbed.Cluster) {
 				partition := cluster.Partition([]*testbed.Machine{cluster.FindHome("busy-0")}, cluster.Controllers)
 				cluster.RunBurst(testbed.NewBurst("deploy", workload.KindDeploy, workload.Group{Name: "busy", Count: 1}, 1))
@@ -104,7 +104,11 @@ func TestCheckerCatchesDefect(t *testing.T) {
 			t.Parallel()
 			cluster := startCluster(t, testbed.Options{BuildExecutable: func() string { return buildWithDefects(t, mutation.defects) }})
 			mutation.runScenario(t, cluster)
-			require.Contains(t, cluster.Finish().ViolationCounts, mutation.expectedRule)
+			violationCounts := cluster.Finish().ViolationCounts
+			require.Contains(t, violationCounts, mutation.expectedRule)
+			if mutation.expectedRule == promise.UnreleasedInstance {
+				require.Contains(t, violationCounts, promise.UnreleasedLease)
+			}
 		})
 	}
 }

@@ -42,6 +42,7 @@ func runRandomSchedules(t *testing.T, roundCount int, runRound func(*randomSched
 				random:       rand.New(rand.NewPCG(seed, 0)),
 				hasSavedDisk: map[*testbed.Machine]bool{},
 			}
+			schedule.storage = storageSchedule{cluster: schedule.cluster, seed: seed}
 			for range roundCount {
 				runRound(schedule)
 			}
@@ -54,6 +55,10 @@ type randomSchedule struct {
 	cluster      *testbed.Cluster
 	random       *rand.Rand
 	hasSavedDisk map[*testbed.Machine]bool
+	// hasLostDisk means that killAndChangeDisk has run in this round.
+	hasLostDisk bool
+	// storage does not draw from random, so it leaves the other faults of a seed unchanged.
+	storage storageSchedule
 }
 
 func (s *randomSchedule) sleepUpTo(limit time.Duration) {
@@ -71,6 +76,7 @@ func shuffleCopy[T any](random *rand.Rand, items []T) []T {
 func (s *randomSchedule) runRound() {
 	machines := shuffleCopy(s.random, s.cluster.Machines)[:1+s.random.IntN(maxConcurrentFaults)]
 	var faults []*testbed.Fault
+	s.hasLostDisk = false
 	for index, machine := range machines {
 		injectors := []injector{(*testbed.Cluster).Kill, (*testbed.Cluster).Pause, (*testbed.Cluster).PowerOff, (*testbed.Cluster).Isolate, dropInput, dropOutput}
 		if index == 0 { // Two lost controller disks are a lost majority.
@@ -85,11 +91,21 @@ func (s *randomSchedule) runRound() {
 	if len(faults) == 1 && s.random.IntN(4) == 0 {
 		s.sleepUpTo(survivalPeriod)
 	}
+	var repairStorage func()
+	if s.storage.canOverlap(machines, s.hasLostDisk) {
+		repairStorage = s.storage.injectFault()
+	}
 	s.sleepUpTo(fencingPeriod)
 	for _, fault := range shuffleCopy(s.random, faults) {
 		s.sleepUpTo(time.Second)
 		fault.Repair()
 	}
+	if repairStorage == nil {
+		s.cluster.WaitForRecovery()
+		repairStorage = s.storage.injectFault()
+		time.Sleep(loadPeriod)
+	}
+	repairStorage()
 	s.cluster.WaitForRecovery()
 	s.sleepUpTo(loadPeriod)
 }
@@ -111,6 +127,7 @@ func (s *randomSchedule) runCrashLoop() {
 
 func (s *randomSchedule) killAndChangeDisk(cluster *testbed.Cluster, machines ...*testbed.Machine) *testbed.Fault {
 	fault, machine := cluster.Kill(machines...), machines[0]
+	s.hasLostDisk = true
 	switch {
 	case s.hasSavedDisk[machine]:
 		machine.RestoreDisk()

@@ -98,9 +98,9 @@ func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
 
 	records := cluster.RequirePromises()
 	// The checker treats a restarting router as failed, since the clients have no load balancer.
-	for _, r := range selectRecords(records, (*history.Record).HasFailed) {
+	for _, r := range selectRecords(records, hasUnscheduledFailure) {
 		require.False(t, r.Kind == workload.KindDeploy || r.Instance != "" || r.Status >= 500, "%+v", *r)
-		if r.Outcome == history.Broken {
+		if r.Outcome == history.Broken && r.Endpoint != workload.EndpointProxy { // A record does not show the age of the proxy's connection.
 			require.NotEqual(t, r.ID, r.Connection, "a router may close only idle keep-alive connections: %+v", *r)
 		}
 	}

@@ -78,3 +78,17 @@ func (c *checker) checkDeploys(service *service) {
 		revisionsByConnection[r.Connection] = r.Revision
 	}
 }
+
+// checkBoots requires that no fault makes a service in boot mode run a clone.
+func (c *checker) checkBoots(service *service) {
+	instancesByBoot := map[string]string{}
+	for _, r := range service.requests {
+		if !service.isInBootMode || r.BootID == "" {
+			continue
+		}
+		if other := cmp.Or(instancesByBoot[r.BootID], r.Instance); other != r.Instance {
+			c.report.addViolation(SharedBoot, r.Record, "instance %s has the same boot ID", other)
+		}
+		instancesByBoot[r.BootID] = r.Instance
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"cirrus.example/cirrus/bench/workload"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	RecoveryTime = 15 * time.Second
 	// deathDelay is how long working controllers take to declare a silent host dead, which frees its slots.
 	deathDelay = 38 * time.Second
+	// ProxyIdleTimeout is the longest time for which a proxy may keep an idle connection to a router.
+	ProxyIdleTimeout = 5 * time.Second
 )
 
 // Fault is a period in which something was broken on purpose. A fault that
@@ -59,6 +63,9 @@ func (c *checker) hasRouterFailed(r *request) bool {
 	start := r.StartTime
 	if r.ConnectTime != 0 && r.FirstByteTime == 0 {
 		start = r.ConnectTime
+		if r.Endpoint == workload.EndpointProxy {
+			start -= int64(ProxyIdleTimeout)
+		}
 	}
 	return c.hasFault(start, r.EndTime, 0, func(f *Fault) bool { return slices.Contains(f.FailedRouters, r.Router) })
 }

@@ -67,3 +67,10 @@ func (c *checker) checkIdleInstances(services []*service) {
 		c.report.Counts[CountUnsettledMachines] += min(1, len(sample.Processes))
 	}
 }
+
+// checkLeases finds a leaked lease even if it keeps no instance running and its service stays below the cap.
+func (c *checker) checkLeases(service *service) {
+	if count := c.RemainingLeases[service.name]; count > 0 {
+		c.report.addViolation(UnreleasedLease, nil, "%s has %d leases", service.name, count)
+	}
+}

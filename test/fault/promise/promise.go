@@ -1,6 +1,6 @@
 // Package promise checks the record of a run against the five promises in
 // docs/guarantees.md. It uses nothing that the platform reports about itself,
-// except the headers of responses.
+// except the headers of responses and the leases that remain at the end.
 //
 // A reported violation is certain, given the list of faults: where the evidence
 // leaves a time open, each check assumes the time that favors the platform.
@@ -29,6 +29,8 @@ type Evidence struct {
 	Faults       []Fault
 	// Changes of one service must be in order and not overlap. Such a service must have no deploy in Records.
 	Changes []Change
+	// RemainingLeases counts leases by service, ReleaseTimeout after the last client has disconnected.
+	RemainingLeases map[string]int
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration
 }
@@ -39,6 +41,7 @@ type service struct {
 	maxConcurrency int
 	idleTimeout    time.Duration
 	initialVersion string
+	isInBootMode   bool
 	requests       []*request
 	deploys        []*history.Record
 	changes        []Change
@@ -76,6 +79,8 @@ func Check(evidence Evidence) (*Report, error) {
 		c.checkResults(service)
 		c.checkDeploys(service)
 		c.checkTraffic(service)
+		c.checkBoots(service)
+		c.checkLeases(service)
 		c.checkCap(service)
 		c.checkRefusals(service)
 	}
@@ -95,6 +100,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		}
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
+			added.isInBootMode = group.Settings["start-mode"] == "boot"
 			services, servicesByName[added.name] = append(services, added), added
 		}
 	}

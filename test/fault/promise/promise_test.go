@@ -79,6 +79,19 @@ func TestEachRule(t *testing.T) {
 		return func(s *script) { s.addFault(fault); s.addError(time, 503, "unavailable", "none") }
 	}
 	hosts, routers, others := []string{"host-1"}, []string{"router"}, []string{"other"}
+	failCall := func(errorCode, delivery, grpcCode string) func(*script) {
+		return func(s *script) {
+			s.addFault(Fault{FailedHosts: hosts})
+			call := s.addError(105, 200, errorCode, delivery)
+			call.Protocol, call.GRPCCode = workload.ProtocolGRPC, grpcCode
+		}
+	}
+	failAtProxy := func(time int64) func(*script) {
+		return func(s *script) {
+			s.addFault(Fault{FailedRouters: routers})
+			s.addOperation(time, time, history.Broken).Endpoint = workload.EndpointProxy
+		}
+	}
 	for _, test := range []struct {
 		name     string
 		extend   func(*script)
@@ -133,6 +146,22 @@ func TestEachRule(t *testing.T) {
 			s.addError(5, 429, "concurrency_limit", "none")
 		}, nil},
 		{"429 below the cap", func(s *script) { s.addError(5, 429, "concurrency_limit", "none") }, []Rule{RefusalBelowCap}},
+		{"client's own timeout", func(s *script) { s.addOperation(2, 3, history.DeadlineExceeded) }, nil},
+		{"refused call is retryable", failCall("unavailable", "none", "Unavailable"), nil},
+		{"lost call is not retryable", failCall("host_lost", "unknown", "Internal"), nil},
+		{"lost call is retryable", failCall("host_lost", "unknown", "Unavailable"), []Rule{InvalidError}},
+		{"cut call is retryable", func(s *script) {
+			cutStreamDuring(Fault{FailedHosts: hosts})(s)
+			s.Records[1].GRPCCode = "Unavailable"
+		}, []Rule{InvalidError}},
+		{"proxy's connection to a restarted router", failAtProxy(112), nil},
+		{"proxy error long after a router fault", failAtProxy(120), []Rule{MissingResult}},
+		{"clone in boot mode", func(s *script) {
+			s.Groups[0].Settings["start-mode"] = "boot"
+			second := s.addResponse(4, 5, history.Complete)
+			s.Records[0].BootID, second.BootID, second.Instance = "boot", "boot", "host-1-abcd-8"
+		}, []Rule{SharedBoot}},
+		{"remaining lease", func(s *script) { s.RemainingLeases = map[string]int{"app-0": 1} }, []Rule{UnreleasedLease}},
 		{"instance before its deadline", func(s *script) { s.addSample(70, "app-0") }, nil},
 		{"instance after its deadline", func(s *script) { s.addSample(72, "app-0") }, []Rule{UnreleasedInstance}},
 		{"instance of a superseded revision", func(s *script) { s.addResponse(2, 100, history.Complete); s.addSample(72, "old") }, []Rule{UnreleasedInstance}},

@@ -48,7 +48,7 @@ func (c *checker) checkRefusals(service *service) {
 		if c.isRecoveryOverdue(o, r) {
 			e = &exposure{routerLeases: e.routerLeases}
 		}
-		if r.Status == http.StatusTooManyRequests {
+		if errorStatuses[r.ErrorCode] == http.StatusTooManyRequests {
 			c.checkCapRefusal(service, r, e, possiblyOpen.countOverlaps(r.StartTime, r.EndTime))
 		} else if !c.isUnavailabilityExplained(r, e) {
 			c.report.addViolation(UnexplainedError, r.Record, "%s", r.ErrorCode)

@@ -31,9 +31,11 @@ const (
 	WrongRevision      Rule = "3: revision lost, reused or not deployed"
 	ChangedRevision    Rule = "3: connection changed its revision"
 	FailedDeploy       Rule = "3: deploy failed without a fault"
+	SharedBoot         Rule = "3: instances in boot mode share a boot"
 	OverAdmission      Rule = "4: open requests above the cap"
 	RefusalBelowCap    Rule = "4: refusal below the cap"
 	UnreleasedInstance Rule = "5: instance of an idle service"
+	UnreleasedLease    Rule = "5: lease without a client"
 )
 
 // Report is the verdict on a run.

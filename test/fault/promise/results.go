@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"net/http"
 
+	"google.golang.org/grpc/codes"
+
 	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
 )
 
 // minAttemptsForProgress is the number of requests of which a service must answer at least one.
@@ -37,7 +40,7 @@ func (c *checker) checkResults(service *service) {
 			c.checkDelivery(r)
 		}
 		switch r.Outcome {
-		case history.Complete, history.Aborted:
+		case history.Complete, history.Aborted, history.DeadlineExceeded:
 		case history.PlatformError:
 			c.checkPlatformError(r)
 		case history.Wrong:
@@ -61,11 +64,15 @@ func (c *checker) checkDelivery(r *request) {
 }
 
 func (r *request) isValidError() bool {
-	expectedDelivery := "none"
-	if r.Status == http.StatusBadGateway {
-		expectedDelivery = "unknown"
+	expectedStatus, isKnown := errorStatuses[r.ErrorCode]
+	expectedDelivery, expectedCode := "none", codes.Unavailable
+	if expectedStatus == http.StatusBadGateway {
+		expectedDelivery, expectedCode = "unknown", codes.Internal
 	}
-	return r.Status == errorStatuses[r.ErrorCode] && r.Delivery == expectedDelivery && r.RetryAfter != ""
+	if r.Protocol == workload.ProtocolGRPC {
+		return isKnown && r.GRPCCode == expectedCode.String() && r.Delivery == expectedDelivery
+	}
+	return r.Status == expectedStatus && r.Delivery == expectedDelivery && r.RetryAfter != ""
 }
 
 // checkPlatformError leaves the causes of 429 and 503 to checkRefusals.
@@ -73,7 +80,7 @@ func (c *checker) checkPlatformError(r *request) {
 	switch {
 	case !r.isValidError():
 		c.report.addViolation(InvalidError, r.Record, "%s", r.ErrorCode)
-	case r.Status == http.StatusBadGateway && !c.hasPathFailed(r):
+	case errorStatuses[r.ErrorCode] == http.StatusBadGateway && !c.hasPathFailed(r):
 		c.report.addViolation(UnexplainedError, r.Record, "%s", r.ErrorCode)
 	}
 }
@@ -86,6 +93,8 @@ func (c *checker) checkTransportError(r *request) {
 		c.report.addViolation(MissingResult, r.Record, "%s", r.Outcome)
 	case !c.hasPathFailed(r):
 		c.report.addViolation(CutStream, r.Record, "%s", r.Error)
+	case r.GRPCCode == codes.Unavailable.String():
+		c.report.addViolation(InvalidError, r.Record, "a delivered call looks retryable")
 	}
 }
 

@@ -119,6 +119,7 @@ func Start(t *testing.T, options Options) *Cluster {
 	if options.BuildExecutable == nil {
 		harness.CheckNodeLeaksAtEnd(t, c.API, description)
 	}
+	c.startProxy()
 	c.deployServices()
 	c.stopLoad = c.StartTraffic(c.Routers, options.Workload.Traffic...)
 	return c

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/workload"
@@ -40,6 +41,10 @@ func (c *Cluster) startGenerator(ctx context.Context, duration time.Duration, ro
 	schedule := *c.options.Workload
 	schedule.Traffic, schedule.Duration.Duration = traffic, duration
 	generator := &load.Generator{Workload: &schedule, Routers: listRouterAddresses(routers), Domain: c.layout.Describe().Domain, Deployer: c.deployer}
+	for _, router := range routers {
+		generator.TLSAddresses = append(generator.TLSAddresses, router.TLSAddress)
+		generator.ProxyAddresses = append(generator.ProxyAddresses, router.getProxyAddress())
+	}
 	time.Sleep(time.Until(c.lastLoadStart.Add(time.Millisecond))) // Operation IDs contain the start's millisecond.
 	start, result := time.Now(), make(chan []*history.Record, 1)
 	c.lastLoadStart = start
@@ -96,7 +101,22 @@ func (c *Cluster) probeServices() {
 	}
 }
 
-// Finish ends the load, probes every service, waits until no instance is left
+// countLeases returns the services that have leases, and how many.
+func (c *Cluster) countLeases() map[string]int {
+	counts := map[string]int{}
+	for _, group := range c.options.Workload.Groups {
+		for index := range group.Count {
+			response, err := c.API.ListLeases(c.t.Context(), &cirrusv1.ListLeasesRequest{Service: group.FormatService(index)})
+			require.NoError(c.t, err)
+			if response.GetTotalCount() > 0 {
+				counts[group.FormatService(index)] = int(response.GetTotalCount())
+			}
+		}
+	}
+	return counts
+}
+
+// Finish ends the load, probes every service, waits until no instance or lease is left
 // or one is overdue, and checks the whole run. Every fault must have been repaired.
 func (c *Cluster) Finish() *promise.Report {
 	c.WaitForRecovery()
@@ -108,12 +128,12 @@ func (c *Cluster) Finish() *promise.Report {
 		require.NoError(c.t, err)
 		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
 	}
-	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && len(c.SampleInstances()) > 0; {
+	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && (len(c.SampleInstances()) > 0 || len(c.countLeases()) > 0); {
 		time.Sleep(time.Second)
 	}
 	c.SampleInstances()
 
-	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes}
+	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
 	for _, fault := range c.faults {
 		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)
 		evidence.Faults = append(evidence.Faults, *fault)
@@ -135,6 +155,14 @@ func (c *Cluster) RequirePromises() []*history.Record {
 	require.Empty(c.t, report.ViolationCounts)
 	for _, name := range []string{promise.CountDeliveries, promise.CountRequestsAfterDeploy, promise.CountServicesAtCap, promise.CountProcesses} {
 		require.Positive(c.t, report.Counts[name], name)
+	}
+	for _, traffic := range c.options.Workload.Traffic {
+		if traffic.Protocol != workload.ProtocolHTTP1 || traffic.Endpoint != workload.EndpointPlain {
+			isCompleted := func(r *history.Record) bool {
+				return r.Protocol == traffic.Protocol && r.Endpoint == traffic.Endpoint && r.Outcome == history.Complete
+			}
+			require.True(c.t, slices.ContainsFunc(c.records, isCompleted), "no operation with protocol %q and endpoint %q completed", traffic.Protocol, traffic.Endpoint)
+		}
 	}
 	return c.records
 }

@@ -32,6 +32,8 @@ type Machine struct {
 	blockedSources []net.IP
 	process        *process
 	virtualCPU     *virtualCPU // nil unless Options.HostsPerCPU applies
+	// clonedDataDir, which only a clone has, is the directory that its node sees at DataDir.
+	clonedDataDir string
 }
 
 type process struct {
@@ -100,6 +102,11 @@ func (m *Machine) startNode() {
 	go func() {
 		defer close(started.exited)
 		err := stack.runInside(func() error {
+			if m.clonedDataDir != "" {
+				if err := m.mountClonedDisk(); err != nil {
+					return err
+				}
+			}
 			if m.Role == pki.RoleHost {
 				if err := m.prepareHostThread(); err != nil {
 					return err
@@ -109,6 +116,9 @@ func (m *Machine) startNode() {
 			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
 			if m.Role == pki.RoleHost && m.virtualCPU == nil {
 				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
+			}
+			if m.Role == pki.RoleRouter {
+				arguments = append(arguments, "--trusted-proxies="+c.network.formatIP(c.network.getProxyIndex()).String())
 			}
 			return dev.RunProcess(context.Background(), "env", arguments, m.LogFile, func(pid int) {
 				started.Process, _ = os.FindProcess(pid)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// clientIndex is the bridge's own address in a network. Machines follow it.
+	// clientIndex is the bridge's own address in a network. Machines follow it, and then the proxy and a clone.
 	clientIndex         = 1
 	sourceAddressOffset = 12 // in an IPv4 header
 )
@@ -31,13 +31,16 @@ type network struct {
 }
 
 func newNetwork(machineCount int) (*network, error) {
-	n := &network{number: networkCount.Add(1), lastIndex: clientIndex + machineCount}
+	n := &network{number: networkCount.Add(1), lastIndex: clientIndex + machineCount + 2}
 	n.bridge = &netlink.Bridge{LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprint("bridge", n.number), HardwareAddr: n.formatMAC(clientIndex)}}
 	if err := netlink.LinkAdd(n.bridge); err != nil {
 		return nil, fmt.Errorf("create a bridge: %w", err)
 	}
 	return n, n.configureLink(n.bridge, clientIndex)
 }
+
+func (n *network) getProxyIndex() int { return n.lastIndex - 1 }
+func (n *network) getCloneIndex() int { return n.lastIndex }
 
 func (n *network) formatIP(index int) net.IP {
 	return net.IP{10, byte(n.number >> 8), byte(n.number), byte(index)}
