@@ -40,8 +40,6 @@ type Driver interface {
 	// ReadMemory reports the real memory use of the machine. It is cheap enough
 	// to call for every restore.
 	ReadMemory() Memory
-	// SetCPUWeight sets all instances' share of a contended CPU to factor times the default.
-	SetCPUWeight(factor float64) error
 
 	// SetSurvivalDeadline arms a kernel timer that kills every instance when
 	// CLOCK_BOOTTIME reaches bootTime, even if this process is stopped. Each call
@@ -102,10 +100,6 @@ type Instance interface {
 	// closes its sockets with an ordinary FIN, so this distinguishes a complete
 	// close-delimited response from a truncated one. It may block briefly.
 	IsCrashing() bool
-
-	// HasRunnableThread reports whether a thread of the app runs or waits for a
-	// CPU. It may block briefly, and calls must not overlap.
-	HasRunnableThread() bool
 
 	// ReadCPUTime returns the CPU time that the app has used, to within 20 ms. It may block briefly.
 	ReadCPUTime() time.Duration
@@ -182,6 +176,8 @@ type RestoreSpec struct {
 	ArtifactDirectory string
 	Limits            Limits
 	Log               LogSink // optional
+	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
+	OnCreated func(CPUController)
 }
 
 // Memory is the memory that instances can use on this machine.

@@ -23,7 +23,7 @@ func TestWholeCapIsUsableThroughEachReplica(t *testing.T) {
 }
 
 func TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused(t *testing.T) {
-	for _, serviceCap := range []int{1, 2, 4, 12} {
+	for _, serviceCap := range []int{1, 2, 3, 4, 6, 8, 12} {
 		s := startScript(t, newSettings(serviceCap))
 		s.isFaultFree = true
 		// Clients move between hosts faster than reports travel.

@@ -8,6 +8,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
@@ -210,6 +211,9 @@ func (h *host) executeOutput() {
 		}
 		for _, action := range h.output.Stops {
 			h.stopInstance(action)
+		}
+		for _, request := range h.output.Samples {
+			h.core.AddCPUSample(request.Instance, limiter.Sample{Time: h.readClock()}, h.readClock())
 		}
 		for _, envelope := range h.output.Messages {
 			h.sendMessage(envelope)

@@ -44,23 +44,6 @@ func startSheddingScript(t *testing.T) *script {
 	return s
 }
 
-func TestBusyMachinesShedUntilNoneIsBusy(t *testing.T) {
-	for rate, settleTimeout := range map[int]time.Duration{880: 5 * time.Second, 7000: 8 * time.Second} {
-		s := startSheddingScript(t)
-		machineCount := len(s.runOnSmallMachines(rate, settleTimeout, nil))
-		t.Logf("%d requests/s settled on %d machines", rate, machineCount)
-		require.LessOrEqual(t, machineCount, 2*(rate/busyRate+1))
-		restoreCount := s.statistics[RestoreCount]
-		for range 15 {
-			for name, machineRate := range s.runOnSmallMachines(rate, time.Second, nil) {
-				require.LessOrEqual(t, machineRate, busyRate, name)
-			}
-		}
-		require.Equal(t, restoreCount, s.statistics[RestoreCount], "a settled spread must not change")
-		require.Len(t, s.runOnSmallMachines(40, 30*time.Second, nil), 1)
-	}
-}
-
 func TestHeavyServiceLeavesMachineThatStaysBusy(t *testing.T) {
 	s := startSheddingScript(t)
 	rates := s.runOnSmallMachines(300, time.Minute, func(h *host) bool { return h.machineName == s.home.machineName })

@@ -21,8 +21,12 @@ type stream struct {
 
 func (h *host) acquireLease(s *stream) {
 	request := s.request
+	arrivalCount := uint32(1)
+	if request.wasShed {
+		arrivalCount = 0
+	}
 	decision := h.core.Acquire(gate.Request{
-		Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview, IsThrottled: request.wasShed,
+		Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview, ArrivalCount: arrivalCount,
 	}, h.readClock())
 	s.lease, h.streams[decision.Lease] = decision.Lease, s
 	s.session.ends[hostEnd].streams = append(s.session.ends[hostEnd].streams, s)

@@ -188,14 +188,6 @@ func (d *Driver) SetCluster(cluster *egress.Cluster) {
 // ReadMemory implements driver.Driver.
 func (d *Driver) ReadMemory() driver.Memory { return d.capacity.readMemory() }
 
-// SetCPUWeight does nothing without cgroups.
-func (d *Driver) SetCPUWeight(factor float64) error {
-	if d.poolConfig.Cgroups == nil {
-		return nil
-	}
-	return d.poolConfig.Cgroups.SetCPUWeight(factor)
-}
-
 // SetDormantServiceCount implements driver.Driver.
 func (d *Driver) SetDormantServiceCount(count int) {
 	const minimumReserve = 2

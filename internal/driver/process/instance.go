@@ -43,6 +43,7 @@ type instance struct {
 
 // newInstance must precede the start of the app in box.
 func newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec) *instance {
+	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice})
 	return &instance{sandbox: box, snapshot: source, log: log, restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait)}
@@ -114,9 +115,6 @@ func (i *instance) Restored() <-chan struct{} { return i.restored }
 
 // AbortRestore implements driver.Instance.
 func (i *instance) AbortRestore() { i.sandbox.AbortRestore() }
-
-// HasRunnableThread implements driver.Instance.
-func (i *instance) HasRunnableThread() bool { return i.sandbox.HasRunnableThread() }
 
 // ReadCPUTime implements driver.Instance.
 func (i *instance) ReadCPUTime() time.Duration { return i.sandbox.ReadCPUTime() }

@@ -59,9 +59,9 @@ func (i *instance) findWakeHazard(ctx context.Context) error {
 		previousCount := switchCount
 		switchCount = i.sandbox.CountVoluntarySwitches()
 		switch elapsed := time.Since(startTime); {
-		case switchCount-previousCount <= maxIdleSwitchCount && !i.HasRunnableThread():
+		case switchCount-previousCount <= maxIdleSwitchCount && !i.sandbox.HasRunnableThread():
 			idleCount++
-		case elapsed > sleepTrialTimeout, elapsed > maxCatchUpTime && (switchCount > maxCatchUpSwitchCount || i.ReadCPUTime() > maxCatchUpTime):
+		case elapsed > sleepTrialTimeout, elapsed > maxCatchUpTime && (switchCount > maxCatchUpSwitchCount || i.sandbox.ReadCPUTime() > maxCatchUpTime):
 			return errReplaysTicks
 		default:
 			idleCount = 0

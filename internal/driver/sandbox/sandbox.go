@@ -47,7 +47,8 @@ type Sandbox struct {
 	releasePermit           func()
 	isRestored, isConnected atomic.Bool
 
-	releaseEndpoint func()
+	releaseEndpoint   func()
+	hasExplicitWeight atomic.Bool // SetCPUWeight has been called
 
 	threadDirectories []string // as HasRunnableThread last listed them
 

@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 	"cirrus.example/cirrus/internal/model/failure"
 )
@@ -125,25 +126,12 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	return decision
 }
 
-// CountArrivals counts request ahead of its Acquire, and reports whether that would shed it.
-func (c *Core) CountArrivals(request gate.Request, now time.Duration) (shouldShed bool) {
-	service := c.escrow.FindService(request.Service)
-	return service != nil && c.gate.CountArrivals(service, &request, now)
-}
+// MarkAnswered reports the response head of a lease that stays open.
+func (c *Core) MarkAnswered(lease gate.LeaseID, now time.Duration) { c.gate.MarkAnswered(lease, now) }
 
-// CountInstanceWaiters returns the requests of the service key that have a slot and wait for an instance.
-func (c *Core) CountInstanceWaiters(key string) int {
-	if service := c.escrow.FindService(key); service != nil {
-		return service.CountInstanceWaiters()
-	}
-	return 0
-}
-
-// ShedWaiters rejects at most maxCount of those requests, newest first.
-func (c *Core) ShedWaiters(key string, maxCount int, now time.Duration) {
-	if service := c.escrow.FindService(key); service != nil {
-		c.gate.ShedWaiters(service, maxCount, now)
-	}
+// AddCPUSample answers an entry of Output.Samples.
+func (c *Core) AddCPUSample(instance gate.InstanceID, sample limiter.Sample, now time.Duration) {
+	c.gate.AddCPUSample(instance, sample, now)
 }
 
 // Release ends a lease or cancels a pending request.
@@ -192,7 +180,7 @@ func (c *Core) Tick(now time.Duration) {
 // HasOutput reports whether TakeOutput has actions or an earlier NextTick.
 func (c *Core) HasOutput() bool {
 	output := &c.output
-	return len(output.Decisions)+len(output.Restores)+len(output.Stops)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
+	return len(output.Decisions)+len(output.Restores)+len(output.Stops)+len(output.Samples)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
 		c.escrow.NeedsFlush() || c.announcedTick == timerheap.Never || c.timers.GetNextDeadline() < c.announcedTick
 }
 
@@ -202,7 +190,7 @@ func (c *Core) TakeOutput(output *Output, now time.Duration) {
 	c.announcedTick = min(c.timers.GetNextDeadline(), now+maxTickInterval)
 	c.output.NextTick = c.announcedTick
 	*output, c.output = c.output, Output{
-		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Stops: output.Stops[:0]},
+		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Stops: output.Stops[:0], Samples: output.Samples[:0]},
 		Actions: escrow.Actions{Messages: output.Messages[:0], HolderUpdates: output.HolderUpdates[:0]},
 	}
 }

@@ -83,11 +83,14 @@ func (d *Driver) ReadMemory() driver.Memory {
 }
 
 // Restore returns an instance that is already restored, unless it is hung.
-func (d *Driver) Restore(ctx context.Context, _ driver.RestoreSpec) (driver.Instance, error) {
+func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
 	if d.IsFull.Load() {
 		return nil, driver.ErrNoCapacity
 	}
 	instance := &Instance{driver: d, restored: make(chan struct{}), exited: make(chan struct{})}
+	if spec.OnCreated != nil {
+		spec.OnCreated(instance)
+	}
 	if d.BeforeRestore != nil {
 		if err := d.BeforeRestore(ctx, instance); err != nil {
 			return nil, err
@@ -106,7 +109,11 @@ type Instance struct {
 	// IsHung, if BeforeRestore sets it, keeps the restore from completing.
 	IsHung bool
 	// IsReportDelayed keeps a completed restore from closing Restored until AbortRestore is called.
-	IsReportDelayed  bool
+	IsReportDelayed bool
+	// SpinStartTime, if BeforeRestore sets it, is the time from which the instance reports the use of one core.
+	SpinStartTime time.Time
+	// CPUWeight holds the latest factor of SetCPUWeight.
+	CPUWeight        atomic.Value
 	driver           *Driver
 	restored, exited chan struct{}
 	exitOnce         sync.Once
@@ -143,11 +150,21 @@ func (i *Instance) Exit(err error) {
 	})
 }
 
-// HasRunnableThread implements driver.Instance.
-func (i *Instance) HasRunnableThread() bool { return false }
-
 // ReadCPUTime implements driver.Instance.
-func (i *Instance) ReadCPUTime() time.Duration { return 0 }
+func (i *Instance) ReadCPUTime() time.Duration {
+	if i.SpinStartTime.IsZero() {
+		return 0
+	}
+	return time.Since(i.SpinStartTime)
+}
 
-// SetCPUWeight does nothing, since instances run in the host's process.
-func (*Driver) SetCPUWeight(float64) error { return nil }
+// ReadCPUUsage implements driver.CPUController.
+func (i *Instance) ReadCPUUsage() (driver.CPUUsage, error) {
+	return driver.CPUUsage{RunTime: i.ReadCPUTime(), CoreLimit: 1}, nil
+}
+
+// SetCPUWeight implements driver.CPUController.
+func (i *Instance) SetCPUWeight(factor float64) error {
+	i.CPUWeight.Store(factor)
+	return nil
+}

@@ -17,20 +17,12 @@ type Admitter interface {
 	// Release exactly once on a non-nil Lease, whatever ends the stream:
 	// completion, a rejection, a client abort while queued or session death.
 	Acquire(request Request, waiter Waiter) (Lease, Decision)
-	// CountArrival adds a request whose Acquire is postponed to its service's
-	// demand, and reports whether it should be rejected at once.
-	CountArrival(acquire *session.Acquire) (shouldShed bool)
 }
 
 // Request is an ACQUIRE frame and its origin.
 type Request struct {
 	session.Acquire
 	Owner *Owner
-	// IsOverloaded means that the loop cannot keep up with the service's
-	// requests, so the Admitter should reject this one with no_capacity.
-	IsOverloaded bool
-	// IsCounted means that CountArrival has already added the request to the demand.
-	IsCounted bool
 }
 
 // Owner is the session that carries a lease's bytes. It is immutable.
@@ -52,7 +44,7 @@ type Decision struct {
 	// Rejection ends the stream if its Code is not failure.None. It is ignored
 	// after a Decision with an Endpoint.
 	Rejection session.Rejection
-	// Leased counts if its Revision is not zero. The forwarder sets IsRestoring.
+	// Leased counts if it has a Revision or IsQueued. The forwarder sets IsRestoring.
 	Leased session.Leased
 	// Endpoint is nil while the instance restores. A later Decision then repeats
 	// Leased and Deadline with the Endpoint, or rejects.
@@ -64,6 +56,8 @@ type Decision struct {
 
 // Lease is a granted lease, or a position in the queue for one.
 type Lease interface {
+	// MarkAnswered reports a final response head, unless Release follows it within answerReportDelay.
+	MarkAnswered()
 	// Release must free the slot before it returns, because the last response
 	// byte is forwarded next. The app connection is closed, or idle after a
 	// complete exchange. hasResponse means that the app sent a final response head.

@@ -3,11 +3,12 @@ package forwarder
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Starting a request can cost a hundred times as much as reading it, because it
-// may need a new connection. See journal/120-overload.md.
+// may need a new connection.
 const (
 	// An iteration starts requests as they arrive until it is startBudget old.
 	// The backlog then gets as much time as all other work, and at least startBudget.
@@ -17,48 +18,27 @@ const (
 	maxStartsPerRound = 64
 	// minStartsPerRound keeps writes batched when the thread is often preempted.
 	minStartsPerRound = 16
-
-	// A request that has waited for maxBacklogDelay returns to its router, unless
-	// its service has only a few others waiting.
-	maxBacklogDelay = 100 * time.Millisecond
-	// A stall of the loop delays every service, but one within its share empties its queue
-	// soon afterwards. So a queue returns nothing until it is this old or this long.
-	standingQueueAge = 500 * time.Millisecond
-	floodQueueLength = 128
 )
 
 // backlog holds the requests that a loop has had no time to start, so that each
 // iteration stays short and pings, responses and open streams never wait for
 // them. Services take turns.
 type backlog struct {
-	loop          *reactor.Loop
-	queues        map[string]*serviceQueue
-	turns         []*serviceQueue // the values of queues, in round-robin order
-	length        int
-	isRoundPosted bool
+	loop            *reactor.Loop
+	queues          map[string]*serviceQueue
+	roundRobinQueue []*serviceQueue // the values of queues, in round-robin order
+	length          int
+	isRoundPosted   bool
 }
 
-// serviceQueue keeps most of its requests unadmitted. With leases they would
-// cause restores, which take yet more time from the host.
 type serviceQueue struct {
-	service            string
-	creationTime       time.Duration
-	leased, unadmitted []backlogEntry
+	service string
+	entries []backlogEntry
 }
 
 type backlogEntry struct {
 	*exchange
 	pushTime time.Duration
-}
-
-func (q *serviceQueue) countRequests() int { return len(q.leased) + len(q.unadmitted) }
-
-func (q *serviceQueue) exceedsShare(now time.Duration) bool {
-	return q.countRequests() >= floodQueueLength || q.countRequests() >= MinQueueLength && now-q.creationTime > standingQueueAge
-}
-
-func (b *backlog) canAdmitNow(service string) bool {
-	return b.length < maxStartsPerRound || b.queues[service] == nil || b.queues[service].countRequests() < maxStartsPerRound
 }
 
 func (b *backlog) canStartNow() bool {
@@ -71,32 +51,25 @@ func (b *backlog) pushExchange(waiting *exchange) {
 	}
 	queue := b.queues[waiting.service]
 	if queue == nil {
-		queue = &serviceQueue{service: waiting.service, creationTime: b.loop.Now()}
+		queue = &serviceQueue{service: waiting.service}
 		b.queues[queue.service] = queue
-		b.turns = append(b.turns, queue)
+		b.roundRobinQueue = append(b.roundRobinQueue, queue)
 	}
-	if entry := (backlogEntry{waiting, b.loop.Now()}); waiting.postponed == nil {
-		queue.leased = append(queue.leased, entry)
-	} else {
-		queue.unadmitted = append(queue.unadmitted, entry)
-	}
+	queue.entries = append(queue.entries, backlogEntry{waiting, b.loop.Now()})
 	b.length++
 }
 
+// popExchange expires only requests of a long queue, because a stall of the loop delays every service.
 func (b *backlog) popExchange() (next *exchange, isExpired bool) {
-	queue := popFront(&b.turns)
-	list := &queue.leased
-	if len(queue.leased) == 0 {
-		list = &queue.unadmitted
-	}
-	entry := popFront(list)
-	if queue.countRequests() > 0 {
-		b.turns = append(b.turns, queue)
+	queue := popFront(&b.roundRobinQueue)
+	entry := popFront(&queue.entries)
+	if len(queue.entries) > 0 {
+		b.roundRobinQueue = append(b.roundRobinQueue, queue)
 	} else {
 		delete(b.queues, queue.service)
 	}
 	b.length--
-	return entry.exchange, b.loop.Now()-entry.pushTime > maxBacklogDelay && queue.exceedsShare(b.loop.Now())
+	return entry.exchange, b.loop.Now()-entry.pushTime > limiter.TargetDelay && len(queue.entries) >= maxStartsPerRound
 }
 
 func popFront[T any](list *[]T) T {
@@ -108,16 +81,11 @@ func popFront[T any](list *[]T) T {
 
 func (b *backlog) runRound() {
 	elapsed := b.loop.MeasureIteration()
-	deadline, startCount, admissionCount := elapsed+max(startBudget, elapsed), 0, 0
-	for b.length > 0 && max(startCount, admissionCount) < maxStartsPerRound && (startCount < minStartsPerRound || b.loop.MeasureIteration() < deadline) {
+	deadline, startCount := elapsed+max(startBudget, elapsed), 0
+	for b.length > 0 && startCount < maxStartsPerRound && (startCount < minStartsPerRound || b.loop.MeasureIteration() < deadline) {
 		switch next, isExpired := b.popExchange(); {
 		case next.state != stateAdmitting:
-		case next.postponed != nil:
-			if next.postponed.IsOverloaded = isExpired; !isExpired {
-				admissionCount++
-			}
-			next.requestLease(*next.postponed)
-		case !isExpired || !next.shedLeased():
+		case !isExpired || !next.returnToRouter():
 			next.relayEarlyRequest()
 			startCount++
 		}

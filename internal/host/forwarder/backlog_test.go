@@ -47,26 +47,15 @@ func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 	f.waitForPong()
 	f.performCall(getHead).requireComplete(t, "ok")
 	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
-	require.Less(t, int(f.leaseCount.Load()), len(calls)/2, "queued requests hold leases")
 	countCompleted(t, calls)
-}
-
-func TestPostponedRequestsAreCountedOnceAndShedOnArrival(t *testing.T) {
-	f, calls := startBurst(t, "surge", 4*maxStartsPerRound)
-	require.Equal(t, session.RetryLater, calls[len(calls)-1].waitForEnd().rejection.Retry)
-	for _, started := range calls {
-		started.waitForEnd()
-	}
-	require.EqualValues(t, len(calls), f.arrivalCount.Load())
 }
 
 func TestBacklogReturnsExpiredRequestsToTheRouter(t *testing.T) {
 	f, calls := startBurst(t, "hot", 3000)
 	completedCount := countCompleted(t, calls)
-	require.GreaterOrEqual(t, completedCount, MinQueueLength)
+	require.GreaterOrEqual(t, completedCount, maxStartsPerRound)
 	require.Less(t, completedCount, len(calls)/2)
 	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
-	require.EqualValues(t, len(calls), f.arrivalCount.Load())
 	require.Zero(t, f.leaseCount.Load())
 }
 

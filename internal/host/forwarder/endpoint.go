@@ -39,8 +39,7 @@ type Endpoint struct {
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
 
-	queue    queueTracker
-	baseline *BaselineTracker
+	requestCount atomic.Int64
 
 	// Counts of connections, over all loops.
 	openCount      atomic.Int32
@@ -55,8 +54,8 @@ type Endpoint struct {
 }
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
-func NewEndpoint(instance Instance, protocol Protocol, baseline *BaselineTracker) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, baseline: baseline, silence: silenceTracker{started: make(chan struct{}, 1)}}
+func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
+	return &Endpoint{instance: instance, protocol: protocol, silence: silenceTracker{started: make(chan struct{}, 1)}}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -73,15 +72,7 @@ func (e *Endpoint) EndOverlap() time.Duration {
 }
 
 // CountRequests returns the number of leases that have begun.
-func (e *Endpoint) CountRequests() int64 { return e.queue.lastNumber.Load() }
-
-// CountQueued returns the leases without a response head that are newer than every lease with one.
-func (e *Endpoint) CountQueued() int { return e.queue.countQueued() }
-
-// ComputeQueueDelay returns how long one of those leases has waited at the time now of reactor.ReadClock.
-func (e *Endpoint) ComputeQueueDelay(now time.Duration) time.Duration {
-	return e.queue.computeDelay(now)
-}
+func (e *Endpoint) CountRequests() int64 { return e.requestCount.Load() }
 
 // recordResponseTime may lose a concurrent update. It writes nothing while responses are fast.
 func (e *Endpoint) recordResponseTime(duration time.Duration) {

@@ -10,6 +10,9 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
+// answerReportDelay lets most responses end first, which saves them a call to the Admitter.
+const answerReportDelay = time.Millisecond
+
 type exchangeState uint8
 
 const (
@@ -30,14 +33,11 @@ type exchange struct {
 	early      *earlyRequest
 	// crashQueries is set once watchWorker has been called.
 	crashQueries chan func(hasCrashed bool)
-	// postponed is set while the request waits in the backlog for its admission.
-	postponed *Request
-	// timer sends a deferred LEASED, and then enforces the deadline.
+	// timer sends a deferred LEASED, reports the answer, and enforces the deadline.
 	timer     reactor.Timer
 	leased    session.Leased
 	startTime time.Duration
 	deadline  time.Duration // counted from startTime; zero means none
-	ticket    requestTicket // zero unless the request has an endpoint and no response head
 	charge    quotaCharge
 
 	state           exchangeState
@@ -49,6 +49,7 @@ type exchange struct {
 	isProtocolOverridden bool
 	mayDeferLeased       bool
 	isLeasedDeferred     bool
+	isAnswerUnreported   bool
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -63,23 +64,8 @@ func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	// Loop.Now can precede the request by a whole iteration, which would shorten its deadline.
 	e.startTime, e.mayDeferLeased = reactor.ReadClock(), acquire.MayDeferLeased
 	e.service = acquire.Service
-	request := Request{Acquire: *acquire, Owner: &e.router.owner}
-	if e.router.backlog.canAdmitNow(e.service) {
-		e.requestLease(request)
-		return
-	}
-	if request.IsCounted, request.IsOverloaded = true, e.router.admitter.CountArrival(acquire); request.IsOverloaded {
-		e.requestLease(request)
-		return
-	}
-	e.postponed = new(request)
-	e.router.backlog.pushExchange(e)
-}
-
-func (e *exchange) requestLease(request Request) {
-	e.postponed = nil
 	var decision Decision
-	e.lease, decision = e.router.admitter.Acquire(request, e)
+	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
 	e.applyDecision(&decision)
 }
 
@@ -93,6 +79,8 @@ func (e *exchange) applyDecision(decision *Decision) {
 	case decision.Rejection.Code != failure.None:
 		e.release(OutcomeRejected)
 		e.stream.Reject(&decision.Rejection)
+	case decision.Leased.IsQueued:
+		e.stream.WriteLeased(&decision.Leased)
 	case decision.Leased.Revision != 0:
 		e.leased, e.deadline, e.isLeasedDeferred = decision.Leased, decision.Deadline, true
 		e.leased.IsRestoring = decision.Endpoint == nil
@@ -103,7 +91,8 @@ func (e *exchange) applyDecision(decision *Decision) {
 		if e.endpoint = decision.Endpoint; e.endpoint == nil {
 			return
 		}
-		if e.ticket = e.endpoint.beginRequest(e.router.loop.Now()); e.early == nil {
+		e.endpoint.requestCount.Add(1)
+		if e.early == nil {
 			return
 		}
 		if e.router.backlog.canStartNow() {
@@ -133,6 +122,9 @@ func (e *exchange) startTimer() {
 	if e.isLeasedDeferred {
 		delay = min(delay, session.MaxLeasedDelay)
 	}
+	if e.isAnswerUnreported {
+		delay = min(delay, answerReportDelay)
+	}
 	e.router.loop.StartTimer(&e.timer, delay, e)
 }
 
@@ -142,6 +134,10 @@ func (e *exchange) OnTimer() {
 		return
 	}
 	e.sendDeferredLeased()
+	if e.isAnswerUnreported {
+		e.isAnswerUnreported = false
+		e.lease.MarkAnswered()
+	}
 	e.sampleSocketMemory()
 	e.startTimer()
 }
@@ -279,16 +275,10 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	if !head.IsInterim() {
 		e.hasResponse = true
 		e.endpoint.silence.recordResponse()
-		e.markAnswered(true)
+		e.isAnswerUnreported = true
+		e.startTimer()
 	}
 	e.sendDeferredLeased()
 	e.stream.WriteHead(head)
 	return nil
-}
-
-func (e *exchange) markAnswered(hasResponse bool) {
-	if e.ticket.queueNumber != 0 {
-		e.endpoint.endRequest(e.ticket, e.router.loop.Now()-e.startTime-e.leased.WakeDuration, hasResponse)
-		e.ticket = requestTicket{}
-	}
 }

@@ -86,14 +86,14 @@ func (e *exchange) reject(outcome Outcome, code failure.Code, retry session.Retr
 	e.stream.Reject(&session.Rejection{Code: code, Retry: retry})
 }
 
-// shedLeased returns a leased request to the router, unless that may have dropped its copy of the body.
-func (e *exchange) shedLeased() (isShed bool) {
+// returnToRouter returns a leased request to the router, unless that may have dropped its copy of the body.
+func (e *exchange) returnToRouter() (isReturned bool) {
 	isComplete := e.early.hasEnded || e.early.head.Framing == session.BodyNone || e.early.head.Framing == session.BodyUpgrade
 	if !isComplete || e.early.body.Len() > reactor.ReadSize {
 		return false
 	}
 	e.release(OutcomeRejected)
-	e.stream.Reject(&session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, Holders: e.leased.Holders})
+	e.stream.Reject(&session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, LoadFlags: e.leased.LoadFlags, Holders: e.leased.Holders})
 	return true
 }
 
@@ -104,7 +104,6 @@ func (e *exchange) release(outcome Outcome) {
 		e.endpoint.silence.recordTimeout(e.connection)
 	}
 	e.state = stateFinished
-	e.markAnswered(false)
 	e.router.loop.StopTimer(&e.timer)
 	if e.connection != nil && !e.connection.isClosed {
 		e.connection.upstream.abort()

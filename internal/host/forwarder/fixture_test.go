@@ -87,7 +87,7 @@ type fixture struct {
 	waiters       chan Waiter
 	onRelease     func() // optional; publishGrant must follow a change
 	leaseCount    atomic.Int64
-	arrivalCount  atomic.Int64
+	answerCount   atomic.Int64
 	outcomeCounts [OutcomeCount]atomic.Int64
 }
 
@@ -98,18 +98,7 @@ func (f *fixture) publishGrant() {
 	}
 }
 
-func (f *fixture) CountArrival(acquire *session.Acquire) (shouldShed bool) {
-	f.arrivalCount.Add(1)
-	return acquire.Service == "surge"
-}
-
 func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
-	if !request.IsCounted {
-		f.CountArrival(&request.Acquire)
-	}
-	if request.IsOverloaded {
-		return nil, Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater}}
-	}
 	f.leaseCount.Add(1)
 	if request.Service == "queued" {
 		f.waiters <- waiter
@@ -117,6 +106,8 @@ func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
 	}
 	return f, f.grant
 }
+
+func (f *fixture) MarkAnswered() { f.answerCount.Add(1) }
 
 func (f *fixture) Release(outcome Outcome, _ bool) {
 	if f.onRelease != nil {
@@ -136,7 +127,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 	f := &fixture{t: t, waiters: make(chan Waiter, 16)}
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
-	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol, &BaselineTracker{}), Deadline: time.Hour}
+	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol), Deadline: time.Hour}
 	f.setServerModel(driver.ServerPreemptive)
 
 	issue, listener := pkitest.NewIssuer(t), listenOnLoopback(t)

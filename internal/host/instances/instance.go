@@ -19,12 +19,11 @@ import (
 // instance is the shell's part of one gate instance. One goroutine, runInstance,
 // takes it from restore to exit.
 type instance struct {
-	cost costSampler // used only by monitorSaturation
+	sampler cpuSampler
 
 	id         gate.InstanceID
 	serviceKey string
 	revision   naming.Revision
-	baseline   *sharedBaseline
 	// stop ends the context of runInstance.
 	stop context.CancelFunc
 
@@ -49,7 +48,7 @@ func (s *Shell) formatInstanceName(id gate.InstanceID) string {
 
 func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 	ctx, stop := context.WithCancel(s.ctx)
-	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, baseline: s.retainBaselineLocked(action.Service), stop: stop}
+	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, stop: stop}
 	s.instances[started.id] = started
 	if !s.isMonitoringLoad {
 		s.isMonitoringLoad = true
@@ -96,9 +95,6 @@ func (s *Shell) markLeasable(i *instance) {
 	now := s.lockCore()
 	defer s.unlockCore(now)
 	i.isLeasable, i.meteredUntil = true, now
-	if l := s.limiters[i.serviceKey]; l != nil {
-		l.instances = append(l.instances, i)
-	}
 	s.core.FinishRestore(i.id, failure.None, now)
 }
 
@@ -107,9 +103,6 @@ func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
 	now := s.lockCore()
 	defer s.unlockCore(now)
 	delete(s.instances, i.id)
-	if i.baseline.instanceCount--; i.baseline.instanceCount == 0 {
-		delete(s.baselines, i.serviceKey)
-	}
 	if i.isLeasable {
 		s.meterInstanceLocked(i, now)
 		s.core.RemoveInstance(i.id, now)

@@ -37,16 +37,15 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		s.routerIndexes[request.Owner.Router.Name] = routerIndex
 	}
 	decision := s.core.Acquire(gate.Request{
-		Service:      request.Service,
-		Domain:       request.Domain,
-		Revision:     request.Revision,
-		Preview:      request.IsPreview,
-		Session:      gate.SessionID(request.Owner.SessionID),
-		Stream:       routerIndex,
-		IsOverloaded: request.IsOverloaded || s.isAtLimitLocked(request.Service),
-		IsThrottled:  request.IsThrottled,
-		HeldCount:    request.HeldCount,
-		IsCounted:    request.IsCounted,
+		Service:       request.Service,
+		Domain:        request.Domain,
+		Revision:      request.Revision,
+		Preview:       request.IsPreview,
+		Session:       gate.SessionID(request.Owner.SessionID),
+		Stream:        routerIndex,
+		ArrivalCount:  request.ArrivalCount,
+		QueuedTime:    request.QueuedTime,
+		MayRejectFull: request.MayRejectFull,
 
 		RejectsSuperseded: request.RejectsSuperseded,
 	}, now)
@@ -54,9 +53,6 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		s.waiters[decision.Lease] = waiter
 	}
 	result := s.convertDecisionLocked(&decision)
-	if len(s.waiters) >= minMonitoredCount || result.Endpoint != nil && result.Endpoint.CountQueued() >= minMonitoredCount {
-		s.startSaturationMonitorLocked()
-	}
 	s.unlockCore(now)
 	if decision.Status == gate.Rejected {
 		return nil, result
@@ -64,12 +60,10 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	return &lease{shell: s, id: decision.Lease}, result
 }
 
-// CountArrival implements forwarder.Admitter.
-func (s *Shell) CountArrival(acquire *session.Acquire) (shouldShed bool) {
-	now := s.lockCore()
-	defer s.unlockCore(now)
-	request := gate.Request{Service: acquire.Service, IsThrottled: acquire.IsThrottled, HeldCount: acquire.HeldCount}
-	return s.core.CountArrivals(request, now)
+func (l *lease) MarkAnswered() {
+	now := l.shell.lockCore()
+	l.shell.core.MarkAnswered(l.id, now)
+	l.shell.unlockCore(now)
 }
 
 func (l *lease) Release(outcome forwarder.Outcome, hasResponse bool) {
@@ -91,7 +85,7 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 	switch decision.Status {
 	case gate.Pending:
 		// With a revision, the router sends the request while the instance restores.
-		result.Leased.Revision = decision.Revision
+		result.Leased.Revision, result.Leased.IsQueued = decision.Revision, decision.IsQueued
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
@@ -111,6 +105,8 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 			s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
 		}
 	}
+	flags := session.LoadFlags{IsOverloaded: decision.IsOverloaded, UsesReplicas: decision.UsesReplicas}
+	result.Leased.LoadFlags, result.Rejection.LoadFlags = flags, flags
 	return result
 }
 
@@ -118,9 +114,13 @@ func selectRetry(decision *gate.Decision) session.Retry {
 	switch {
 	case decision.IsShed:
 		return session.RetryLater
+	case decision.IsFull:
+		return session.RetryFull
+	case decision.IsFinal:
+		return session.RetryNever
 	case decision.Superseded:
 		return session.RetryUnpinned
-	case decision.Code == failure.Unavailable || len(decision.Hosts) > 0:
+	case decision.Code == failure.Unavailable || decision.IsWakeRefused || len(decision.Hosts) > 0:
 		return session.RetryElsewhere
 	default:
 		return session.RetryNever

@@ -46,9 +46,7 @@ func (s *Shell) monitorLoad() {
 		if isRunning = len(s.instances) > 0 || load == gate.LoadFull; !isRunning {
 			s.isMonitoringLoad, load = false, gate.LoadNormal
 		}
-		if s.core.SetLoad(load, now); cpu.isBusy && s.core.GetTotals().LeaseCount >= minMonitoredCount {
-			s.startSaturationMonitorLocked()
-		}
+		s.core.SetLoad(load, now)
 		s.unlockCore(now)
 	}
 }

@@ -47,6 +47,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		ArtifactDirectory: i.files.Artifact.Path,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
+		OnCreated:         i.sampler.beginRestore(),
 	})
 	if err != nil {
 		defer i.files.Release()
@@ -56,7 +57,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if settings.Protocol == clusterv1.AppProtocol_APP_PROTOCOL_H2C {
 		protocol = forwarder.ProtocolH2C
 	}
-	i.endpoint = forwarder.NewEndpoint(i.process, protocol, &i.baseline.BaselineTracker)
+	i.endpoint = forwarder.NewEndpoint(i.process, protocol)
 	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
 		s.endProcess(i, 0)

@@ -1,4 +1,4 @@
-// Package instances is the I/O shell around hostcore.Core. It serializes the
+// Package instances is the I/O shell around core.Core. It serializes the
 // calls to the core under one mutex, keeps its one timer, and executes its
 // actions: it answers waiting requests, restores and stops instances, and
 // passes messages on. Nothing that runs under the mutex waits for I/O.
@@ -71,9 +71,6 @@ type Shell struct {
 	// routerIndexes numbers the routers, so that a lease can name its owner in the core.
 	routerIndexes    map[string]uint64
 	isMonitoringLoad bool
-	// limiters is nil unless monitorSaturation runs.
-	limiters  map[string]*monitoredService
-	baselines map[string]*sharedBaseline
 }
 
 // New returns a shell that admits nothing until its core has records and an admission deadline.
@@ -89,7 +86,6 @@ func New(config Config) (*Shell, error) {
 		core:           core,
 		waiters:        map[gate.LeaseID]forwarder.Waiter{},
 		instances:      map[gate.InstanceID]*instance{},
-		baselines:      map[string]*sharedBaseline{},
 		routerIndexes:  map[string]uint64{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -118,13 +114,6 @@ func (s *Shell) CallCore(call func(core *core.Core, now time.Duration)) {
 // lockCore reads the clock under the mutex. A process that is paused while it
 // waits for the mutex must not admit with the time from before the pause.
 func (s *Shell) lockCore() (now time.Duration) {
-	// Parking an event loop costs far more than a critical section, so spin for some tens of microseconds first.
-	const maxSpinCount = 30_000
-	for range maxSpinCount {
-		if s.mutex.TryLock() {
-			return s.config.ReadClock()
-		}
-	}
 	s.mutex.Lock()
 	return s.config.ReadClock()
 }
@@ -184,5 +173,10 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 	}
 	if nextTick := int64(s.output.NextTick); s.nextTick.Swap(nextTick) != nextTick {
 		s.deferWakeUpLocked(s.resetTimer)
+	}
+	for _, request := range s.output.Samples { // Only runTick has any, so no event loop reads a file.
+		if sampled := s.instances[request.Instance]; sampled != nil {
+			s.deferWakeUpLocked(func() { s.sampleInstance(sampled, request) })
+		}
 	}
 }

@@ -110,7 +110,7 @@ func waitUntilEmpty(t *testing.T, shell *Shell) {
 	require.Eventually(t, func() (isEmpty bool) {
 		shell.CallCore(func(core *core.Core, _ time.Duration) {
 			totals := core.GetTotals()
-			isEmpty = len(shell.instances)+len(shell.baselines)+len(shell.waiters)+totals.InstanceCount+totals.LeaseCount+totals.WaiterCount == 0 && !shell.isMonitoringLoad
+			isEmpty = len(shell.instances)+len(shell.waiters)+totals.InstanceCount+totals.LeaseCount+totals.WaiterCount == 0 && !shell.isMonitoringLoad
 		})
 		return isEmpty
 	}, time.Minute, time.Millisecond)

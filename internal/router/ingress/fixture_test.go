@@ -80,6 +80,8 @@ func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 	return h, h.grantLease(1)
 }
 
+func (*scriptedHost) MarkAnswered() {}
+
 func (h *scriptedHost) Release(forwarder.Outcome, bool) { h.leaseCount.Add(-1) }
 func (h *scriptedHost) Exited() <-chan struct{}         { return nil }
 func (h *scriptedHost) IsCrashing() bool                { return false }
@@ -189,7 +191,7 @@ func startHost(t testing.TB, identity *pki.Identity, appPort int) *scriptedHost 
 	host := &scriptedHost{appPort: appPort, record: &clusterv1.NodeRecord{
 		Name: identity.Name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, SessionAddress: listener.Addr().String(),
 	}}
-	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1, &forwarder.BaselineTracker{})
+	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1)
 	server, err := forwarder.New(forwarder.Config{TLS: identity.ServerTLS(pki.RoleRouter), Hello: session.Hello{Name: identity.Name}, Admitter: host, LoopCount: 1})
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -23,7 +23,7 @@ func TestParseLocation(t *testing.T) {
 
 	actual, err = parseLocation(memberships, unified+legacy+"33 1 0:29 / /cg/pids rw - cgroup cgroup rw,pids\n")
 	require.NoError(t, err)
-	require.Equal(t, location{memory: "/cg/memory/host", cpu: "/cg/cpu,cpuacct", pids: "/cg/pids/a"}, actual)
+	require.Equal(t, location{memory: "/cg/memory/host", cpu: "/cg/cpu,cpuacct", pids: "/cg/pids/a", accounting: "/cg/b"}, actual)
 
 	_, err = parseLocation(memberships, unified+legacy)
 	require.EqualError(t, err, `cgroup controller "pids" is not mounted`)

@@ -43,11 +43,14 @@ func (t *Tree) NewGroup() (*Group, error) {
 // writes "0" to join the group. Under v1 these are the per-thread files, for
 // which the kernel skips the machine-wide lock on fork and exit.
 func (g *Group) ListMembershipFiles() []string {
-	name := "tasks"
-	if g.location.isUnified {
-		name = "cgroup.procs"
+	paths := g.location.listDirectories()
+	for index, directory := range paths {
+		paths[index] = filepath.Join(directory, "tasks")
+		if directory == g.location.accounting {
+			paths[index] = filepath.Join(directory, "cgroup.procs")
+		}
 	}
-	return g.location.joinPath(name).listDirectories()
+	return paths
 }
 
 // SetLimits writes the limits that differ from the current ones. After an

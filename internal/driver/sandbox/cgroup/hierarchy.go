@@ -5,6 +5,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,19 +19,25 @@ import (
 
 var controllers = []string{"memory", "cpu", "pids"}
 
-// location is the directory of one cgroup for each controller. Under v2 the
-// three are equal.
+// location is the directory of one cgroup for each controller. Under v2 all are equal.
 type location struct {
 	isUnified         bool
 	memory, cpu, pids string
+	// accounting is in the v2 hierarchy, which counts CPU time even while v1 has the controllers. It may be empty.
+	accounting string
 }
 
 func (l location) joinPath(name string) location {
-	return location{l.isUnified, filepath.Join(l.memory, name), filepath.Join(l.cpu, name), filepath.Join(l.pids, name)}
+	for _, directory := range []*string{&l.memory, &l.cpu, &l.pids, &l.accounting} {
+		if *directory != "" {
+			*directory = filepath.Join(*directory, name)
+		}
+	}
+	return l
 }
 
 func (l location) listDirectories() []string {
-	directories := []string{l.memory, l.cpu, l.pids}
+	directories := []string{l.memory, l.cpu, l.pids, cmp.Or(l.accounting, l.cpu)}
 	slices.Sort(directories)
 	return slices.Compact(directories)
 }
@@ -78,14 +85,14 @@ func parseLocation(memberships, mountInfo string) (location, error) {
 		}
 	}
 	if unified := directories[""]; unified != "" && directories["memory"] == "" {
-		return location{true, unified, unified, unified}, nil
+		return location{true, unified, unified, unified, unified}, nil
 	}
 	for _, controller := range controllers {
 		if directories[controller] == "" {
 			return location{}, fmt.Errorf("cgroup controller %q is not mounted", controller)
 		}
 	}
-	return location{false, directories["memory"], directories["cpu"], directories["pids"]}, nil
+	return location{false, directories["memory"], directories["cpu"], directories["pids"], directories[""]}, nil
 }
 
 // writeControl writes one control file. It avoids package os, which would

@@ -11,7 +11,7 @@ import (
 const growthNoticeInterval, busyGrowthNoticeInterval = 256, 8
 
 // relayCPUTime estimates the CPU time that one request costs outside its instance.
-const relayCPUTime = 250 * time.Microsecond
+const relayCPUTime = 100 * time.Microsecond
 
 // Acquire admits, queues or rejects request. If the reaper has already claimed
 // the last instance, the request waits for a new one.
@@ -21,7 +21,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	lease.session, lease.stream = request.Session, request.Stream
 	lease.requestedRevision, lease.isPreview = request.Revision, request.Preview
 	lease.acquiredAt = now
-	service.counters.QueuedTime += request.QueuedTime
+	g.countArrivals(service, &request, now)
 
 	if !g.CanAdmit(now) {
 		return g.rejectLease(lease, failure.Unavailable, now)
@@ -40,8 +40,8 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		g.leases.recycle(lease)
 		return decision
 	}
-	if g.CountArrivals(service, &request, now) || request.IsOverloaded {
-		return g.shedLease(lease, now)
+	if service.isAtOpenLimit() {
+		return g.returnLease(lease, now)
 	}
 	activity := g.activateService(service)
 	switch {
@@ -80,25 +80,22 @@ func (l *lease) chooseRevision() *Revision {
 	return revision
 }
 
-// CountArrivals adds request to the demand, and reports whether Acquire would shed it.
-func (g *Gate) CountArrivals(service *Service, request *Request, now time.Duration) (shouldShed bool) {
-	count := uint64(1)
-	if request.IsCounted {
-		count = 0
-	} else if request.IsThrottled {
-		count = uint64(request.HeldCount)
-	}
+func (g *Gate) countArrivals(service *Service, request *Request, now time.Duration) {
+	count := uint64(request.ArrivalCount)
+	service.counters.QueuedTime += request.QueuedTime
 	service.counters.ArrivalCount += count
 	if service.counters.ArrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.counters.ArrivalCount%busyGrowthNoticeInterval < count {
 		service.Observer.NoteGrowth(now)
 	}
-	return service.isAtOpenLimit()
 }
 
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
 func (g *Gate) startWaiting(lease *lease, now time.Duration) Decision {
 	decision := lease.buildDecision(Pending, now)
 	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
+	if lease.pool != nil && g.isShortOfCPU(lease.pool) {
+		decision.Revision = 0 // The request may be returned, so the router must count it in its window.
+	}
 	start := len(g.output.Decisions)
 	g.updateService(lease.service, now)
 	for i := start; i < len(g.output.Decisions); i++ {
@@ -118,13 +115,18 @@ func (g *Gate) Release(id LeaseID, outcome Outcome, now time.Duration) {
 		return
 	}
 	service, instance := lease.service, lease.instance
+	if instance != nil {
+		lease.markAnswered(outcome == Completed)
+	}
 	g.detachLease(lease)
 	g.leases.recycle(lease)
 	if instance != nil {
 		instance.lastUsedAt = now
 		g.recordOutcome(instance, outcome, now)
 		hasWaiters := service.activity.slotQueue.length > 0 || instance.pool.waiters.length > 0
-		if !hasWaiters && instance.state == Ready && !g.isReapable(instance, now) {
+		if instance.isWaking && outcome != Aborted { // An app works on after its client has left.
+			g.endWake(instance)
+		} else if !hasWaiters && instance.state == Ready && !g.isReapable(instance, now) {
 			return
 		}
 	}
@@ -146,6 +148,8 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	lease.instance = instance
 	instance.leases.pushBack(lease)
 	instance.requestCount++
+	instance.limiter.BeginRequest()
+	g.schedulePeriodicSample(instance, activeSampleInterval, now)
 	instance.isPreviewed = lease.isPreview
 	g.leaseCount++
 	lease.service.counters.AdmittedCount++
@@ -200,7 +204,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		case revision == nil:
 			g.rejectWaiter(lease, failure.ServiceNotFound, now)
 		case service.isAtOpenLimit():
-			g.shedWaiter(lease, now)
+			g.returnWaiter(lease, now)
 		case activity.openCount < service.grant.Slots:
 			activity.slotQueue.remove(lease)
 			g.takeSlot(lease, revision, now)
@@ -254,28 +258,18 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 	return decision
 }
 
-// shedLease rejects a request that this host has no time for. Unlike a lack of
+// returnLease rejects a request that this host has no time for. Unlike a lack of
 // memory, that does not move the service away.
-func (g *Gate) shedLease(lease *lease, now time.Duration) Decision {
+func (g *Gate) returnLease(lease *lease, now time.Duration) Decision {
 	decision := lease.buildDecision(Rejected, now)
 	decision.Code, decision.IsShed, decision.Hosts = failure.NoCapacity, true, lease.service.grant.Spread
 	g.leases.recycle(lease)
 	return decision
 }
 
-func (g *Gate) shedWaiter(lease *lease, now time.Duration) {
+func (g *Gate) returnWaiter(lease *lease, now time.Duration) {
 	g.detachLease(lease)
-	g.output.Decisions = append(g.output.Decisions, g.shedLease(lease, now))
-}
-
-// CountInstanceWaiters returns the requests that have a slot and wait for an instance.
-func (s *Service) CountInstanceWaiters() (count int) {
-	if s.activity != nil {
-		for _, pool := range s.activity.pools {
-			count += pool.waiters.length
-		}
-	}
-	return count
+	g.output.Decisions = append(g.output.Decisions, g.returnLease(lease, now))
 }
 
 // ShedWaiters rejects the newest requests that wait for an instance, at most maxCount.
@@ -285,7 +279,7 @@ func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
 	}
 	for _, pool := range service.activity.pools {
 		for ; maxCount > 0 && pool.waiters.tail != nil; maxCount-- {
-			g.shedWaiter(pool.waiters.tail, now)
+			g.returnWaiter(pool.waiters.tail, now)
 		}
 	}
 	g.updateService(service, now)

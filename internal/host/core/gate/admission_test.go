@@ -140,16 +140,9 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 	f.requireDormant()
 }
 
-func TestOverloadedRequestCountsAsDemandAndTakesNoSlot(t *testing.T) {
-	f := newFixture(t, 10, 10)
-	f.service.grant.Spread = []string{"a", "b", "c"}
-	for _, request := range []Request{{}, {IsThrottled: true}, {IsThrottled: true, HeldCount: 5}} {
-		request.IsOverloaded = true
-		decision := f.Acquire(f.service, request, f.now)
-		require.Equal(t, Rejected, decision.Status)
-		require.Equal(t, failure.NoCapacity, decision.Code)
-		require.Equal(t, f.service.grant.Spread, decision.Hosts)
-	}
+func TestRejectedRequestsCountAsArrivals(t *testing.T) {
+	f := newFixture(t, 1, 10)
+	f.acquireLease(Request{ArrivalCount: 1})
+	require.Equal(t, Rejected, f.Acquire(f.service, Request{ArrivalCount: 5}, f.now).Status)
 	require.EqualValues(t, 6, f.service.GetUsage().ArrivalCount)
-	f.requireDormant()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
@@ -16,7 +17,11 @@ func TestRequestsWaitForASlowBoot(t *testing.T) {
 	f.advanceClock(time.Minute)
 	require.Empty(t, f.takeDecisions())
 	require.Empty(t, f.output.Stops)
-	require.Zero(t, f.restoreCount, "a slow boot must not delay the restores of other services")
+	for range 2 {
+		f.advanceClock(blockedSampleInterval)
+		f.AddCPUSample(f.output.Restores[0].Instance, limiter.Sample{Time: f.now}, f.now)
+	}
+	require.False(t, f.wakingInstances[0].occupiesWakeSlot(), "a slow boot must not delay the restores of other services")
 	require.Equal(t, 1, f.finishRestores(failure.None))
 	require.Equal(t, Leased, f.takeDecisions()[4].Status)
 }

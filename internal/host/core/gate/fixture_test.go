@@ -30,6 +30,7 @@ func (f *fixture) Redirect(failure.Code, time.Duration) []string { return f.othe
 
 func newFixture(t *testing.T, serviceCap int, instanceConcurrency uint32) *fixture {
 	f := &fixture{Gate: New(NewDefaultConfig(), &timerheap.Heap{}, &Output{}), t: t, now: time.Hour}
+	f.config.InstanceBurstSize = math.MaxInt32 // Only cpuModel answers sample requests.
 	f.SetAdmissionDeadline(timerheap.Never)
 	f.addService("app", serviceCap, instanceConcurrency)
 	return f
@@ -119,7 +120,7 @@ func (f *fixture) requireDormant() {
 		f.RemoveInstance(stop.Instance, f.now)
 	}
 	require.Zero(f.t, f.GetTotals())
-	require.Zero(f.t, f.restoreCount)
+	require.Empty(f.t, f.wakingInstances)
 	require.Nil(f.t, f.service.activity)
 	require.Equal(f.t, timerheap.Never, f.timers.GetNextDeadline())
 }

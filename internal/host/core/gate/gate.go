@@ -17,8 +17,13 @@ type Config struct {
 	// MaxParallelRestores and one more may start beside it.
 	SlowRestoreTimeout time.Duration
 	// RestoreTimeout is the age at which a restore is cancelled as failed.
-	RestoreTimeout      time.Duration
+	RestoreTimeout time.Duration
+	// MaxParallelRestores bounds the instances that use a CPU before their first response.
 	MaxParallelRestores int
+	// CPUCount is the number of CPUs that instances share.
+	CPUCount int
+	// InstanceBurstSize is the number of requests that an idle instance gets before their CPU use is known.
+	InstanceBurstSize int
 	// MaxQueueLength bounds the requests of one service that wait for a slot.
 	MaxQueueLength int
 }
@@ -31,8 +36,16 @@ func NewDefaultConfig() Config {
 		SlowRestoreTimeout:  2 * time.Second,
 		RestoreTimeout:      30 * time.Second,
 		MaxParallelRestores: 64,
+		CPUCount:            16,
+		InstanceBurstSize:   8,
 		MaxQueueLength:      10_000,
 	}
+}
+
+// ScaleToMachine sets the parameters that depend on the machine's size.
+func (c *Config) ScaleToMachine(cpuCount int) {
+	const restoresPerCPU = 4 // enough that short wakes pass a few long ones
+	c.CPUCount, c.MaxParallelRestores = cpuCount, restoresPerCPU*cpuCount
 }
 
 // Validate checks the parameters against each other.
@@ -46,6 +59,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("restore_timeout %v is below wake_timeout %v", c.RestoreTimeout, c.WakeTimeout)
 	case c.MaxParallelRestores < 1:
 		return fmt.Errorf("max_parallel_restores %d is below the minimum of 1", c.MaxParallelRestores)
+	case c.CPUCount < 1 || c.InstanceBurstSize < 1:
+		return fmt.Errorf("cpu_count %d and instance_burst_size %d must be positive", c.CPUCount, c.InstanceBurstSize)
 	case c.MaxQueueLength < 1:
 		return fmt.Errorf("max_queue_length %d is below the minimum of 1", c.MaxQueueLength)
 	}
@@ -71,8 +86,9 @@ type Gate struct {
 	lastInstance InstanceID
 	// restoreQueue holds the pools that need a restore, served round-robin.
 	restoreQueue []*pool
-	// restoreCount counts the restores in progress that are not slow.
-	restoreCount int
+	// wakingInstances holds the instances with isWaking.
+	wakingInstances     []*instance
+	wakeOverloadEndTime time.Duration
 }
 
 // New returns a gate that schedules on timers and appends its actions to output.

@@ -1,6 +1,11 @@
 package gate
 
-import "time"
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/limiter"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
+)
 
 const (
 	// supersededIdleTimeout bounds the idle timeout of a revision without traffic.
@@ -19,9 +24,15 @@ type instance struct {
 	id     InstanceID
 	pool   *pool
 
+	limiter     limiter.Limiter
+	sampling    samplingState
+	sampleTimer timerheap.Timer
+
 	startedAt, readyAt, lastUsedAt time.Duration
 	requestCount                   uint64
 	consecutiveFailures            int
+	// isWaking lasts until the first response, or until the restore or that response is slow.
+	isWaking bool
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool
 	// isVerified means that the restore has been counted as a success or a failure.
@@ -107,13 +118,18 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 	case Restoring:
 		if !instance.isSlow && g.isDue(service, instance.startedAt+g.config.SlowRestoreTimeout, now) {
 			instance.isSlow = true
-			g.restoreCount--
+			if instance.pool.bootTimeout == 0 {
+				g.endWake(instance)
+			}
 		}
 		if g.isDue(service, instance.startedAt+g.config.RestoreTimeout+instance.pool.bootTimeout, now) {
 			instance.recordRestoreFailure(now)
 			g.stopInstance(instance)
 		}
 	case Ready, Retiring:
+		if instance.isWaking && (instance.requestCount == 0 || g.isDue(service, instance.readyAt+g.config.SlowRestoreTimeout, now)) {
+			g.endWake(instance)
+		}
 		if g.isReapable(instance, now) {
 			g.stopInstance(instance)
 		}
@@ -144,8 +160,9 @@ func (g *Gate) stopInstance(instance *instance) {
 }
 
 func (g *Gate) setInstanceState(instance *instance, state InstanceState) {
-	if instance.state == Restoring && !instance.isSlow {
-		g.restoreCount--
+	if state == Stopping {
+		g.endWake(instance)
+		g.timers.Cancel(&instance.sampleTimer)
 	}
 	instance.state = state
 }

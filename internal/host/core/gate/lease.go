@@ -19,6 +19,7 @@ type lease struct {
 	stream            uint64
 	requestedRevision naming.Revision
 	isPreview         bool
+	isAnswered        bool
 	ticket            uint64 // orders the requests that wait for a slot
 	acquiredAt        time.Duration
 	admittedAt        time.Duration

@@ -15,11 +15,14 @@ type pool struct {
 	isRemoved bool
 	// instances excludes Stopping ones and is ordered oldest first.
 	instances []*instance
-	// waiters is empty while a Ready instance is below its concurrency.
+	// waiters is empty while findFreeInstance has a result.
 	waiters   leaseList
 	openCount int
+	// balancedCount is the number of instances that the pool's CPU use calls for.
+	balancedCount int
 
 	isQueued bool // in Gate.restoreQueue
+	queuedAt time.Duration
 	// isWarmingUp asks for a first instance although no request waits.
 	isWarmingUp bool
 	// bootTimeout is zero unless the instances boot: see ReportBoot.
@@ -46,15 +49,18 @@ func (s *Service) getOrCreatePool(revision *Revision) *pool {
 
 func (p *pool) getConcurrency() int { return max(1, int(p.revision.InstanceConcurrency)) }
 
-// findFreeInstance packs leases onto the oldest instances, so that surplus ones go idle.
-func (p *pool) findFreeInstance() *instance {
-	concurrency := p.getConcurrency()
-	for _, instance := range p.instances {
-		if instance.state == Ready && instance.leases.length < concurrency {
-			return instance
+// findFreeInstance balances leases over the first balancedCount instances. Beyond
+// those it packs them onto the oldest, so that surplus instances go idle.
+func (p *pool) findFreeInstance() (best *instance) {
+	for index, instance := range p.instances {
+		if best != nil && index >= p.balancedCount {
+			break
+		}
+		if instance.hasFreeSlot() && instance.limiter.HasRoom() && (best == nil || instance.limiter.CountUnanswered() < best.limiter.CountUnanswered()) {
+			best = instance
 		}
 	}
-	return nil
+	return best
 }
 
 func (g *Gate) updatePool(pool *pool, now time.Duration) {
@@ -66,6 +72,9 @@ func (g *Gate) updatePool(pool *pool, now time.Duration) {
 		g.rejectAll(&pool.waiters, failure.ServiceNotFound, now)
 	}
 	g.assignWaiters(pool, false, now)
+	if pool.waiters.length > 0 {
+		g.returnExpiredWaiters(pool, now)
+	}
 	for pool.waiters.head != nil && g.isDue(service, pool.waiters.head.admittedAt+g.config.WakeTimeout+pool.bootTimeout, now) {
 		g.rejectWaiter(pool.waiters.head, failure.WakeTimeout, now)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
@@ -67,6 +68,7 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 	if code == failure.None {
 		g.setInstanceState(instance, Ready)
 		instance.readyAt, instance.lastUsedAt = now, now
+		instance.limiter = limiter.New(g.config.InstanceBurstSize) // The CPU use of a boot says nothing about requests.
 		if instance.isSlow {
 			pool.failureCount = 0 // Its waiters may be gone, so that no request will verify it.
 		}
@@ -107,13 +109,34 @@ func (i *instance) recordRestoreFailure(now time.Duration) {
 
 type instanceCounts struct {
 	ready, restoring, slow int
+	// The rest count Ready instances. A limited one is selfLimited if it is busy although it gets
+	// its CPU time: its threads or its quota are the bottleneck, and not the machine.
+	busy, limited, selfLimited int
+}
+
+func (c *instanceCounts) addReady(instance *instance) {
+	c.ready++
+	if instance.limiter.IsBusy() {
+		c.busy++
+	}
+	if instance.isLimited() {
+		c.limited++
+		if instance.limiter.IsBusy() && instance.limiter.GetUtilization() >= targetUtilization {
+			c.selfLimited++
+		}
+	}
+}
+
+// hasMaxBusyInstances reports whether further instances of a pool would only divide the CPUs.
+func (g *Gate) hasMaxBusyInstances(counts instanceCounts) bool {
+	return counts.busy > g.config.CPUCount
 }
 
 func (p *pool) countInstances() (counts instanceCounts) {
 	for _, instance := range p.instances {
 		switch {
 		case instance.state == Ready:
-			counts.ready++
+			counts.addReady(instance)
 		case instance.state == Restoring && instance.isSlow && p.bootTimeout == 0:
 			counts.slow++
 		case instance.state == Restoring:
@@ -126,9 +149,14 @@ func (p *pool) countInstances() (counts instanceCounts) {
 // needsRestore reports whether demand calls for a further restore now. The first
 // is single-flight, and afterwards the instances at most double per restore time,
 // so that a burst of short requests drains before it starts instances it does not need.
-func (p *pool) needsRestore(counts instanceCounts) bool {
-	if p.isWarmingUp {
+func (g *Gate) needsRestore(p *pool, counts instanceCounts) bool {
+	switch {
+	case p.isWarmingUp:
 		return true
+	case p.waiters.length == 0 || g.hasMaxBusyInstances(counts):
+		return false
+	case counts.limited > 0:
+		return counts.selfLimited == counts.limited && counts.restoring == 0 && counts.busy < g.config.CPUCount
 	}
 	concurrency := p.getConcurrency()
 	requiredCount := (p.openCount + concurrency - 1) / concurrency
@@ -164,9 +192,8 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 	}
 	code := g.checkRestoreAllowed(pool, now)
 	if code == failure.None {
-		if !pool.isQueued && pool.needsRestore(counts) {
-			pool.isQueued = true
-			g.restoreQueue = append(g.restoreQueue, pool)
+		if !pool.isQueued && g.needsRestore(pool, counts) {
+			g.queueRestore(pool, now)
 		}
 		return
 	}
@@ -182,34 +209,4 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 		}
 	}
 	g.timers.ScheduleBy(&pool.service.activity.timer, max(pool.retryAt, now+capacityRetryInterval))
-}
-
-// startRestores starts one restore per queued pool in turn, so that no service delays the others.
-func (g *Gate) startRestores(now time.Duration) {
-	for len(g.restoreQueue) > 0 && g.restoreCount < g.config.MaxParallelRestores {
-		pool := g.restoreQueue[0]
-		g.restoreQueue[0] = nil
-		g.restoreQueue = g.restoreQueue[1:]
-		pool.isQueued = false
-		if !pool.needsRestore(pool.countInstances()) {
-			continue
-		}
-		timer := &pool.service.activity.timer
-		if g.checkRestoreAllowed(pool, now) != failure.None {
-			g.timers.ScheduleBy(timer, now)
-			continue
-		}
-		pool.isWarmingUp = false
-		g.lastInstance++
-		started := &instance{id: g.lastInstance, pool: pool, startedAt: now}
-		g.instances[started.id] = started
-		pool.instances = append(pool.instances, started)
-		g.restoreCount++
-		g.output.Restores = append(g.output.Restores, started.buildAction())
-		g.timers.ScheduleBy(timer, now+g.config.SlowRestoreTimeout)
-		if len(pool.instances) > 1 {
-			pool.service.Observer.NoteGrowth(now)
-		}
-		g.planRestore(pool, now)
-	}
 }

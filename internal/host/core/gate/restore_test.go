@@ -101,6 +101,7 @@ func TestServicesTakeTurnsAtTheRestoreLimit(t *testing.T) {
 	for _, expected := range []string{"app", "other", "app", "other", "app", "other"} {
 		require.Equal(t, expected, f.output.Restores[0].Service)
 		require.Equal(t, 1, f.finishRestores(failure.None))
+		f.MarkAnswered(f.takeDecisions()[0].Lease, f.now)
 	}
 }
 

@@ -74,13 +74,8 @@ type Request struct {
 	MayRejectFull bool
 	// QueuedTime is the time that the service's requests have spent in the router's queue since its previous Request.
 	QueuedTime time.Duration
-	// IsOverloaded rejects the request with NoCapacity. It still counts as demand, so that the service spreads.
-	IsOverloaded bool
-	// IsThrottled makes the request count as HeldCount arrivals, which a router has held back.
-	IsThrottled bool
-	HeldCount   uint32
-	// IsCounted means that CountArrivals has already been called for the request.
-	IsCounted bool
+	// ArrivalCount is the number of the service's requests that have reached the router in that period.
+	ArrivalCount uint32
 }
 
 // Status is the kind of a Decision.
@@ -89,7 +84,7 @@ type Status uint8
 // A request is Pending at most once, then Leased or Rejected.
 const (
 	// Pending means that the request waits. Its next Decision arrives in
-	// Output.Decisions. Revision is set if it has a slot and waits for an instance.
+	// Output.Decisions. Revision is set if it has a slot and waits for a restore.
 	Pending Status = iota + 1
 	// Leased means that the request may be delivered. The caller must call Release.
 	Leased
@@ -106,6 +101,8 @@ type Decision struct {
 	Superseded bool
 	// IsShed means that the request was rejected for lack of CPU. Hosts is then the spread.
 	IsShed bool
+	// IsWakeRefused means that too many services wait to wake here. Another replica may have time for it.
+	IsWakeRefused bool
 	// IsFull means that the request was rejected because of Request.MayRejectFull.
 	IsFull bool
 	// IsFinal means that the router must not retry a rejection with Unavailable.
@@ -177,7 +174,8 @@ type Output struct {
 	Restores []InstanceAction
 	// Stops are each answered by RemoveInstance when the instance's processes are
 	// gone. A stop of an instance that is still being restored cancels the restore.
-	Stops []InstanceAction
+	Stops   []InstanceAction
+	Samples []SampleRequest
 }
 
 // LeaseInfo describes a lease or a waiting request to an operator.

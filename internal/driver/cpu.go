@@ -1,0 +1,20 @@
+package driver
+
+import "time"
+
+// CPUController measures and weights the CPU use of one instance. Its methods
+// are safe for concurrent use, also after the exit, and may block briefly.
+type CPUController interface {
+	// ReadCPUUsage is cheap enough to call every 10 ms.
+	ReadCPUUsage() (CPUUsage, error)
+	// SetCPUWeight sets the instance's share of a contended CPU to factor times the default.
+	SetCPUWeight(factor float64) error
+}
+
+// CPUUsage holds cumulative counters with an arbitrary origin. One that the machine does not provide is constant.
+type CPUUsage struct {
+	// RunTime is the CPU time of all threads. WaitTime is the time in which a thread was runnable and none ran.
+	RunTime, WaitTime time.Duration
+	// CoreLimit is the instance's CPU quota.
+	CoreLimit float64
+}

@@ -1,0 +1,128 @@
+package gate
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGoodputAtThreeTimesCapacity(t *testing.T) {
+	for _, test := range []struct {
+		cpuCount    int
+		concurrency uint32
+		request     cost
+	}{
+		{1, 100, cost{cpuTime: 5 * time.Millisecond}},
+		{1, 100, cost{cpuTime: 200 * time.Millisecond}},
+		{1, 100, cost{5 * time.Millisecond, 10 * time.Millisecond}},
+		{1, 100, cost{5 * time.Millisecond, 300 * time.Millisecond}},
+		{4, 100, cost{cpuTime: 20 * time.Millisecond}},
+		{4, 1, cost{cpuTime: 20 * time.Millisecond}},
+	} {
+		for _, clientTimeout := range []time.Duration{time.Second, time.Minute} {
+			t.Run(fmt.Sprint(test, clientTimeout), func(t *testing.T) {
+				t.Parallel()
+				m := newCPUModel(t, test.cpuCount, test.concurrency)
+				m.requestCost, m.clientTimeout = test.request, clientTimeout
+				capacity, start := float64(test.cpuCount)/test.request.cpuTime.Seconds(), m.now
+				m.sendPoisson(3*capacity, 12*time.Second, false)
+				require.GreaterOrEqual(t, m.computeGoodput(start+2*time.Second, m.now), 0.9*capacity)
+				require.Less(t, computeQuantile(m.refused, 0.9), 200*time.Millisecond)
+				require.LessOrEqual(t, len(m.running), 16*test.cpuCount)
+			})
+		}
+	}
+}
+
+func TestLongPollsAreNotLimited(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.requestCost = cost{time.Millisecond, 4 * time.Second}
+	m.sendPoisson(200, 6*time.Second, false)
+	m.runUntilAllEnded()
+	require.Empty(t, m.refused)
+	require.Less(t, computeQuantile(m.served, 1), m.requestCost.sleepTime+50*time.Millisecond)
+}
+
+func TestBurstOfCheapRequestsIsNotReturned(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.requestCost = cost{sleepTime: time.Second}
+	for range 2 { // dormant, then idle
+		for range 100 {
+			m.sendRequest(false)
+		}
+		m.runUntilAllEnded()
+		m.advanceClock(5 * time.Second)
+	}
+	require.Len(t, m.served, 200)
+	require.Len(t, m.running, 1)
+}
+
+func TestLightTrafficIsNotSampled(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	for range minSampledRequestCount - 1 {
+		f.Release(f.acquireLease(Request{}).Lease, Completed, f.now)
+		f.advanceClock(time.Second)
+	}
+	require.Empty(t, f.output.Samples)
+	f.requireDormant()
+}
+
+func TestAnsweredStreamsLeaveTheLimit(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.config.InstanceBurstSize = 1
+	stream := f.acquireLease(Request{})
+	require.Zero(t, f.acquireOne().Revision, "the router must count a request that can be returned")
+	f.MarkAnswered(stream.Lease, f.now)
+	require.Equal(t, Leased, f.takeDecisions()[0].Status)
+	f.Release(stream.Lease, Completed, f.now)
+	require.Equal(t, Pending, f.acquireOne().Status)
+}
+
+func TestWakesAtThreeTimesCapacity(t *testing.T) {
+	for name, test := range map[string]struct {
+		restoreTime, firstRequestTime, clientTimeout time.Duration
+		isBoot                                       bool
+	}{
+		"clones":               {10 * time.Millisecond, 10 * time.Millisecond, time.Second, false},
+		"costly first request": {5 * time.Millisecond, 75 * time.Millisecond, time.Second, false},
+		"boots":                {800 * time.Millisecond, 5 * time.Millisecond, 10 * time.Second, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newCPUModel(t, 1, 100)
+			m.restoreCost.cpuTime, m.requestCost.cpuTime, m.clientTimeout, m.isBoot = test.restoreTime, test.firstRequestTime, test.clientTimeout, test.isBoot
+			wakeTime, start := test.restoreTime+test.firstRequestTime, m.now
+			m.sendPoisson(3/wakeTime.Seconds(), max(8*time.Second, 60*wakeTime), true)
+			require.GreaterOrEqual(t, m.computeGoodput(start+2*time.Second, m.now), 0.9/wakeTime.Seconds())
+			require.Zero(t, computeQuantile(m.refused, 1))
+
+			end := m.now
+			m.runUntilAllEnded()
+			require.Less(t, m.now-end, max(time.Second, 8*wakeTime))
+			m.served = nil
+			m.sendRequest(true)
+			m.runUntilAllEnded()
+			require.InEpsilon(t, wakeTime, m.served[0].duration, 0.1)
+		})
+	}
+}
+
+func TestBurstOfWakesIsQueued(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.restoreCost.cpuTime = 20 * time.Millisecond
+	m.sendPoisson(400, 400*time.Millisecond, true)
+	m.runUntilAllEnded()
+	require.Empty(t, m.refused)
+	require.Greater(t, len(m.served), 100)
+}
+
+func TestWakesThatUseNoCPUDoNotDelayOthers(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.restoreCost, m.isBoot = cost{time.Millisecond, 3 * time.Second}, true
+	m.sendPoisson(50, 4*time.Second, true)
+	m.runUntilAllEnded()
+	require.Empty(t, m.refused)
+	require.Less(t, computeQuantile(m.served, 1), m.restoreCost.sleepTime+100*time.Millisecond)
+}
