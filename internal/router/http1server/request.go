@@ -124,6 +124,7 @@ func (c *connection) readBody(data []byte) (consumed int) {
 	c.countUploadedBytes(consumed)
 	switch {
 	case c.state == stateDiscardingBody:
+		c.finishUpload()
 		c.awaitNextRequest()
 	case c.body.IsDone():
 		c.finishUpload()

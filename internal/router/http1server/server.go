@@ -16,7 +16,8 @@ import (
 
 // Config configures a Server.
 type Config struct {
-	Dispatchers *dispatch.Group
+	Dispatchers  *dispatch.Group
+	LargeUploads *quota.LargeUploads
 	// HeaderTimeout runs from the first byte of a request head to its last.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no request.

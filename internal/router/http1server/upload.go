@@ -18,9 +18,9 @@ import (
 // client that has gone. HTTP/2 needs none: its flow control leaves the socket readable.
 
 const (
-	// uploadBufferSize is SO_RCVBUF after autotunedUploadSize body bytes. The kernel doubles it.
-	// Autotuning follows the read rate up to tcp_rmem, and a stall would fill all of that.
-	// Setting it earlier would enlarge the buffers of uploads whose app never reads.
+	// uploadBufferSize is SO_RCVBUF for a connection that is beyond autotunedUploadSize body bytes and gets no
+	// quota.UploadCharge. The kernel doubles it. Autotuning follows the read rate up to tcp_rmem, and a stall
+	// would fill all of that. Setting it earlier would enlarge the buffers of uploads whose app never reads.
 	uploadBufferSize    = 256 << 10
 	autotunedUploadSize = 1 << 20
 	// An upload counts against Config.MaxStalledUploads after this part of Config.UploadStallTimeout.
@@ -30,22 +30,25 @@ const (
 // upload is the state of a request body that has a lease.
 type upload struct {
 	// timer runs while isLeased and isPaused.
-	timer       reactor.Timer
-	stallCharge quota.Charge
-	byteCount   int32 // over all requests of the connection, until autotunedUploadSize
-	isLeased    bool
-	isPaused    bool // the exchange accepts no more of the body
+	timer         reactor.Timer
+	stallCharge   quota.Charge
+	bufferCharge  quota.UploadCharge
+	byteCount     int32 // over all requests of the connection, until autotunedUploadSize
+	isBufferFixed bool  // SO_RCVBUF is set, which ends autotuning for good
+	isLeased      bool
+	isPaused      bool // the exchange accepts no more of the body
 }
 
 // uploadTimerHandler is a connection in its role as the handler of upload.timer.
 type uploadTimerHandler connection
 
 func (c *connection) countUploadedBytes(byteCount int) {
-	if c.upload.byteCount >= autotunedUploadSize {
+	if byteCount == 0 || c.upload.isBufferFixed {
 		return
 	}
-	c.upload.byteCount += int32(byteCount)
-	if c.upload.byteCount >= autotunedUploadSize {
+	c.upload.byteCount = min(c.upload.byteCount+int32(byteCount), autotunedUploadSize)
+	if c.upload.byteCount == autotunedUploadSize && !c.upload.bufferCharge.TryAcquire(c.worker.server.config.LargeUploads, c.exchange.GetService()) {
+		c.upload.isBufferFixed = true
 		_ = unix.SetsockoptInt(c.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, uploadBufferSize) // fails only for a closed socket
 	}
 }
@@ -71,6 +74,7 @@ func (c *connection) resumeUpload() {
 
 func (c *connection) finishUpload() {
 	c.upload.isLeased, c.upload.isPaused = false, false
+	c.upload.bufferCharge.Release()
 	c.restartUploadTimer()
 }
 

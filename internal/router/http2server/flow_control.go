@@ -43,9 +43,21 @@ func (s *stream) releaseWindows(byteCount int) {
 
 func (s *stream) enlargeReceiveWindow() {
 	if !s.isWindowEnlarged && !s.isRequestEnded {
-		s.isWindowEnlarged = true
+		s.isWindowEnlarged, s.sampleTime = true, s.connection.worker.loop.Now()
 		s.connection.releaseWindow(&s.receiveWindow, s.id, leasedStreamWindow-defaultWindow)
 	}
+}
+
+func (s *stream) sampleUploadRate(byteCount int) {
+	s.sampledBytes += byteCount
+	if s.sampledBytes < leasedStreamWindow || s.windowCharge.IsHeld() || s.isRequestEnded || s.response != responseOpen {
+		return
+	}
+	worker := s.connection.worker
+	if worker.loop.Now()-s.sampleTime < fastUploadInterval && s.windowCharge.TryAcquire(worker.server.config.LargeUploads, s.route.Service) {
+		s.connection.releaseWindow(&s.receiveWindow, s.id, largeStreamWindow-leasedStreamWindow)
+	}
+	s.sampledBytes, s.sampleTime = 0, worker.loop.Now()
 }
 
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {

@@ -128,6 +128,7 @@ func (s *stream) forwardBody() {
 		s.acceptsBody = s.relay.writeBody(s.requestData.Bytes()[:size])
 		s.requestData.Discard(size)
 		s.releaseWindows(size)
+		s.sampleUploadRate(size)
 	}
 	if s.acceptsBody && s.isRequestEnded {
 		s.acceptsBody, s.isBodyForwarded = false, true

@@ -31,7 +31,11 @@ const (
 	// A stream has defaultWindow until its lease. The connection's window covers every
 	// stream's, or queued uploads would block the one whose slot they wait for.
 	leasedStreamWindow = 256 << 10
-	connectionWindow   = maxConcurrentStreams*leasedStreamWindow + minWindowUpdate
+	// A stream gets largeStreamWindow, if a quota.UploadCharge is free, once its app has read leasedStreamWindow
+	// within fastUploadInterval. A slower stream is not limited by its window.
+	largeStreamWindow  = 3 << 20
+	fastUploadInterval = time.Second
+	connectionWindow   = maxConcurrentStreams*largeStreamWindow + minWindowUpdate
 	// maxFieldListSize lets a head just above the parser's limit get a 431, not a connection error.
 	maxFieldListSize = 2 * http1.MaxHeadSize
 	// lingerTimeout is how long a client that has received everything may be silent before the close.
@@ -40,7 +44,8 @@ const (
 
 // Config configures a Server.
 type Config struct {
-	Dispatchers *dispatch.Group
+	Dispatchers  *dispatch.Group
+	LargeUploads *quota.LargeUploads
 	// HeaderTimeout bounds the connection preface and each request head.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no stream, and resets a stream

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
@@ -37,6 +38,10 @@ type stream struct {
 	requestData     reactor.Buffer // bounded by receiveWindow
 	requestTrailers []byte
 	receiveWindow   receiveWindow
+	windowCharge    quota.UploadCharge // held while the window is largeStreamWindow
+	// The app has read sampledBytes since sampleTime.
+	sampledBytes int
+	sampleTime   time.Duration
 	// remainingLength is what Content-Length still announces, or negative without that field.
 	remainingLength int64
 
@@ -100,6 +105,7 @@ func (s *stream) close() {
 	c.worker.loop.StopTimer(&s.timer)
 	c.releaseWindow(&c.receiveWindow, 0, s.requestData.Len())
 	s.requestData.Reset()
+	s.windowCharge.Release()
 	s.responseData.Reset()
 	c.checkIdle()
 }

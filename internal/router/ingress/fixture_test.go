@@ -211,8 +211,10 @@ func (f *fixture) startRouter() {
 	require.NoError(f.t, err)
 	store, err := certificates.NewStore(certificates.Options{}, &f.table, nil, nil)
 	require.NoError(f.t, err)
-	f.listeners, err = Listen("127.0.0.1:0", "127.0.0.1:0")
-	require.NoError(f.t, err)
+	if f.listeners.Plain == nil {
+		f.listeners, err = Listen("127.0.0.1:0", "127.0.0.1:0")
+		require.NoError(f.t, err)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	f.t.Cleanup(cancel)
 	f.ingress, err = Start(ctx, Config{Options: f.options, Loops: loops, Dispatchers: dispatchers, Connections: connections, TLS: store.BuildTLSConfig()}, f.listeners)

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
+	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
@@ -79,6 +80,7 @@ type Ingress struct {
 	config       Config
 	http1Server  *http1server.Server
 	http2Server  *http2server.Server
+	largeUploads quota.LargeUploads
 	acceptLoop   *reactor.Loop
 	stopEviction context.CancelFunc
 	listeners    []*reactor.Listener // belongs to acceptLoop
@@ -88,6 +90,7 @@ type Ingress struct {
 func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
 	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
 	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
+		LargeUploads:     &i.largeUploads,
 		Dispatchers:      config.Dispatchers,
 		HeaderTimeout:    config.HeaderTimeout,
 		IdleTimeout:      config.IdleTimeout,
@@ -95,6 +98,7 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		OnClosed:         config.Connections.remove,
 	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
+		LargeUploads:       &i.largeUploads,
 		Dispatchers:        config.Dispatchers,
 		HeaderTimeout:      config.HeaderTimeout,
 		IdleTimeout:        config.IdleTimeout,

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/quota"
 )
 
 const (
@@ -140,13 +141,16 @@ func TestStalledUploadsAreLimitedByProject(t *testing.T) {
 	requireStalledUpload(t, other.readResponse(), "timeout of 4s")
 }
 
-func TestStalledUploadKeepsLittleSocketMemory(t *testing.T) {
+func TestStalledUploadBeyondTheLargeOnesKeepsLittleSocketMemory(t *testing.T) {
 	hasStalled := make(chan struct{})
 	f := startFixture(t, func(_ http.ResponseWriter, r *http.Request) {
 		_, _ = io.CopyN(io.Discard, r.Body, 64<<20) // lets autotuning enlarge the buffers
 		close(hasStalled)
 		<-t.Context().Done()
 	}, func(f *fixture) { f.options.UploadStallTimeout = 4 * time.Second })
+	for isAcquired := true; isAcquired; {
+		isAcquired = new(quota.UploadCharge).TryAcquire(&f.ingress.largeUploads, "app")
+	}
 	client := f.startEndlessUpload("app")
 	<-hasStalled
 	output, err := exec.CommandContext(t.Context(), "ss", "-tmn", "src", client.RemoteAddr().String(), "dst", client.LocalAddr().String()).Output()
