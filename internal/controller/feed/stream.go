@@ -157,12 +157,19 @@ func (h *Hub) Run(ctx context.Context) error {
 		}
 		h.store.View(func(int64) { h.announceControllers() }) // A removal writes no record.
 		syncContext, cancel := context.WithTimeout(ctx, quorumTimeout)
+		// Sync ignores its deadline while a commit to a frozen disk holds etcd's lock.
+		watchdog := time.AfterFunc(quorumTimeout, func() { h.endStreams(rpcerror.NewUnavailable("%w", store.ErrUnavailable)) })
 		_, err := h.store.Sync(syncContext)
+		watchdog.Stop()
 		cancel()
 		if err != nil {
-			h.store.View(func(int64) { h.forEachSubscriber(func(stream *subscriber) { stream.cancel(err) }) })
+			h.endStreams(err)
 		}
 	}
+}
+
+func (h *Hub) endStreams(cause error) {
+	h.store.View(func(int64) { h.forEachSubscriber(func(stream *subscriber) { stream.cancel(cause) }) })
 }
 
 // announceControllers must be called by an observer or inside store.View.
