@@ -4,9 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,12 +18,13 @@ import (
 
 func newDeployCommand() *cobra.Command {
 	deployer := &load.Deployer{}
+	var scale float64
 	command := &cobra.Command{
 		Use:   "deploy WORKLOAD APP_DIR",
 		Short: "Deploy a workload's services to the configured cluster; APP_DIR contains ./testapp",
 		Args:  cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			description, err := workload.Load(arguments[0])
+			description, err := loadScaledWorkload(arguments[0], scale)
 			if err != nil {
 				return err
 			}
@@ -36,7 +35,21 @@ func newDeployCommand() *cobra.Command {
 		},
 	}
 	addPartFlags(command, &deployer.PartIndex, &deployer.PartCount)
+	command.Flags().Float64Var(&scale, "scale", 1, scaleUsage)
 	return command
+}
+
+const scaleUsage = "factor for the workload's rates and counts"
+
+func loadScaledWorkload(path string, scale float64) (*workload.Workload, error) {
+	if scale <= 0 {
+		return nil, fmt.Errorf("--scale %v must be positive", scale)
+	}
+	description, err := workload.Load(path)
+	if err == nil {
+		description.ScaleBy(scale)
+	}
+	return description, err
 }
 
 func addPartFlags(command *cobra.Command, partIndex, partCount *int) {
@@ -76,14 +89,19 @@ func newLoadCommand() *cobra.Command {
 	flags.StringVar(&generator.Domain, "domain", "localhost", "the cluster's domain")
 	addPartFlags(command, &generator.PartIndex, &generator.PartCount)
 	startSeconds := flags.Int64("start-at", 0, "Unix time at which the schedule starts; give every generator the same (default: now)")
+	scale := flags.Float64("scale", 1, scaleUsage)
+	timeout := flags.Duration("timeout", 0, "replace the client timeout of each traffic entry that has one")
 	historyPath := flags.String("history", "", "file for the record of each operation")
 	skipsDeploys := flags.Bool("skip-deploys", false, "omit the workload's deploys, which need API access")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		if len(generator.Routers) == 0 {
 			return errors.New("--routers is empty")
 		}
-		if generator.Workload, err = workload.Load(arguments[0]); err != nil {
+		if generator.Workload, err = loadScaledWorkload(arguments[0], *scale); err != nil {
 			return err
+		}
+		if *timeout > 0 {
+			generator.Workload.ReplaceTimeouts(*timeout)
 		}
 		if !*skipsDeploys {
 			generator.Deployer = &load.Deployer{}
@@ -103,33 +121,6 @@ func newLoadCommand() *cobra.Command {
 			return nil
 		}
 		return history.WriteFile(*historyPath, records)
-	}
-	return command
-}
-
-func newReportCommand() *cobra.Command {
-	command := &cobra.Command{Use: "report HISTORY...", Short: "Merge histories and print their latencies", Args: cobra.MinimumNArgs(1)}
-	plotPath := command.Flags().String("plot", "", "SVG file for a latency plot")
-	from := command.Flags().Duration("from", 0, "omit operations scheduled earlier than this after the first")
-	until := command.Flags().Duration("until", 0, "omit operations scheduled later than this after the first")
-	command.RunE = func(_ *cobra.Command, paths []string) error {
-		records, err := history.ReadFiles(paths, history.ReadFile)
-		if err != nil {
-			return err
-		}
-		firstTime := int64(math.MaxInt64)
-		for _, record := range records {
-			firstTime = min(firstTime, record.ScheduledTime)
-		}
-		summary := report.Summarize(slices.DeleteFunc(records, func(record *history.Record) bool {
-			offset := time.Duration(record.ScheduledTime - firstTime)
-			return offset < *from || (*until > 0 && offset > *until)
-		}))
-		summary.Print(os.Stdout)
-		if *plotPath == "" {
-			return nil
-		}
-		return report.WritePlot(*plotPath, summary.Series)
 	}
 	return command
 }

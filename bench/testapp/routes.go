@@ -72,6 +72,7 @@ func serveWork(w http.ResponseWriter, r *http.Request) {
 	for range hashRoundCount {
 		digest = sha256.Sum256(digest[:])
 	}
+	consumeCPUTime(cpuTimePerRequest)
 	size := getInteger(r, "size")
 	w.Header().Set("Content-Type", "text/plain")
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))

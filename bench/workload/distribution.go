@@ -52,6 +52,8 @@ type Arrival struct {
 	Count  int      `json:"count"`
 	Window Duration `json:"window"`
 	Period Duration `json:"period"`
+	// End, if positive, is the offset from which nothing starts.
+	End Duration `json:"end"`
 	// Ramp is the time over which a Poisson rate rises linearly from zero.
 	Ramp Duration `json:"ramp"`
 	// ThinkTime is a closed-loop client's pause between two operations.
@@ -65,6 +67,8 @@ func (a Arrival) validate() error {
 	switch {
 	case a.Type == "poisson" && a.Rate <= 0:
 		return fmt.Errorf("arrival rate %v must be positive", a.Rate)
+	case a.End.Duration > 0 && a.End.Duration <= a.Start.Duration:
+		return fmt.Errorf("arrival end %s must be after start %s", a.End, a.Start)
 	case a.Type == "periodic" && a.Period.Duration <= a.Window.Duration:
 		return fmt.Errorf("arrival period %s must be above window %s", a.Period, a.Window)
 	case (a.Type == "burst" || a.Type == "periodic" || a.IsClosedLoop()) && a.Count <= 0:

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"time"
@@ -65,10 +66,11 @@ func (w *Workload) generateTraffic(index int) iter.Seq[Operation] {
 		group := w.findGroup(traffic.Group)
 		random := rand.New(rand.NewPCG(w.Seed, uint64(index)))
 		pickService := traffic.Popularity.newPicker(group.Count, random)
+		end := min(w.GetEnd(), cmp.Or(traffic.Arrival.End.Duration, w.GetEnd()))
 		for offset := range traffic.Arrival.generateOffsets(random) {
 			operation := traffic.sampleOperation(group, pickService(), random)
 			operation.Offset = offset
-			if offset >= w.GetEnd() || !yield(operation) {
+			if offset >= end || !yield(operation) {
 				return
 			}
 		}

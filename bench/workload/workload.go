@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -138,6 +139,28 @@ func decodeStrictly(data []byte, target any) error {
 
 // GetEnd returns the offset at which the schedule ends.
 func (w *Workload) GetEnd() time.Duration { return w.Warmup.Duration + w.Duration.Duration }
+
+// ScaleBy multiplies the numbers of services and images, and the rates and counts of arrivals, by factor.
+func (w *Workload) ScaleBy(factor float64) {
+	scaleCount := func(count int) int { return int(math.Ceil(factor * float64(count))) }
+	for index := range w.Groups {
+		group := &w.Groups[index]
+		group.Count, group.Images = scaleCount(group.Count), scaleCount(group.Images)
+	}
+	for index := range w.Traffic {
+		arrival := &w.Traffic[index].Arrival
+		arrival.Rate, arrival.Count = factor*arrival.Rate, scaleCount(arrival.Count)
+	}
+}
+
+// ReplaceTimeouts sets the Timeout of each Traffic that has one.
+func (w *Workload) ReplaceTimeouts(timeout time.Duration) {
+	for index := range w.Traffic {
+		if w.Traffic[index].Timeout.Duration > 0 {
+			w.Traffic[index].Timeout.Duration = timeout
+		}
+	}
+}
 
 func (w *Workload) findGroup(name string) *Group {
 	if index := slices.IndexFunc(w.Groups, func(group Group) bool { return group.Name == name }); index >= 0 {

@@ -11,6 +11,9 @@ import (
 func TestShippedWorkloadsAreValid(t *testing.T) {
 	paths, err := filepath.Glob("../workloads/*.json")
 	require.NoError(t, err)
+	overloadPaths, err := filepath.Glob("../workloads/overload/*.json")
+	require.NoError(t, err)
+	paths = append(paths, overloadPaths...)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		_, err := Load(path)
