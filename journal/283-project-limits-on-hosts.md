@@ -31,3 +31,9 @@ Refusing only deploys would let a replica with a small disk fill up. Refusing ev
 the failover of acknowledged revisions. So those get α = 9.
 
 Not covered: builds in progress, since a snapshot's size is known only afterwards; extracted boot layers; logs (1 MiB a service).
+
+## One run under `cirrus dev`
+
+With one host, two routers and `RLIMIT_NOFILE` 20,000: 1,000 uploads that a Node app never read raised the machine's TCP
+memory from 0 to 604 MiB, the clients' and routers' sockets included. The project then opened 11,750 streams before its first
+`no_capacity`, which with those uploads is its share of 12,750. Another project's service still woke and answered 200.

@@ -144,6 +144,8 @@ func findServers(tree processTree, port int) (servers []int) {
 }
 
 // listListeners returns the link targets, as in /proc/PID/fd, of the sockets that listen on port.
+//
+//nolint:staticcheck // The replacement of NetTCP needs a netlink socket inside the sandbox.
 func listListeners(processDirectory string, port int) (targets []string) {
 	filesystem, err := procfs.NewFS(processDirectory)
 	if err != nil {
