@@ -110,8 +110,9 @@ func (s *scan) addProgress(key, value []byte) (err error) {
 	return err
 }
 
-// storageVersions lists the versions of etcd's schema that scan knows.
-var storageVersions = []string{"3.6.0", "3.7.0"}
+// storageVersions lists the versions of etcd's schema that scan knows. A new member first
+// writes the empty one, which its read buffer may still hold beside the final value.
+var storageVersions = []string{"", "3.6.0", "3.7.0"}
 
 func (s *scan) addVersion(key, value []byte) error {
 	isDeletion := len(key) > revisionSize
