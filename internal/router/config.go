@@ -13,9 +13,7 @@ import (
 
 const (
 	sessionBudget = 1024
-	// failoverTimeout covers the fencing of a silent home and the move of its shards.
-	failoverTimeout = 10 * time.Second
-	maxEventLoops   = 1024
+	maxEventLoops = 1024
 )
 
 // Config configures a router.

@@ -2,8 +2,8 @@
 // each request to a host that grants it a lease.
 //
 // A request passes through ingress, then http1server or http2server, then
-// dispatch. Package rewrite rewrites its head, routing finds its hosts, and
-// activator bounds it while it waits.
+// dispatch. Package rewrite rewrites its head, routing finds its hosts, policy
+// chooses among them, and activator bounds it while it waits.
 package router
 
 import (
@@ -30,6 +30,7 @@ import (
 	"cirrus.example/cirrus/internal/router/certificates"
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/ingress"
+	"cirrus.example/cirrus/internal/router/policy"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -156,7 +157,7 @@ func (r *router) startLoops(tlsConfig *tls.Config, accessLog *accesslog.Log) err
 		GetHostTLS:        func(hostName string) *tls.Config { return r.config.Identity.ClientTLS(pki.RoleHost, hostName) },
 		RecordLostRequest: r.witness.RecordLostRequest,
 		SessionBudget:     sessionBudget,
-		FailoverTimeout:   failoverTimeout,
+		WaitTimeout:       policy.DefaultWaitTimeout,
 	})
 	r.metrics.MustRegister(buffer, dispatchers)
 	r.ingress = ingress.Config{Options: r.config.Ingress, Loops: loops, Dispatchers: dispatchers, Connections: connections, TLS: tlsConfig}

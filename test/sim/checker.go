@@ -208,7 +208,7 @@ func (c *cluster) checkInstanceCount(h *host, started *instance) {
 			admittedCount++
 		}
 	}
-	service := c.services[slices.IndexFunc(c.services, func(s *serviceHistory) bool { return s.key == started.Service })]
+	service := c.findService(started.Service)
 	concurrency := service.getInstanceConcurrency(started.Revision)
 	if instanceCount > (admittedCount+concurrency-1)/concurrency+1 {
 		c.reportViolation(ExcessRestore, "%s has %d instances of %s for %d requests at concurrency %d",

@@ -1,6 +1,6 @@
 // Package sim is a deterministic simulator of a cluster. It runs the production
-// state machines (hostcore, membership and placement) inside models of the store,
-// the network, routers and instances, and checks the promises after every event.
+// state machines (host core, router policy, membership and placement) inside models of
+// the store, the network, CPUs and apps, and checks the promises after every event.
 // A seed determines the whole run.
 package sim
 
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/escrow"
@@ -20,6 +21,8 @@ type options struct {
 	hostCount, routerCount, controllerCount int
 	shardCount                              uint32
 	escrow                                  escrow.Config
+	// coreCount is the number of each host's CPUs. Zero keeps the gate's defaults, for apps that use no CPU.
+	coreCount int
 	// nodesPerMachine groups consecutive nodes under one machine name. They still fail independently.
 	nodesPerMachine int
 	// trace, unless nil, receives a line for each notable event.
@@ -76,6 +79,10 @@ func newCluster(options options) *cluster {
 		c.addHost(fmt.Sprintf("host-%d", index))
 	}
 	return c
+}
+
+func (c *cluster) findService(key string) *serviceHistory {
+	return c.services[slices.IndexFunc(c.services, func(s *serviceHistory) bool { return s.key == key })]
 }
 
 // runUntil runs events until isDone returns true, which it checks every 10 ms.

@@ -25,6 +25,7 @@ type settings struct {
 type serviceHistory struct {
 	key   string
 	index int
+	app   appModel
 	// records holds every committed record, and acknowledgedCount how many of them are in force.
 	records           []*clusterv1.ServiceRecord
 	acknowledgedCount int

@@ -8,7 +8,6 @@ import (
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
-	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
@@ -23,6 +22,9 @@ type host struct {
 	// restoreFailureProbability and isFull are faults of the machine, so they outlive a process.
 	restoreFailureProbability float64
 	isFull                    bool
+	cpu                       cpuScheduler
+	// segmentLossProbability applies to the host's sessions, in both directions.
+	segmentLossProbability float64
 	// downloadDelay is added to each restore.
 	downloadDelay time.Duration
 	// A retired machine has a successor with its name. A decommissioned one never starts again.
@@ -48,7 +50,7 @@ type hostProcess struct {
 }
 
 func (c *cluster) addHost(name string) *host {
-	added := &host{member: c.newMember(name)}
+	added := &host{member: c.newMember(name), cpu: cpuScheduler{events: &c.scheduler, coreCount: float64(max(1, c.coreCount)), speed: 1}}
 	added.handleStatus, added.handleView = added.applyStatus, added.applyView
 	c.hosts = append(c.hosts, added)
 	added.start()
@@ -70,6 +72,9 @@ func (h *host) start() {
 	}
 	config := core.NewDefaultConfig(h.name)
 	config.Escrow, config.Gate.MaxParallelRestores = h.cluster.escrow, 4
+	if h.cluster.coreCount > 0 {
+		config.Gate.ScaleToMachine(h.cluster.coreCount)
+	}
 	core, err := core.New(config)
 	if err != nil {
 		panic(err)
@@ -213,7 +218,7 @@ func (h *host) executeOutput() {
 			h.stopInstance(action)
 		}
 		for _, request := range h.output.Samples {
-			h.core.AddCPUSample(request.Instance, limiter.Sample{Time: h.readClock()}, h.readClock())
+			h.sampleInstance(request)
 		}
 		for _, envelope := range h.output.Messages {
 			h.sendMessage(envelope)

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
 // instance models an app process. It keeps running while its host process is paused.
 type instance struct {
 	gate.InstanceAction
+	cpuGroup   cpuGroup
 	isRestored bool
 	// isAlive is true from the restore until the instance is stopped or killed.
 	isAlive   bool
@@ -37,7 +39,8 @@ func removeElement[Element comparable](elements *[]Element, element Element) {
 func (h *host) restoreInstance(action gate.InstanceAction) {
 	c := h.cluster
 	c.statistics[RestoreCount]++
-	restored := &instance{InstanceAction: action}
+	app := c.findService(action.Service).app
+	restored := &instance{InstanceAction: action, cpuGroup: cpuGroup{weight: 1, isSingleThreaded: app.isSingleThreaded}}
 	h.instances = append(h.instances, restored)
 	c.checkInstanceCount(h, restored)
 	delay, code := h.downloadDelay+c.drawDuration(20*time.Millisecond), failure.None
@@ -50,7 +53,7 @@ func (h *host) restoreInstance(action gate.InstanceAction) {
 	default:
 		delay = c.drawDuration(40 * time.Second)
 	}
-	h.schedule(delay, func() {
+	finishRestore := func() {
 		// Nothing starts in a PID namespace whose init the survival timer has killed.
 		if restored.isStopped || !h.hasSurvivalTimer {
 			code = failure.RestoreFailed
@@ -61,7 +64,29 @@ func (h *host) restoreInstance(action gate.InstanceAction) {
 		}
 		h.core.FinishRestore(action.Instance, code, h.readClock())
 		h.executeOutput()
+	}
+	processID := h.processID
+	h.cpu.runJob(&restored.cpuGroup, app.restoreCPUTime, func() {
+		if h.processID == processID {
+			h.schedule(delay, finishRestore)
+		}
 	})
+}
+
+func (h *host) sampleInstance(request gate.SampleRequest) {
+	sampled := h.findInstance(request.Instance)
+	if sampled == nil {
+		return
+	}
+	group, weight := &sampled.cpuGroup, 1.0
+	if request.IsOverloaded {
+		weight = gate.OverloadedCPUWeight
+	}
+	h.cpu.setWeight(group, weight)
+	convertToLocal := func(duration time.Duration) time.Duration { return time.Duration(float64(duration) * h.clockRate) }
+	h.core.AddCPUSample(request.Instance, limiter.Sample{
+		Time: h.readClock(), RunTime: convertToLocal(group.runTime), WaitTime: convertToLocal(group.waitTime), CoreLimit: instanceCoreLimit,
+	}, h.readClock())
 }
 
 func (h *host) stopInstance(action gate.InstanceAction) {
@@ -80,6 +105,7 @@ func (h *host) killInstance(killed *instance) {
 		return
 	}
 	killed.isAlive = false
+	h.cpu.killJobs(&killed.cpuGroup)
 	for len(killed.streams) > 0 {
 		stream := killed.streams[0]
 		stream.closeInApp()

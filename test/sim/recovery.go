@@ -22,7 +22,7 @@ func (c *cluster) isHealthy() bool {
 	return !slices.ContainsFunc(c.hosts, func(h *host) bool {
 		return !h.isDecommissioned && (h.view != state || !h.core.IsReady(h.readClock()) || state.findNode(h.name).State != membership.Active)
 	}) && !slices.ContainsFunc(c.routers, func(r *router) bool {
-		return r.view != state || slices.ContainsFunc(r.sessions, func(s *session) bool { return !s.isHostResponsive() })
+		return r.view != state || slices.ContainsFunc(r.sessions, func(s *session) bool { return s.isSilent || !s.isHostResponsive() })
 	}) && !slices.ContainsFunc(c.controllers, func(controller *controller) bool {
 		return controller.plannedView != state
 	}) && !slices.ContainsFunc(state.shards, func(shard shardRecord) bool {

@@ -5,55 +5,27 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/router/policy"
+	"cirrus.example/cirrus/internal/router/routing"
 )
 
-// router models request dispatch around the production membership.Witness.
+// router models the I/O around the production policy.Scheduler, routing.Table and
+// membership.Witness. It implements policy.Environment.
 type router struct {
 	member
-	witness  *membership.Witness
-	sessions []*session
-	// spreads holds the hosts of each service's latest lease.
-	spreads     [maxServiceCount][]string
-	spreadIndex int
+	witness   *membership.Witness
+	table     *routing.Table
+	scheduler *policy.Scheduler
+	sessions  []*session
+	// tickNumber identifies the latest call of ScheduleTick.
+	tickNumber int
 	// savedView is an old copy of the routing table on the router's disk.
 	savedView *storeState
-}
-
-// request is one client request.
-type request struct {
-	service        *serviceHistory
-	duration       time.Duration
-	pinnedRevision naming.Revision
-	isPreview      bool
-	// isEager means that the bytes travel with the ACQUIRE, which rules out failover.
-	isEager bool
-	// hints are tried first. Initially they model a stale spread.
-	hints []string
-	// handleResult may be nil.
-	handleResult func()
-
-	id                int
-	router            *router
-	stream            *stream
-	triedHosts        []string
-	startedAt         time.Duration
-	acknowledgedCount int // of the service at startedAt
-	// peakDemand is the highest number of concurrent requests of the service since startedAt.
-	peakDemand    int
-	deliveryCount int
-	wasShed       bool
-
-	isFinished bool
-	// isAbandoned means that the client or its router went away, so there is no result.
-	isAbandoned bool
-	code        failure.Code
-	latency     time.Duration
-	revision    naming.Revision
-	servingHost string
 }
 
 func (c *cluster) addRouter(index int) {
@@ -62,6 +34,7 @@ func (c *cluster) addRouter(index int) {
 		if added.savedView == nil || c.drawBool(0.2) {
 			added.savedView = previous
 		}
+		added.updateTable(previous.revision)
 	}
 	c.routers = append(c.routers, added)
 	added.start()
@@ -77,8 +50,54 @@ func (r *router) start() {
 		r.view = r.savedView
 	}
 	r.witness = membership.NewWitness(r.cluster.timing, r.processID, r.readTime())
-	r.sessions, r.spreads = nil, [maxServiceCount][]string{}
-	r.repeat(time.Second, func() { monitorSessions(&r.sessions, routerEnd) })
+	r.sessions, r.table = nil, &routing.Table{}
+	r.scheduler = policy.NewScheduler(r, r.table, r.cluster.random, policy.DefaultWaitTimeout)
+	r.updateTable(0)
+	r.repeat(time.Second, func() {
+		monitorSessions(&r.sessions, routerEnd)
+		r.scheduler.RemoveIdleState()
+	})
+}
+
+// updateTable applies the records of the view that are newer than revision.
+func (r *router) updateTable(revision int64) {
+	update := &clusterclient.Update{Cluster: &clusterv1.ClusterRecord{ShardCount: r.cluster.shardCount}}
+	for _, record := range r.view.nodes {
+		if record.Revision > revision {
+			update.Nodes = append(update.Nodes, wire.EncodeRecord(*record))
+		}
+	}
+	for _, shard := range r.view.shards {
+		if shard.revision <= revision {
+			continue
+		}
+		record := &clusterv1.ShardRecord{Index: shard.Index, Home: shard.Home, Standby: shard.Standby, Replicas: shard.Replicas}
+		for _, spread := range shard.spreads {
+			record.Spreads = append(record.Spreads, &clusterv1.Spread{ServiceKey: spread.Service, ReadyHosts: spread.ReadyHosts})
+		}
+		update.Shards = append(update.Shards, record)
+	}
+	r.table.Apply(update)
+}
+
+func (r *router) Now() time.Duration { return r.readClock() }
+func (r *router) Defer(task func())  { r.schedule(0, task) }
+
+func (r *router) ScheduleTick(delay time.Duration) {
+	r.tickNumber++
+	tickNumber := r.tickNumber
+	r.schedule(r.computeDelay(r.readClock()+delay), func() {
+		if r.tickNumber == tickNumber {
+			r.scheduler.Tick()
+		}
+	})
+}
+
+func (r *router) CheckHost(host *routing.Host) policy.HostState {
+	if found := r.getSession(host); found == nil || found.isSilent {
+		return policy.HostUnusable
+	}
+	return policy.HostReady
 }
 
 func (r *router) crash() {
@@ -93,188 +112,22 @@ func (r *router) crash() {
 	}
 }
 
-// startRequest accepts a client's request. The router must be running.
-func (r *router) startRequest(request *request) *request {
-	c, service := r.cluster, request.service
-	request.id, request.router, request.startedAt = len(c.requests), r, c.now
-	request.acknowledgedCount, request.code = service.acknowledgedCount, failure.Unavailable
-	c.requests, service.requests = append(c.requests, request), append(service.requests, request)
-	for _, concurrent := range service.requests {
-		concurrent.peakDemand = max(concurrent.peakDemand, len(service.requests))
-	}
-	r.schedule(0, func() { r.dispatchRequest(request) })
-	return request
-}
-
-// dispatchRequest tries the next host, or refuses with the code of the last rejection.
-func (r *router) dispatchRequest(request *request) {
-	if request.isFinished {
-		return
-	}
-	shard, candidates := r.view.findShard(request.service.key), request.hints
-	if spread := r.spreads[request.service.index]; len(spread) > 0 && len(candidates) == 0 {
-		r.spreadIndex++
-		candidates = []string{spread[r.spreadIndex%len(spread)]}
-	}
-	for _, name := range slices.Concat(candidates, []string{shard.Home, shard.Standby}, shard.Replicas) {
-		if slices.Contains(request.triedHosts, name) {
-			continue
-		}
-		request.triedHosts = append(request.triedHosts, name)
-		if session := r.getSession(name); session != nil {
-			r.openStream(request, session)
-			return
-		}
-	}
-	r.finishRequest(request, request.code)
-}
-
 // getSession returns nil if the host is fenced or does not accept a connection.
-func (r *router) getSession(name string) *session {
-	record := r.view.findNode(name)
-	host := r.cluster.findHost(record.ClusterAddress)
-	if host == nil || record.State.IsFenced() {
+func (r *router) getSession(target *routing.Host) *session {
+	if !target.IsAdmitting() {
 		return nil
 	}
+	address := target.GetRecord().GetClusterAddress()
 	for _, session := range r.sessions {
-		if session.host == host {
+		if session.host.address == address {
 			return session
 		}
 	}
-	if !host.isRunning() || host.isPaused() || !r.isConnectedTo(host.machine) {
+	host := r.cluster.findHost(address)
+	if host == nil || !host.isRunning() || host.isPaused() || !r.isConnectedTo(host.machine) {
 		return nil
 	}
 	return newSession(r, host)
-}
-
-func (r *router) openStream(request *request, session *session) {
-	s := &stream{request: request, session: session, isSent: request.isEager, hasBytes: request.isEager}
-	request.stream = s
-	session.ends[routerEnd].streams = append(session.ends[routerEnd].streams, s)
-	session.sendFrame(hostEnd, func() { session.host.acquireLease(s) })
-	r.failOverOnSilence(s)
-}
-
-func (r *router) failOverOnSilence(s *stream) {
-	if s.isSent {
-		return
-	}
-	r.schedule(silenceTimeout, func() {
-		switch {
-		case s.isEnded || s.isSent:
-		case s.session.isHostResponsive():
-			r.failOverOnSilence(s)
-		default:
-			r.resetStream(s)
-			r.dispatchRequest(s.request)
-		}
-	})
-}
-
-func (r *router) resetStream(s *stream) {
-	s.isEnded = true
-	s.session.sendFrame(hostEnd, func() {
-		s.session.host.abortStream(s)
-		s.session.sendFrame(routerEnd, func() { r.endStream(s) })
-	})
-}
-
-// endStream returns false if the request no longer depends on s.
-func (r *router) endStream(s *stream) bool {
-	removeElement(&s.session.ends[routerEnd].streams, s)
-	wasOpen := !s.isEnded
-	s.isEnded = true
-	return wasOpen
-}
-
-func (r *router) abortRequest(request *request) {
-	if request.isFinished {
-		return
-	}
-	if request.stream != nil {
-		r.resetStream(request.stream)
-	}
-	request.isAbandoned = true
-	r.finishRequest(request, failure.HostLost)
-}
-
-func (r *router) handleLease(s *stream, decision gate.Decision) {
-	if s.isEnded {
-		return
-	}
-	spread, source := &r.spreads[s.request.service.index], s.session.host.name
-	if len(decision.Hosts) > 0 || source == r.view.findShard(s.request.service.key).Home {
-		*spread = decision.Hosts
-	} else {
-		*spread = slices.DeleteFunc(slices.Clone(*spread), func(name string) bool { return name == source })
-	}
-	s.request.revision, s.request.servingHost = decision.Revision, s.session.host.name
-	s.request.latency = r.cluster.now - s.request.startedAt
-	if len(decision.Hosts) > 0 {
-		r.cluster.statistics[SpreadLeaseCount]++
-	}
-	if !s.isSent {
-		s.isSent = true
-		s.session.sendFrame(hostEnd, func() { s.session.host.receiveBytes(s) })
-	}
-}
-
-func (r *router) handleRejection(s *stream, decision gate.Decision) {
-	if !r.endStream(s) {
-		return
-	}
-	request := s.request
-	request.code, request.hints = decision.Code, decision.Hosts
-	switch {
-	case decision.IsShed:
-		const rejectionPause = 100 * time.Millisecond
-		request.wasShed, request.triedHosts, request.hints, request.stream, request.code = true, nil, nil, nil, failure.Unavailable
-		if len(decision.Hosts) > 0 {
-			r.spreads[request.service.index] = decision.Hosts
-		}
-		r.schedule(rejectionPause, func() { r.dispatchRequest(request) })
-	case decision.Superseded:
-		request.pinnedRevision, request.triedHosts = 0, nil
-		r.dispatchRequest(request)
-	case decision.Code == failure.Unavailable || len(decision.Hosts) > 0:
-		r.dispatchRequest(request)
-	default:
-		r.finishRequest(request, decision.Code)
-	}
-}
-
-func (r *router) handleEnd(s *stream, outcome gate.Outcome) {
-	switch {
-	case !r.endStream(s):
-	case outcome == gate.Completed:
-		r.finishRequest(s.request, failure.None)
-	case outcome == gate.Failed:
-		r.finishRequest(s.request, failure.InstanceFailed)
-	default:
-		r.openStream(s.request, s.session)
-	}
-}
-
-func (r *router) handleLostStream(s *stream, isClosedByHost bool) {
-	if s.isSent && !isClosedByHost {
-		r.witness.RecordLostRequest(s.session.host.name, s.request.service.key, r.readTime())
-	}
-	switch {
-	case !r.endStream(s):
-	case s.isSent:
-		r.finishRequest(s.request, failure.HostLost)
-	default:
-		r.dispatchRequest(s.request)
-	}
-}
-
-func (r *router) finishRequest(request *request, code failure.Code) {
-	r.cluster.checkResult(request, code)
-	request.isFinished, request.code = true, code
-	removeElement(&request.service.requests, request)
-	if request.handleResult != nil {
-		request.handleResult()
-	}
 }
 
 func (r *router) countOpenRequests(inspection membership.InspectRequest) map[string]map[string]uint32 {

@@ -3,14 +3,19 @@ package sim
 import (
 	"slices"
 	"time"
+
+	frames "cirrus.example/cirrus/internal/transport/session"
 )
 
 // The timeouts of package session.
 const (
-	silenceTimeout     = 250 * time.Millisecond
+	silenceTimeout     = frames.DefaultSilenceTimeout
 	unreachableTimeout = 6 * time.Second
 	pausedPeerTimeout  = 20 * time.Second
 )
+
+// retransmissionTimeout is TCP's minimum.
+const retransmissionTimeout = 200 * time.Millisecond
 
 // The indexes of session.ends.
 const (
@@ -23,6 +28,9 @@ type session struct {
 	router *router
 	host   *host
 	ends   [2]sessionEnd
+	// The router's silence monitor.
+	isWatched, isPinged, isSilent bool
+	lastInputAt                   time.Duration
 }
 
 type sessionEnd struct {
@@ -31,7 +39,9 @@ type sessionEnd struct {
 	isClosed  bool
 	// inbound holds the frames on their way to this end.
 	inbound []func()
-	streams []*stream
+	// blockedUntil is when a lost segment arrives. It delays all later frames.
+	blockedUntil time.Duration
+	streams      []*stream
 	// reachableAt and responsiveAt are the last times at which the peer's kernel and process answered.
 	reachableAt, responsiveAt time.Duration
 }
@@ -49,18 +59,56 @@ func newSession(router *router, host *host) *session {
 func (e *sessionEnd) isOpen() bool { return !e.isClosed && e.machine.processID == e.processID }
 
 func (s *session) sendFrame(target int, handle func()) {
-	s.ends[target].inbound = append(s.ends[target].inbound, handle)
+	end, c := &s.ends[target], s.host.cluster
+	end.inbound = append(end.inbound, handle)
+	if c.now >= end.blockedUntil && c.drawBool(s.host.segmentLossProbability) {
+		end.blockedUntil = c.now + retransmissionTimeout
+	}
 	s.scheduleDelivery(target)
 }
 
 func (s *session) scheduleDelivery(target int) {
 	end, c := &s.ends[target], s.host.cluster
-	end.machine.schedule(c.drawDuration(c.network.maxDelay), func() {
+	end.machine.schedule(max(0, end.blockedUntil-c.now)+c.drawDuration(c.network.maxDelay), func() {
 		if end.isOpen() && len(end.inbound) > 0 && s.ends[1-target].machine.canReach(end.machine) {
 			handle := end.inbound[0]
 			end.inbound = end.inbound[1:]
+			if target == routerEnd {
+				s.recordInput()
+			}
 			handle()
 		}
+	})
+}
+
+func (s *session) recordInput() {
+	if s.isSilent {
+		s.router.scheduler.HandleSilenceEnd(s.router.table.GetHost(s.host.name))
+	}
+	s.isPinged, s.isSilent, s.lastInputAt = false, false, s.host.cluster.now
+}
+
+// watchSilence follows the rules of session.ClientHandler.OnSilent.
+func (s *session) watchSilence() {
+	if s.isWatched || s.isSilent {
+		return
+	}
+	s.isWatched = true
+	s.router.schedule(silenceTimeout/2, func() {
+		s.isWatched = false
+		switch {
+		case !slices.ContainsFunc(s.ends[routerEnd].streams, func(open *stream) bool { return !open.isLeased && !open.isEnded }):
+			s.isPinged = false
+			return
+		case s.host.cluster.now-s.lastInputAt < silenceTimeout/2:
+		case !s.isPinged:
+			s.isPinged = true
+			s.sendFrame(hostEnd, func() { s.sendFrame(routerEnd, func() {}) })
+		default:
+			s.isSilent = true
+			s.router.scheduler.Tick()
+		}
+		s.watchSilence()
 	})
 }
 

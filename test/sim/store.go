@@ -6,6 +6,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/placement"
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -29,6 +30,7 @@ type storeState struct {
 type shardRecord struct {
 	placement.Shard
 	revision, epoch int64
+	spreads         []escrow.Spread
 }
 
 func (s *shardRecord) listMembers() []string { return slices.Concat(s.Replicas, s.Holders) }

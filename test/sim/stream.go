@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/gate"
+	frames "cirrus.example/cirrus/internal/transport/session"
 )
 
 // stream is one attempt to run a request on one host. This file has the host's end.
@@ -10,7 +14,7 @@ type stream struct {
 	session *session
 
 	// The router's end. A reset stream stays in the session until the host confirms the reset.
-	isSent, isEnded bool
+	isSent, isLeased, isEnded bool
 
 	// The host's end.
 	lease       gate.LeaseID
@@ -19,15 +23,8 @@ type stream struct {
 	isOpenInApp bool
 }
 
-func (h *host) acquireLease(s *stream) {
-	request := s.request
-	arrivalCount := uint32(1)
-	if request.wasShed {
-		arrivalCount = 0
-	}
-	decision := h.core.Acquire(gate.Request{
-		Service: request.service.key, Revision: request.pinnedRevision, Preview: request.isPreview, ArrivalCount: arrivalCount,
-	}, h.readClock())
+func (h *host) acquireLease(s *stream, acquire *frames.Acquire) {
+	decision := h.core.Acquire(core.ConvertAcquire(acquire), h.readClock())
 	s.lease, h.streams[decision.Lease] = decision.Lease, s
 	s.session.ends[hostEnd].streams = append(s.session.ends[hostEnd].streams, s)
 	h.handleDecision(s, decision)
@@ -43,17 +40,22 @@ func (h *host) handleDecision(s *stream, decision gate.Decision) {
 	if c.trace != nil {
 		c.logf("%s request %d of %s: %+v", h.address, s.request.id, s.request.service.key, decision)
 	}
+	leased, rejection := core.ConvertDecision(&decision)
 	switch decision.Status {
+	case gate.Pending:
+		if leased.IsPending() {
+			s.session.sendFrame(routerEnd, func() { s.session.router.handleLease(s, leased) })
+		}
 	case gate.Leased:
 		s.instance = h.findInstance(decision.Instance)
 		if !c.checkLease(s, decision) {
 			return
 		}
-		s.session.sendFrame(routerEnd, func() { s.session.router.handleLease(s, decision) })
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleLease(s, leased) })
 		h.deliverRequest(s)
 	case gate.Rejected:
 		h.forgetStream(s)
-		s.session.sendFrame(routerEnd, func() { s.session.router.handleRejection(s, decision) })
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleRejection(s, rejection) })
 	}
 }
 
@@ -76,13 +78,43 @@ func (h *host) deliverRequest(s *stream) {
 	h.openCounts[s.request.service.index]++
 	s.request.deliveryCount++
 	h.cluster.checkDelivery(s)
+	s.runHandler()
+}
+
+// runHandler models the app. It uses its CPU time even if the client leaves meanwhile.
+func (s *stream) runHandler() {
+	h, request := s.session.host, s.request
 	processID := h.processID
-	h.cluster.schedule(s.request.duration, func() {
-		if s.isOpenInApp && h.processID == processID {
-			s.closeInApp()
-			h.schedule(0, func() { h.finishStream(s, gate.Completed) })
+	continueAfter := func(delay time.Duration, step func()) {
+		h.cluster.schedule(delay, func() {
+			if s.isOpenInApp && h.processID == processID {
+				step()
+			}
+		})
+	}
+	endResponse := func() {
+		s.closeInApp()
+		h.schedule(0, func() { h.finishStream(s, gate.Completed) })
+	}
+	startStream := func() {
+		h.schedule(0, func() { h.relayResponseHead(s) })
+		continueAfter(request.streamDuration, endResponse)
+	}
+	h.cpu.runJob(&s.instance.cpuGroup, request.cpuTime, func() {
+		if request.streamDuration > 0 {
+			continueAfter(request.duration, startStream)
+		} else {
+			continueAfter(request.duration, endResponse)
 		}
 	})
+}
+
+func (h *host) relayResponseHead(s *stream) {
+	if h.streams[s.lease] == s {
+		h.core.MarkAnswered(s.lease, h.readClock())
+		h.executeOutput()
+		s.session.sendFrame(routerEnd, func() { s.session.router.handleResponseHead(s) })
+	}
 }
 
 func (s *stream) closeInApp() {

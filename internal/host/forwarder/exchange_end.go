@@ -93,7 +93,7 @@ func (e *exchange) returnToRouter() (isReturned bool) {
 		return false
 	}
 	e.release(OutcomeRejected)
-	e.stream.Reject(&session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, LoadFlags: e.leased.LoadFlags, Holders: e.leased.Holders})
+	e.stream.Reject(&session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, LoadFlags: e.leased.LoadFlags})
 	return true
 }
 

@@ -1,10 +1,9 @@
 package instances
 
 import (
+	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/forwarder"
-	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func convertOutcome(outcome forwarder.Outcome, hasResponse bool) gate.Outcome {
@@ -36,19 +35,9 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		routerIndex = uint64(len(s.routerIndexes))
 		s.routerIndexes[request.Owner.Router.Name] = routerIndex
 	}
-	decision := s.core.Acquire(gate.Request{
-		Service:       request.Service,
-		Domain:        request.Domain,
-		Revision:      request.Revision,
-		Preview:       request.IsPreview,
-		Session:       gate.SessionID(request.Owner.SessionID),
-		Stream:        routerIndex,
-		ArrivalCount:  request.ArrivalCount,
-		QueuedTime:    request.QueuedTime,
-		MayRejectFull: request.MayRejectFull,
-
-		RejectsSuperseded: request.RejectsSuperseded,
-	}, now)
+	gateRequest := core.ConvertAcquire(&request.Acquire)
+	gateRequest.Session, gateRequest.Stream = gate.SessionID(request.Owner.SessionID), routerIndex
+	decision := s.core.Acquire(gateRequest, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
 	}
@@ -82,47 +71,17 @@ func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
 }
 
 func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder.Decision) {
+	result.Leased, result.Rejection = core.ConvertDecision(decision)
 	switch decision.Status {
-	case gate.Pending:
-		// With a revision, the router sends the request while the instance restores.
-		result.Leased.Revision, result.Leased.IsQueued = decision.Revision, decision.IsQueued
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
 		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
-		result.Leased = session.Leased{
-			Revision:     decision.Revision,
-			Instance:     leased.name,
-			IsSuperseded: decision.Superseded,
-			Holders:      decision.Hosts,
-		}
-		if decision.Woke {
-			result.Leased.WakeDuration = max(decision.Waited, 1)
-		}
+		result.Leased.Instance = leased.name
 	case gate.Rejected:
-		result.Rejection = session.Rejection{Code: decision.Code, Retry: selectRetry(decision), Holders: decision.Hosts}
 		if !decision.Superseded {
 			s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
 		}
 	}
-	flags := session.LoadFlags{IsOverloaded: decision.IsOverloaded, UsesReplicas: decision.UsesReplicas}
-	result.Leased.LoadFlags, result.Rejection.LoadFlags = flags, flags
 	return result
-}
-
-func selectRetry(decision *gate.Decision) session.Retry {
-	switch {
-	case decision.IsShed:
-		return session.RetryLater
-	case decision.IsFull:
-		return session.RetryFull
-	case decision.IsFinal:
-		return session.RetryNever
-	case decision.Superseded:
-		return session.RetryUnpinned
-	case decision.Code == failure.Unavailable || decision.IsWakeRefused || len(decision.Hosts) > 0:
-		return session.RetryElsewhere
-	default:
-		return session.RetryNever
-	}
 }

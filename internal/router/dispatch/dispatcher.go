@@ -1,6 +1,6 @@
 // Package dispatch is the admission path that every client protocol shares. An
-// Exchange holds one request in the activator buffer, finds a host that grants
-// it a lease, and relays it over a session, at most once.
+// Exchange holds one request in the activator buffer, asks the hosts that package
+// policy chooses for a lease, and relays it over a session, at most once.
 //
 // Each event loop has one Dispatcher with its own sessions, so a request runs
 // on one loop from start to end. Methods must be called on that loop unless
@@ -10,11 +10,13 @@ package dispatch
 import (
 	"context"
 	"crypto/tls"
+	"math/rand/v2"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/router/accesslog"
 	"cirrus.example/cirrus/internal/router/activator"
+	"cirrus.example/cirrus/internal/router/policy"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -39,8 +41,8 @@ type Config struct {
 	// SessionBudget is how many sessions stay open ahead of need. Every host gets
 	// at least one, and at most one per loop.
 	SessionBudget int
-	// FailoverTimeout is how long a request waits while no host can admit it.
-	FailoverTimeout time.Duration
+	// WaitTimeout is the time from a request's arrival to its refusal, unless its service sets another.
+	WaitTimeout     time.Duration
 	SessionTimeouts session.Timeouts
 }
 
@@ -54,15 +56,10 @@ type Group struct {
 func NewGroup(loops []*reactor.Loop, config Config) *Group {
 	group := &Group{config: config}
 	for _, loop := range loops {
-		group.dispatchers = append(group.dispatchers, &Dispatcher{
-			group:          group,
-			config:         &group.config,
-			loop:           loop,
-			sessions:       map[*hostSession]struct{}{},
-			spreads:        map[string]*spread{},
-			throttles:      map[string]*throttle{},
-			retryingCounts: map[string]int{},
-		})
+		dispatcher := &Dispatcher{group: group, config: &group.config, loop: loop, sessions: map[*hostSession]struct{}{}}
+		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+		dispatcher.scheduler = policy.NewScheduler((*environment)(dispatcher), config.Table, random, config.WaitTimeout)
+		group.dispatchers = append(group.dispatchers, dispatcher)
 	}
 	for _, dispatcher := range group.dispatchers {
 		dispatcher.loop.Post(dispatcher.runMaintenance)
@@ -124,21 +121,21 @@ func (g *Group) visitDispatchers(ctx context.Context, visit func(*Dispatcher)) e
 	return nil
 }
 
-// Dispatcher holds one loop's sessions, hints and counters.
+// Dispatcher holds one loop's sessions, scheduler and counters.
 type Dispatcher struct {
 	group  *Group
 	config *Config
 	loop   *reactor.Loop
 	timer  reactor.Timer
 
-	hostStates     []hostState               // by routing.Host.Index
-	sessions       map[*hostSession]struct{} // includes replaced sessions that still carry streams
-	spreads        map[string]*spread        // by service
-	throttles      map[string]*throttle      // by service
-	retryingCounts map[string]int            // by service: requests that need another round and have had no lease
-	counters       counters
-	load           loopLoad
-	headBuffer     []byte // the response head being relayed
+	scheduler *policy.Scheduler
+	tickTimer reactor.Timer
+
+	hostStates []hostState               // by routing.Host.Index
+	sessions   map[*hostSession]struct{} // includes replaced sessions that still carry streams
+	counters   counters
+	load       loopLoad
+	headBuffer []byte // the response head being relayed
 }
 
 // GetLoop returns the dispatcher's loop. It is safe for concurrent use.
@@ -163,6 +160,6 @@ func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *rewrite.
 
 func (d *Dispatcher) runMaintenance() {
 	d.maintainSessions()
-	d.expireSpreads()
+	d.scheduler.RemoveIdleState()
 	d.loop.StartTimer(&d.timer, maintenanceInterval, reactor.TimerFunc(d.runMaintenance))
 }

@@ -70,12 +70,10 @@ type Exchange struct {
 	startTime    time.Duration
 	sessionIndex int32
 
-	isPreview bool
-	isPooled  bool // the client is a pooling proxy
-	isSent    bool
-	// isUnanswered means that session.unansweredCount includes this exchange.
-	isUnanswered bool
-	shouldClose  bool
+	isPreview   bool
+	isPooled    bool // the client is a pooling proxy
+	isSent      bool
+	shouldClose bool
 }
 
 // Begin copies the request head. The caller then passes any part of the body
@@ -107,8 +105,10 @@ func (e *Exchange) Start() {
 		e.refuse(failure.Unavailable)
 	case e.service == "":
 		e.refuse(failure.ServiceNotFound)
+	case !e.admission.reserveBuffer():
+		e.refuse(failure.QueueFull)
 	default:
-		e.admission.tryNextHost()
+		e.dispatcher.scheduler.Submit(&e.admission.scheduled, e.service, e.admission)
 	}
 }
 
@@ -184,9 +184,8 @@ func (e *Exchange) isPinned() bool { return e.revision != 0 && !e.isPreview && !
 func (e *Exchange) refuse(code failure.Code) {
 	// A refusal does not say whether the revision is superseded. Closing keeps a
 	// connection from staying pinned to a broken revision after a deploy fixes it.
-	// The cap, the queues and the throttle apply to all revisions alike.
-	isHeld := e.admission.queue != nil
-	if e.isPinned() && !isHeld && code != failure.ConcurrencyLimit && code != failure.QueueFull {
+	// The cap, the buffer and an overload apply to all revisions alike.
+	if e.isPinned() && code != failure.ConcurrencyLimit && code != failure.QueueFull && code != failure.NoCapacity {
 		e.shouldClose = true
 	}
 	refusal := rewrite.NewRefusal(code)

@@ -61,6 +61,7 @@ func (g *Group) Collect(metrics chan<- prometheus.Metric) {
 	s := scrape{metrics: metrics}
 	if g.visitDispatchers(context.Background(), func(d *Dispatcher) {
 		d.counters.sessions = uint64(len(d.sessions))
+		d.counters.failovers, d.counters.throttledRequests = d.scheduler.FailoverCount, d.scheduler.QueuedCount
 		s.loops = append(s.loops, d.counters)
 	}) != nil {
 		return
@@ -80,7 +81,7 @@ func (g *Group) Collect(metrics chan<- prometheus.Metric) {
 	s.emitSum("response_body_bytes_total", "Body bytes from apps.", counter, nil, func(c *counters) uint64 { return c.responseBytes })
 	s.emitSum("failovers_total", "Lease requests sent elsewhere because the home was unusable.", counter, nil, func(c *counters) uint64 { return c.failovers })
 	s.emitSum("session_silences_total", "Times that a session stopped answering.", counter, nil, func(c *counters) uint64 { return c.silences })
-	s.emitSum("throttled_requests_total", "Requests held because their service lacked CPU on a host.", counter, nil, func(c *counters) uint64 { return c.throttledRequests })
+	s.emitSum("throttled_requests_total", "Requests that waited in their service's queue.", counter, nil, func(c *counters) uint64 { return c.throttledRequests })
 	s.emitSum("open_requests", "Open requests and streams.", gauge, nil, func(c *counters) uint64 { return c.openRequests })
 	s.emitSum("sessions", "Open or connecting sessions to hosts.", gauge, nil, func(c *counters) uint64 { return c.sessions })
 	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("cirrus_router_active_event_loops", "Event loops that the present load needs.", nil, nil),

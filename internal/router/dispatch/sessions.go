@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"slices"
 	"syscall"
 	"time"
 
@@ -19,12 +18,6 @@ const (
 	minRedialInterval = 100 * time.Millisecond
 	// extraSessionIdleTimeout closes a session that was opened beyond Config.SessionBudget.
 	extraSessionIdleTimeout = time.Minute
-	// slowRetention is how long a host counts as slow after a silence has ended.
-	slowRetention = 10 * time.Second
-	// A host is pinged after maxUnconfirmedCount ACQUIREs without a lease, and is
-	// lagging if it has not answered within lagTimeout.
-	maxUnconfirmedCount = 4
-	lagTimeout          = 50 * time.Millisecond
 )
 
 // hostState is what one loop knows about one host.
@@ -32,8 +25,6 @@ type hostState struct {
 	session *hostSession // takes new requests; nil if there is none
 	// redialTime is zero unless the last session failed and no later one has connected.
 	redialTime time.Duration
-	// overloadEndTime is the latest throttle.overloadEndTime of the host's services.
-	overloadEndTime time.Duration
 }
 
 // hostSession is a session with the exchanges that have a stream on it.
@@ -43,20 +34,13 @@ type hostSession struct {
 	record     *clusterv1.NodeRecord // as it was when the session was dialed
 	client     *session.Client
 	exchanges  []*Exchange // indexed by Exchange.sessionIndex
-	// unansweredCount counts the exchanges without a response head. It rises with the host's latency.
-	unansweredCount int
 	// unconfirmedResets holds service keys, oldest first.
 	unconfirmedResets []string
 
-	lastOpenTime, slowEndTime time.Duration
+	lastOpenTime time.Duration
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
-	// isProbed means that the ping that sendProbe sent at probeTime is unanswered.
-	isProbed  bool
-	probeTime time.Duration
-	// unconfirmedCount counts the ACQUIREs without request bytes since the latest lease or probe.
-	unconfirmedCount int
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -86,22 +70,6 @@ func (d *Dispatcher) ensureSession(host *routing.Host) *hostSession {
 		state.session, d.sessions[dialed] = dialed, struct{}{}
 	}
 	return state.session
-}
-
-// checkUsable reports whether a new request may go to host. For a host that was
-// unreachable it starts a dial in the background, on which no request waits.
-func (d *Dispatcher) checkUsable(host *routing.Host) bool {
-	if !host.IsAdmitting() {
-		return false
-	}
-	state := d.getHostState(host)
-	if state.redialTime == 0 {
-		return state.session == nil || !state.session.client.IsSilent()
-	}
-	if d.loop.Now() >= state.redialTime {
-		d.ensureSession(host)
-	}
-	return false
 }
 
 func (d *Dispatcher) maintainSessions() {
@@ -136,20 +104,9 @@ func (s *hostSession) addExchange(exchange *Exchange) {
 	exchange.session, exchange.sessionIndex = s, int32(len(s.exchanges))
 	s.exchanges = append(s.exchanges, exchange)
 	s.lastOpenTime = s.dispatcher.loop.Now()
-	s.unansweredCount++
-	exchange.isUnanswered = true
-}
-
-func (s *hostSession) markAnswered(exchange *Exchange) {
-	if exchange.isUnanswered {
-		exchange.isUnanswered = false
-		s.unansweredCount--
-		exchange.admission.releaseWindow()
-	}
 }
 
 func (s *hostSession) removeExchange(exchange *Exchange) {
-	s.markAnswered(exchange)
 	lastIndex := len(s.exchanges) - 1
 	last := s.exchanges[lastIndex]
 	s.exchanges[exchange.sessionIndex], last.sessionIndex = last, exchange.sessionIndex
@@ -164,17 +121,6 @@ func (s *hostSession) trackReset(service string) {
 	s.client.Ping(func() { s.unconfirmedResets = s.unconfirmedResets[1:] })
 }
 
-func (s *hostSession) sendProbe() {
-	if !s.isProbed {
-		s.isProbed, s.probeTime, s.unconfirmedCount = true, s.dispatcher.loop.Now(), 0
-		s.client.Ping(func() { s.isProbed = false })
-	}
-}
-
-func (s *hostSession) isLagging() bool {
-	return s.isProbed && s.dispatcher.loop.Now()-s.probeTime > lagTimeout
-}
-
 func (s *hostSession) OnConnected(session.Hello) {
 	if state := s.dispatcher.getHostState(s.host); state.session == s {
 		state.redialTime = 0
@@ -183,15 +129,10 @@ func (s *hostSession) OnConnected(session.Hello) {
 
 func (s *hostSession) OnSilent() {
 	s.dispatcher.counters.silences++
-	for _, exchange := range slices.Clone(s.exchanges) {
-		exchange.handleSilence()
-	}
+	s.dispatcher.scheduler.Tick()
 }
 
-func (s *hostSession) OnResponsive() { s.slowEndTime = s.dispatcher.loop.Now() + slowRetention }
-
-// isSlow reports whether a recent silence of the host turned out to be no failure.
-func (s *hostSession) isSlow() bool { return s.dispatcher.loop.Now() < s.slowEndTime }
+func (s *hostSession) OnResponsive() { s.dispatcher.scheduler.HandleSilenceEnd(s.host) }
 
 func (s *hostSession) OnDrain() { s.isDraining = true }
 

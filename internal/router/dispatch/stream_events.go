@@ -26,10 +26,7 @@ func (h *streamHandler) OnHead(head *session.ResponseHead) {
 		}
 		d.headBuffer = lease.AppendFields(append(d.headBuffer[:0], head.Text...), &e.id)
 		head.Text = d.headBuffer
-		if window := e.admission.window; window != nil {
-			window.recordAnswer()
-		}
-		e.session.markAnswered(e)
+		e.admission.scheduled.HandleResponse()
 		e.endAdmission()
 	}
 	e.client.OnResponseHead(head)

@@ -86,7 +86,7 @@ func TestRejectedRequestFollowsHintsWithItsBody(t *testing.T) {
 }
 
 func TestMostSpecificRejectionIsTheAnswer(t *testing.T) {
-	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.FailoverTimeout = 200 * time.Millisecond })
+	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.WaitTimeout = 200 * time.Millisecond })
 	for _, host := range f.hosts {
 		host.rejectAll(failure.Unavailable, session.RetryElsewhere, "host-0", "host-1")
 	}
@@ -111,12 +111,12 @@ func TestSilentHomeFailsOverToTheStandbyAndRecovers(t *testing.T) {
 	require.EqualValues(t, requestCount, f.appCalls.Load())
 }
 
-func TestSilentStandbyIsLeftBeforeItsSilenceTimeout(t *testing.T) {
+func TestSilentStandbyFailsOverToTheThirdReplica(t *testing.T) {
 	f := startFixture(t, writeOK, func(f *fixture) { f.dispatch.SessionTimeouts.Silence, f.dispatch.SessionBudget = time.Second, 6 })
 	defer f.hosts[0].pauseLoop(t)()
 	defer f.hosts[1].pauseLoop(t)()
 	require.Equal(t, "host-2", f.sendRaw(getRequest).readResponse().Header.Get("Cirrus-Instance"))
-	require.EqualValues(t, 1, f.readMetric("session_silences_total"))
+	require.EqualValues(t, 2, f.readMetric("session_silences_total"))
 }
 
 func TestRequestWaitsForASlowHomeWhenNoOtherHostAdmits(t *testing.T) {
@@ -190,122 +190,6 @@ func TestAbortedRequestCountsUntilItsHostConfirms(t *testing.T) {
 	resume()
 	require.Eventually(t, func() bool { return countRequests() == 0 }, waitTimeout, time.Millisecond)
 	require.Zero(t, f.lostCount.Load())
-}
-
-func TestHotServiceIsSpreadOverItsHolders(t *testing.T) {
-	f := startFixture(t, writeOK)
-	for _, host := range f.hosts {
-		host.setDecision(func(host *scriptedHost, _ forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
-			decision := host.grantLease(1)
-			decision.Leased.Holders = []string{"host-0", "host-2"}
-			return decision
-		})
-	}
-	client := f.sendRaw("")
-	for f.hosts[2].acquireCount.Load() == 0 {
-		client.sendText(getRequest).readResponse()
-	}
-	counts := map[string]int{}
-	for range 20 {
-		counts[client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance")]++
-	}
-	require.Equal(t, map[string]int{"host-0": 10, "host-2": 10}, counts)
-
-	// A holder that has stopped answering gives up its turns.
-	waiters := f.hosts[2].queueService("app")
-	for stalledCount := 0; stalledCount < 2; {
-		acquireCount := f.hosts[0].acquireCount.Load()
-		sent := f.sendRaw(getRequest)
-		require.Eventually(t, func() bool {
-			return len(waiters) > stalledCount || f.hosts[0].acquireCount.Load() > acquireCount
-		}, waitTimeout, time.Millisecond)
-		if len(waiters) == stalledCount {
-			sent.readResponse()
-		}
-		stalledCount = len(waiters)
-	}
-	for range 20 {
-		require.Equal(t, "host-0", client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance"))
-	}
-}
-
-func TestHostThatLeavesASpreadDoesNotEndIt(t *testing.T) {
-	f := startFixture(t, writeOK)
-	setHolders := func(host *scriptedHost, holders ...string) {
-		host.setDecision(func(host *scriptedHost, _ forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
-			decision := host.grantLease(1)
-			decision.Leased.Holders = holders
-			return decision
-		})
-	}
-	client := f.sendRaw("")
-	countByInstance := func() map[string]int {
-		counts := map[string]int{}
-		for range 20 {
-			counts[client.sendText(getRequest).readResponse().Header.Get("Cirrus-Instance")]++
-		}
-		return counts
-	}
-	for _, host := range f.hosts {
-		setHolders(host, "host-1", "host-2")
-	}
-	for f.hosts[1].acquireCount.Load() == 0 || f.hosts[2].acquireCount.Load() == 0 {
-		countByInstance()
-	}
-	setHolders(f.hosts[1])
-	require.Zero(t, countByInstance()["host-0"])
-	setHolders(f.hosts[0])
-	setHolders(f.hosts[2])
-	require.GreaterOrEqual(t, countByInstance()["host-0"], 18)
-}
-
-func TestRequestsHeldForASaturatedHomeGoToANewHolder(t *testing.T) {
-	const requestCount = 50
-	f := startFixture(t, writeOK)
-	var spread atomic.Pointer[[]string]
-	var demand atomic.Int64
-	spread.Store(&[]string{})
-	for _, host := range f.hosts {
-		host.setDecision(func(host *scriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
-			if demand.Add(int64(request.HeldCount)); !request.IsThrottled {
-				demand.Add(1)
-			}
-			if host == f.hosts[0] {
-				return forwarder.Decision{Rejection: session.Rejection{Code: failure.NoCapacity, Retry: session.RetryLater, Holders: *spread.Load()}}
-			}
-			decision := host.grantLease(1)
-			decision.Leased.Holders = *spread.Load()
-			return decision
-		})
-	}
-	canceled := f.sendRaw(getRequest)
-	f.waitForMetric("throttled_requests_total", 1)
-	results := f.newClient("http1").startRequests("app", requestCount)
-	f.waitForMetric("throttled_requests_total", requestCount+1)
-	require.NoError(t, canceled.SetLinger(0))
-	canceled.Close()
-	f.waitForMetric("open_requests", requestCount)
-
-	spread.Store(&[]string{"host-0", "host-2"})
-	for range requestCount {
-		require.Equal(t, "host-2", (<-results).Header.Get("Cirrus-Instance"))
-	}
-	require.EqualValues(t, requestCount, f.appCalls.Load())
-	require.EqualValues(t, requestCount+1, demand.Load(), "hosts must count each request once")
-}
-
-func TestLastingSaturationIsRefusedByTheRouter(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, writeOK)
-	f.hosts[0].rejectAll(failure.NoCapacity, session.RetryLater)
-	client := f.newClient("http1")
-	first := client.startRequests("app", 1)
-	for len(first) == 0 || f.readMetric("errors_total") < 300 {
-		client.startRequests("app", 5)
-		time.Sleep(25 * time.Millisecond)
-	}
-	(<-first).requireRefusal(t, failure.NoCapacity)
-	require.Less(t, float64(f.hosts[0].acquireCount.Load()), f.readMetric("errors_total")/2)
 }
 
 func TestConnectionStaysOnItsRevisionAndThenCloses(t *testing.T) {

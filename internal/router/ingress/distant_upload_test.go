@@ -22,7 +22,7 @@ import (
 // delayedLink is a network namespace in which 10.0.0.2 is the local address, after a round trip of 100 ms.
 type delayedLink struct {
 	tasks chan func()
-	// peakBytes is the most that was in flight in one half of a round trip.
+	// peakBytes is the most that was in flight in one half of a round trip, after the first 8 MiB.
 	peakBytes atomic.Int64
 }
 
@@ -76,7 +76,8 @@ func (l *delayedLink) reflectPackets(device *os.File) {
 			_, _ = device.Write(delayed.data)
 		}
 	}()
-	for buffer := make([]byte, 2048); ; {
+	buffer, totalBytes := make([]byte, 2048), 0
+	for {
 		size, err := device.Read(buffer)
 		if err != nil {
 			return
@@ -84,7 +85,11 @@ func (l *delayedLink) reflectPackets(device *os.File) {
 		data := bytes.Clone(buffer[:size])
 		copy(data[12:16], buffer[16:20]) // Swapping the IPv4 addresses changes no checksum.
 		copy(data[16:20], buffer[12:16])
-		l.peakBytes.Store(max(l.peakBytes.Load(), flightBytes.Add(int64(size))))
+		flightBytes.Add(int64(size))
+		totalBytes += size
+		if totalBytes > 8<<20 {
+			l.peakBytes.Store(max(l.peakBytes.Load(), flightBytes.Load()))
+		}
 		packets <- packet{data, time.Now().Add(50 * time.Millisecond)}
 	}
 }

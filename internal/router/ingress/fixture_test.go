@@ -160,7 +160,7 @@ func startFixture(t testing.TB, handler http.HandlerFunc, configure ...func(*fix
 		GetHostTLS:        func(name string) *tls.Config { return identity.ClientTLS(pki.RoleHost, name) },
 		RecordLostRequest: func(string, string) { f.lostCount.Add(1) },
 		SessionBudget:     1, // so that connections move between the loops
-		FailoverTimeout:   waitTimeout,
+		WaitTimeout:       waitTimeout,
 		SessionTimeouts:   session.Timeouts{Silence: 5 * time.Second},
 	}
 	for _, apply := range configure {

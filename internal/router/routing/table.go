@@ -1,5 +1,5 @@
 // Package routing maps host names to services and services to hosts. The table
-// holds shards, hosts and custom domains, and nothing for any single service.
+// holds shards, hosts, spreads and custom domains, and nothing for a dormant service.
 // Everything in it is a hint: the host that receives a request decides.
 package routing
 
@@ -63,9 +63,14 @@ func newDomain(record *clusterv1.DomainRecord) *Domain {
 	return domain
 }
 
+type shardHosts struct {
+	replicas []*Host
+	spreads  map[string][]*Host // by service key; nil if there is none
+}
+
 type shardMap struct {
 	cluster *clusterv1.ClusterRecord
-	shards  []atomic.Pointer[[]*Host]
+	shards  []atomic.Pointer[shardHosts]
 }
 
 // Table is the routing table. The zero value is empty. Reads take no lock and
@@ -81,7 +86,7 @@ type Table struct {
 func (t *Table) Apply(update *clusterclient.Update) {
 	current := t.shardMap.Load()
 	if cluster := update.Cluster; cluster.GetShardCount() > 0 && (current == nil || current.cluster.GetClusterId() != cluster.GetClusterId()) {
-		current = &shardMap{cluster: cluster, shards: make([]atomic.Pointer[[]*Host], cluster.GetShardCount())}
+		current = &shardMap{cluster: cluster, shards: make([]atomic.Pointer[shardHosts], cluster.GetShardCount())}
 		t.domains.Clear()
 	}
 	for _, record := range update.Nodes {
@@ -91,7 +96,7 @@ func (t *Table) Apply(update *clusterclient.Update) {
 	}
 	for _, record := range update.Shards {
 		if current != nil && int(record.GetIndex()) < len(current.shards) {
-			current.shards[record.GetIndex()].Store(t.orderReplicas(record))
+			current.shards[record.GetIndex()].Store(t.convertShard(record))
 		}
 	}
 	for _, record := range update.Domains {
@@ -104,14 +109,27 @@ func (t *Table) Apply(update *clusterclient.Update) {
 	t.shardMap.Store(current)
 }
 
-func (t *Table) orderReplicas(record *clusterv1.ShardRecord) *[]*Host {
+func (t *Table) convertShard(record *clusterv1.ShardRecord) *shardHosts {
+	shard := &shardHosts{replicas: t.orderReplicas(record)}
+	if len(record.GetSpreads()) > 0 {
+		shard.spreads = map[string][]*Host{}
+	}
+	for _, spread := range record.GetSpreads() {
+		for _, name := range spread.GetReadyHosts() {
+			shard.spreads[spread.GetServiceKey()] = append(shard.spreads[spread.GetServiceKey()], t.ensureHost(name))
+		}
+	}
+	return shard
+}
+
+func (t *Table) orderReplicas(record *clusterv1.ShardRecord) []*Host {
 	var replicas []*Host
 	for _, name := range append([]string{record.GetHome(), record.GetStandby()}, record.GetReplicas()...) {
 		if name != "" && !slices.Contains(replicas, t.ensureHost(name)) {
 			replicas = append(replicas, t.GetHost(name))
 		}
 	}
-	return &replicas
+	return replicas
 }
 
 func (t *Table) ensureHost(name string) *Host {
@@ -140,11 +158,21 @@ func (t *Table) ListHosts() []*Host { return dereference(t.hosts.Load()) }
 // ListReplicas returns the hosts of a service's shard: the home, the standby,
 // then the other replicas. The caller must not modify it.
 func (t *Table) ListReplicas(service string) []*Host {
+	replicas, _ := t.ListServiceHosts(service)
+	return replicas
+}
+
+// ListServiceHosts returns ListReplicas, and the ready hosts of the service's spread if it has one.
+func (t *Table) ListServiceHosts(service string) (replicas, spread []*Host) {
 	current := t.shardMap.Load()
 	if current == nil {
-		return nil
+		return nil, nil
 	}
-	return dereference(current.shards[naming.ComputeShard(service, uint32(len(current.shards)))].Load())
+	shard := current.shards[naming.ComputeShard(service, uint32(len(current.shards)))].Load()
+	if shard == nil {
+		return nil, nil
+	}
+	return shard.replicas, shard.spreads[service]
 }
 
 func dereference(hosts *[]*Host) []*Host {

@@ -103,16 +103,8 @@ func (r *payloadReader) readString(previous string) string {
 	return previous
 }
 
-// readStrings reads to the end of the payload. It returns previous if that has
-// the same elements, and never modifies it.
-func (r *payloadReader) readStrings(previous []string) (values []string) {
-	comparison, matchCount := *r, 0
-	for matchCount < len(previous) && string(comparison.readBytes(comparison.readUint())) == previous[matchCount] {
-		matchCount++
-	}
-	if matchCount == len(previous) && len(comparison.rest) == 0 && !comparison.isMalformed {
-		return previous
-	}
+// readStrings reads to the end of the payload.
+func (r *payloadReader) readStrings() (values []string) {
 	for len(r.rest) > 0 {
 		values = append(values, r.readString(""))
 	}
@@ -144,33 +136,30 @@ func (r *payloadReader) readFlags(flags ...*bool) {
 }
 
 func (a *Acquire) encode(output []byte) []byte {
-	output = appendFlags(output, a.IsPreview, a.RejectsSuperseded, a.MayDeferLeased, a.IsThrottled, a.MayRejectFull)
+	output = appendFlags(output, a.IsPreview, a.RejectsSuperseded, a.MayDeferLeased, a.MayRejectFull)
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(a.ArrivalCount)), uint64(a.QueuedTime))
+	output = binary.AppendUvarint(output, uint64(a.Age))
 	output = binary.AppendUvarint(output, uint64(a.Revision))
-	if output = appendStrings(output, a.Service, a.Domain); a.IsThrottled {
-		output = binary.AppendUvarint(output, uint64(a.HeldCount))
-	}
-	return output
+	return appendStrings(output, a.Service, a.Domain)
 }
 
 func (a *Acquire) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&a.IsPreview, &a.RejectsSuperseded, &a.MayDeferLeased, &a.IsThrottled, &a.MayRejectFull)
+	reader.readFlags(&a.IsPreview, &a.RejectsSuperseded, &a.MayDeferLeased, &a.MayRejectFull)
 	a.ArrivalCount = uint32(reader.readUint())
 	a.QueuedTime = time.Duration(reader.readUint())
+	a.Age = time.Duration(reader.readUint())
 	a.Revision = naming.Revision(reader.readUint())
 	a.Service = reader.readString(a.Service)
 	a.Domain = reader.readString(a.Domain)
-	if a.HeldCount = 0; a.IsThrottled {
-		a.HeldCount = uint32(reader.readUint())
-	}
 	return !reader.isMalformed
 }
 
 func (l *Leased) encode(output []byte) []byte {
 	output = binary.AppendUvarint(appendFlags(output, l.IsSuperseded, l.IsRestoring, l.IsQueued, l.IsOverloaded, l.UsesReplicas), uint64(l.Revision))
 	output = binary.AppendUvarint(output, uint64(l.WakeDuration))
-	return appendStrings(appendStrings(output, l.Instance), l.Holders...)
+	output = binary.AppendUvarint(output, uint64(l.WaitTimeout))
+	return appendStrings(output, l.Instance)
 }
 
 func (l *Leased) decode(payload []byte) (ok bool) {
@@ -178,8 +167,8 @@ func (l *Leased) decode(payload []byte) (ok bool) {
 	reader.readFlags(&l.IsSuperseded, &l.IsRestoring, &l.IsQueued, &l.IsOverloaded, &l.UsesReplicas)
 	l.Revision = naming.Revision(reader.readUint())
 	l.WakeDuration = time.Duration(reader.readUint())
+	l.WaitTimeout = time.Duration(reader.readUint())
 	l.Instance = reader.readString(l.Instance)
-	l.Holders = reader.readStrings(l.Holders)
 	return !reader.isMalformed
 }
 
@@ -194,7 +183,7 @@ func (r *Rejection) decode(payload []byte) (ok bool) {
 	reader.readFlags(&r.IsOverloaded, &r.UsesReplicas)
 	r.Code = failure.Code(reader.readUint())
 	r.Retry = Retry(reader.readUint())
-	r.Holders = reader.readStrings(r.Holders)
+	r.Holders = reader.readStrings()
 	return !reader.isMalformed
 }
 

@@ -17,9 +17,12 @@ var (
 	ErrPeerUnresponsive = errors.New("peer's process answers no ping")
 )
 
+// DefaultSilenceTimeout is half of TCP's minimum retransmission timeout, so a failover is faster than a retransmission.
+const DefaultSilenceTimeout = 100 * time.Millisecond
+
 // Timeouts configures failure detection. A zero field selects its default.
 type Timeouts struct {
-	// Silence is the delay of ClientHandler.OnSilent. The default is 250 ms.
+	// Silence is the delay of ClientHandler.OnSilent. The default is DefaultSilenceTimeout.
 	Silence time.Duration
 	// Unreachable ends a session with open streams whose peer's kernel sends no
 	// acknowledgement. The default is 6 s. A kernel answers at any CPU load.
@@ -31,7 +34,7 @@ type Timeouts struct {
 
 func (t Timeouts) applyDefaults() Timeouts {
 	return Timeouts{
-		Silence:      cmp.Or(t.Silence, 250*time.Millisecond),
+		Silence:      cmp.Or(t.Silence, DefaultSilenceTimeout),
 		Unreachable:  cmp.Or(t.Unreachable, 6*time.Second),
 		Unresponsive: cmp.Or(t.Unresponsive, 20*time.Second),
 	}

@@ -47,10 +47,6 @@ type Acquire struct {
 	// the response head, for at most MaxLeasedDelay. That saves a write, a read
 	// and a wake-up. Set it when nothing in the router waits for the Leased.
 	MayDeferLeased bool
-	// IsThrottled means that the router has held the request after a RetryLater.
-	// The host then counts HeldCount new requests as demand, in place of this one.
-	IsThrottled bool
-	HeldCount   uint32
 	// MayRejectFull asks for RetryFull in place of a wait for a slot. The router has another host to try.
 	MayRejectFull bool
 	// ArrivalCount is the number of requests for Service that have reached the router's event
@@ -58,6 +54,8 @@ type Acquire struct {
 	ArrivalCount uint32
 	// QueuedTime is the integral of the length of the router's queue over the same period.
 	QueuedTime time.Duration
+	// Age is the time since the request reached the router. It counts against Leased.WaitTimeout.
+	Age time.Duration
 }
 
 // MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.
@@ -77,12 +75,13 @@ type Leased struct {
 	LoadFlags
 	Revision     naming.Revision
 	Instance     string
-	IsSuperseded bool     // the client connection must close after the response
-	IsRestoring  bool     // the request waits for a restore
-	IsQueued     bool     // the request waits for a slot, under the service's queue_timeout
-	Holders      []string // names of other hosts that admit requests for the service
+	IsSuperseded bool // the client connection must close after the response
+	IsRestoring  bool // the request waits for a restore
+	IsQueued     bool // the request waits for a slot, under the service's queue_timeout
 	// WakeDuration is how long the request waited for a restore, or zero if it did not.
 	WakeDuration time.Duration
+	// WaitTimeout is the service's limit on the time from a request's arrival at the router to its lease.
+	WaitTimeout time.Duration
 }
 
 // IsPending reports that the host has taken the request, and has no instance for it yet.
@@ -103,7 +102,7 @@ const (
 	// RetryHere tries the same host again, which has other instances or restores one.
 	RetryHere
 	// RetryLater means that the host has more of the service's requests than it
-	// has CPU for. The router holds them, and Holders is the service's spread.
+	// has CPU for. The router queues the request, and sends fewer at a time.
 	RetryLater
 	// RetryFull means that the host has no free slot. It answers only an Acquire with MayRejectFull.
 	RetryFull

@@ -85,7 +85,7 @@ var (
 	hostHello   = Hello{Name: "host-0"}
 	routerHello = Hello{Name: "router-0"}
 	testAcquire = Acquire{Service: "hello", Revision: 300, RejectsSuperseded: true, MayDeferLeased: true}
-	testLeased  = Leased{Revision: 300, Instance: "i-1", IsSuperseded: true, Holders: []string{"a", "b"}, WakeDuration: time.Second}
+	testLeased  = Leased{Revision: 300, Instance: "i-1", IsSuperseded: true, LoadFlags: LoadFlags{IsOverloaded: true}, WaitTimeout: time.Minute, WakeDuration: time.Second}
 	noSilence   = Timeouts{Silence: time.Hour}
 )
 

@@ -20,7 +20,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	lease.service = service
 	lease.session, lease.stream = request.Session, request.Stream
 	lease.requestedRevision, lease.isPreview = request.Revision, request.Preview
-	lease.acquiredAt = now
+	lease.arrivedAt, lease.acquiredAt = now-request.Age, now
 	g.countArrivals(service, &request, now)
 
 	if !g.CanAdmit(now) {
@@ -50,7 +50,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		if instance := lease.pool.findFreeInstance(); instance != nil {
 			return g.assignInstance(lease, instance, now)
 		}
-		lease.pool.waiters.pushBack(lease)
+		g.waitForInstance(lease)
 	case service.grant.IsWholeCap && service.Record.QueueTimeout == 0:
 		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
 	case request.MayRejectFull:
@@ -92,6 +92,7 @@ func (g *Gate) countArrivals(service *Service, request *Request, now time.Durati
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
 func (g *Gate) startWaiting(lease *lease, now time.Duration) Decision {
 	decision := lease.buildDecision(Pending, now)
+	decision.WaitTimeout = g.computeWaitTimeout(lease)
 	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
 	if lease.pool != nil && g.isShortOfCPU(lease.pool) {
 		decision.Revision = 0 // The request may be returned, so the router must count it in its window.
@@ -155,7 +156,7 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	lease.service.counters.AdmittedCount++
 	lease.service.counters.BusyTime += relayCPUTime
 	decision := lease.buildDecision(Leased, now)
-	decision.Instance = instance.id
+	decision.Instance, decision.WaitTimeout = instance.id, g.computeWaitTimeout(lease)
 	return decision
 }
 
@@ -169,6 +170,7 @@ func (g *Gate) detachLease(lease *lease) {
 		g.leaseCount--
 	case lease.pool != nil:
 		lease.pool.waiters.remove(lease)
+		g.timers.Cancel(&lease.wakeTimer)
 		g.waiterCount--
 	default:
 		activity.slotQueue.remove(lease)
@@ -208,7 +210,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		case activity.openCount < service.grant.Slots:
 			activity.slotQueue.remove(lease)
 			g.takeSlot(lease, revision, now)
-			lease.pool.waiters.pushBack(lease)
+			g.waitForInstance(lease)
 		case g.isDue(service, deadline, now):
 			g.rejectWaiter(lease, code, now)
 		default:

@@ -44,6 +44,7 @@ func TestQueueIsOrderedAndBounded(t *testing.T) {
 	f.Release(holder.Lease, Completed, f.now)
 	require.Equal(t, []Decision{{
 		Status: Leased, Lease: next.Lease, Revision: 1, Instance: holder.Instance, Waited: time.Minute - 1, Deadline: time.Hour,
+		WaitTimeout: time.Minute - 1 + 10*time.Second,
 	}}, f.takeDecisions())
 	f.advanceClock(1)
 	f.requireRejections(1, failure.ConcurrencyLimit)

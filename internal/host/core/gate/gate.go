@@ -9,7 +9,7 @@ import (
 
 // Config holds the gate's parameters.
 type Config struct {
-	// WakeTimeout bounds the wait for an instance, from the admission to a slot.
+	// WakeTimeout bounds the wait for an instance, from the request's arrival at its router.
 	WakeTimeout time.Duration
 	// SlotTimeout bounds the wait for a slot while it is unknown whether the service is at its cap.
 	SlotTimeout time.Duration

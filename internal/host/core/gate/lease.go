@@ -3,6 +3,7 @@ package gate
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/timerheap"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -20,9 +21,11 @@ type lease struct {
 	requestedRevision naming.Revision
 	isPreview         bool
 	isAnswered        bool
-	ticket            uint64 // orders the requests that wait for a slot
+	ticket            uint64        // orders the requests that wait for a slot
+	arrivedAt         time.Duration // at the router
 	acquiredAt        time.Duration
 	admittedAt        time.Duration
+	wakeTimer         timerheap.Timer // runs while the lease is one of its pool's waiters
 }
 
 // leaseList is an intrusive doubly linked list, oldest first.

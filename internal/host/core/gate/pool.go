@@ -75,9 +75,6 @@ func (g *Gate) updatePool(pool *pool, now time.Duration) {
 	if pool.waiters.length > 0 {
 		g.returnExpiredWaiters(pool, now)
 	}
-	for pool.waiters.head != nil && g.isDue(service, pool.waiters.head.admittedAt+g.config.WakeTimeout+pool.bootTimeout, now) {
-		g.rejectWaiter(pool.waiters.head, failure.WakeTimeout, now)
-	}
 	pool.instances = slices.DeleteFunc(pool.instances, func(instance *instance) bool {
 		g.updateInstance(instance, now)
 		return instance.state == Stopping
@@ -95,6 +92,7 @@ func (g *Gate) assignWaiters(pool *pool, isAfterRestore bool, now time.Duration)
 			return
 		}
 		pool.waiters.remove(lease)
+		g.timers.Cancel(&lease.wakeTimer)
 		g.waiterCount--
 		decision := g.assignInstance(lease, instance, now)
 		decision.Woke = isAfterRestore || lease.admittedAt < instance.readyAt

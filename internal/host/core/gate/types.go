@@ -70,6 +70,8 @@ type Request struct {
 	Session           SessionID
 	// Stream is an opaque value that every Decision on this request repeats.
 	Stream uint64
+	// Age is the time since the request reached its router.
+	Age time.Duration
 	// MayRejectFull rejects the request, with Decision.IsFull, where it would wait for a slot.
 	MayRejectFull bool
 	// QueuedTime is the time that the service's requests have spent in the router's queue since its previous Request.
@@ -120,6 +122,8 @@ type Decision struct {
 	Instance InstanceID
 	// Waited is the time since Acquire.
 	Waited time.Duration
+	// WaitTimeout is the limit on the time from the request's arrival at its router to its lease.
+	WaitTimeout time.Duration
 	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
 	Deadline time.Duration
 	// Hosts lists, for Leased, all hosts to spread the service's requests over

@@ -1,0 +1,141 @@
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/router/routing"
+)
+
+const (
+	// maxAttemptCount is the attempt that waits for a slot on a full host. It also bounds the retries on one host.
+	maxAttemptCount = 3
+	// maxHostsPerRound bounds a chain of hints.
+	maxHostsPerRound = 16
+)
+
+// choice is where a queued request goes next.
+type choice struct {
+	// window is nil if the request must wait.
+	window *window
+	// usableCount counts the usable candidates, up to maxAttemptCount.
+	usableCount int
+	isFailover  bool
+}
+
+// chooseHost chooses among the hosts of the service's spread, or else takes its home. If
+// none is usable, it takes the next replica. It uses avoided only if it has no alternative.
+func (s *service) chooseHost(avoided *routing.Host, now time.Duration) choice {
+	replicas, candidates := s.scheduler.table.ListServiceHosts(s.key)
+	switch {
+	case now < s.replicaUseEndTime:
+		candidates = slices.Clip(candidates)
+		for _, replica := range replicas {
+			if !slices.Contains(candidates, replica) {
+				candidates = append(candidates, replica)
+			}
+		}
+	case len(candidates) == 0:
+		candidates = replicas[:min(1, len(replicas))]
+	}
+	if usableCount := s.countUsable(candidates); usableCount > 0 {
+		return choice{window: s.chooseBetterOfTwo(candidates, avoided, now), usableCount: usableCount}
+	}
+	return choice{window: s.chooseFirstUsable(replicas, avoided, now), usableCount: s.countUsable(replicas), isFailover: true}
+}
+
+func (s *service) isUsable(host *routing.Host) bool {
+	return s.scheduler.environment.CheckHost(host) != HostUnusable
+}
+
+func (s *service) countUsable(hosts []*routing.Host) (usableCount int) {
+	for index := 0; index < len(hosts) && usableCount < maxAttemptCount; index++ {
+		if s.isUsable(hosts[index]) {
+			usableCount++
+		}
+	}
+	return usableCount
+}
+
+func (s *service) findOpenWindow(host *routing.Host, now time.Duration) *window {
+	if found := s.ensureWindow(host); found.isOpen(now) {
+		return found
+	}
+	return nil
+}
+
+func (s *service) chooseFirstUsable(hosts []*routing.Host, avoided *routing.Host, now time.Duration) (chosen *window) {
+	for _, host := range hosts {
+		if s.isUsable(host) {
+			chosen = s.findOpenWindow(host, now)
+			if host != avoided {
+				break
+			}
+		}
+	}
+	return chosen
+}
+
+// chooseBetterOfTwo is the power of two random choices, among open windows. One of hosts must be usable.
+func (s *service) chooseBetterOfTwo(hosts []*routing.Host, avoided *routing.Host, now time.Duration) *window {
+	if len(hosts) == 1 {
+		return s.findOpenWindow(hosts[0], now)
+	}
+	first, fallback := s.drawWindow(hosts, avoided, nil, now)
+	if first == nil {
+		return fallback
+	}
+	second, _ := s.drawWindow(hosts, avoided, first, now)
+	if second != nil && s.scheduler.isBetter(second, first, now) {
+		return second
+	}
+	return first
+}
+
+// drawWindow returns the first open window other than excluded from a random index on.
+// That of avoided or of a degraded host is only a fallback.
+func (s *service) drawWindow(hosts []*routing.Host, avoided *routing.Host, excluded *window, now time.Duration) (drawn, fallback *window) {
+	offset := s.scheduler.random.IntN(len(hosts))
+	for index := range hosts {
+		candidate := s.findOpenWindow(hosts[(offset+index)%len(hosts)], now)
+		if candidate == nil || candidate == excluded {
+			continue
+		}
+		switch state := s.scheduler.environment.CheckHost(candidate.host); {
+		case state == HostReady && candidate.host != avoided:
+			return candidate, nil
+		case state != HostUnusable && (fallback == nil || fallback.host == avoided):
+			fallback = candidate
+		}
+	}
+	return nil, fallback
+}
+
+func (s *Scheduler) isBetter(a, b *window, now time.Duration) bool {
+	if isLossy := s.isInLossyZone(b.host, now); isLossy != s.isInLossyZone(a.host, now) {
+		return isLossy
+	}
+	return a.estimateDelay(now) < b.estimateDelay(now)
+}
+
+func (s *Scheduler) isInLossyZone(host *routing.Host, now time.Duration) bool {
+	return now < s.lossyZones[host.GetRecord().GetZone()]
+}
+
+// findUntriedHost returns the first usable host of hints and then of the replicas that this round has not tried, or nil.
+func (r *Request) findUntriedHost() *routing.Host {
+	table := r.service.scheduler.table
+	isCandidate := func(host *routing.Host) bool {
+		return host != nil && !slices.Contains(r.triedHosts, host) && r.service.isUsable(host)
+	}
+	for _, name := range r.hints {
+		if host := table.GetHost(name); len(r.triedHosts) < maxHostsPerRound && isCandidate(host) {
+			return host
+		}
+	}
+	replicas := table.ListReplicas(r.service.key)
+	if index := slices.IndexFunc(replicas, isCandidate); index >= 0 {
+		return replicas[index]
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+package policy
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+// Handler is the I/O of one Request.
+type Handler interface {
+	// OpenStream sends acquire to host, after it has added the fields that select a revision.
+	OpenStream(host *routing.Host, acquire session.Acquire)
+	// InspectStream reports whether the open stream has carried bytes of the request, and whether its session is silent.
+	InspectStream() (isSent, isSilent bool)
+	// ResetStream ends the open stream.
+	ResetStream()
+	// Refuse is the last call. The request has no stream, and has been removed.
+	Refuse(code failure.Code)
+}
+
+type requestState uint8
+
+const (
+	// stateDetached is in no list and no window: the request is new, removed, or between two other states.
+	stateDetached requestState = iota
+	// stateQueued is in its service's queue.
+	stateQueued
+	// stateDelayed enters the queue at retryTime.
+	stateDelayed
+	// stateSent has a stream without a reply, and occupies its window. The later states have a stream too.
+	stateSent
+	// statePending waits on its host, for a restore or under the service's queue_timeout.
+	statePending
+	// stateLeased waits for the response head. It has no deadline in the router.
+	stateLeased
+)
+
+// Request is a request from its arrival until its response head. The zero value is
+// ready for Scheduler.Submit, and so is one after Remove. It must not be copied in between.
+type Request struct {
+	handler Handler
+	service *service
+	window  *window // set while the request has a stream
+	state   requestState
+	index   int // in service.queue or Scheduler.attempts
+
+	sequenceNumber                             uint64
+	arrivalTime, deadline, sendTime, retryTime time.Duration
+	// responsiveTime is the latest Tick at which the stream's session was not silent.
+	responsiveTime time.Duration
+
+	// A round follows RetryElsewhere through hints and the replicas. triedHosts have rejected the request in this round.
+	triedHosts []*routing.Host
+	hints      []string
+	// refusalCode is the answer if the round finds no host.
+	refusalCode failure.Code
+	// busyHost is the latest of busyCount hosts that have answered RetryFull or RetryLater.
+	busyHost                                     *routing.Host
+	busyCount, failoverCount, sameHostRetryCount int
+	// mayHoldSlot means that a silent host may still count an earlier Acquire against the cap.
+	mayHoldSlot bool
+	wasQueued   bool
+}
+
+// Submit sends, queues or refuses a request for serviceKey that has just arrived.
+func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler) {
+	s.addRequest(request, serviceKey, handler)
+	request.dispatchOrQueue()
+}
+
+// SubmitToHost is Submit with a given first host, whatever its window. It lets a simulation stand in for any stale routing table.
+func (s *Scheduler) SubmitToHost(request *Request, serviceKey string, handler Handler, host *routing.Host) {
+	s.addRequest(request, serviceKey, handler)
+	request.sendAcquire(request.service.ensureWindow(host), false)
+}
+
+func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler) {
+	s.sequenceNumber++
+	request.handler, request.sequenceNumber, request.arrivalTime = handler, s.sequenceNumber, s.environment.Now()
+	s.joinService(request, serviceKey)
+	request.deadline = request.arrivalTime + request.service.waitTimeout
+}
+
+func (s *Scheduler) joinService(request *Request, serviceKey string) {
+	joined := s.services[serviceKey]
+	if joined == nil {
+		joined = &service{scheduler: s, key: serviceKey, waitTimeout: s.waitTimeout}
+		s.services[serviceKey] = joined
+	}
+	joined.requestCount++
+	joined.arrivalCount++
+	request.service, joined.arrivalTime = joined, request.arrivalTime
+}
+
+// Restart follows a rejection after which the request has another revision or service. It keeps its deadline.
+func (r *Request) Restart(serviceKey string) {
+	r.detach()
+	if serviceKey != r.service.key {
+		r.service.requestCount--
+		r.service.scheduler.joinService(r, serviceKey)
+	}
+	r.dispatchOrQueue()
+}
+
+// Remove ends the request without a call to its Handler. It does nothing for a request that has ended.
+func (r *Request) Remove() {
+	if r.service != nil {
+		r.detach()
+		r.service.requestCount--
+		*r = Request{triedHosts: r.triedHosts[:0]}
+	}
+}
+
+// HandleLease applies a Leased frame. isPreview means that its revision need not have the service's settings.
+func (r *Request) HandleLease(leased *session.Leased, isPreview bool) {
+	s, now := r.service, r.getTime()
+	s.applyFlags(leased.LoadFlags, now)
+	s.leaseTime, s.resumeTime = now, 0
+	if leased.WaitTimeout > 0 {
+		r.deadline = r.arrivalTime + leased.WaitTimeout
+		if !isPreview {
+			s.waitTimeout = min(leased.WaitTimeout, s.scheduler.waitTimeout)
+		}
+	}
+	if leased.IsPending() {
+		r.setState(statePending)
+		return
+	}
+	if r.state == stateSent {
+		r.window.increaseSize()
+	}
+	r.setState(stateLeased)
+}
+
+// HandleResponse ends the request at its final response head.
+func (r *Request) HandleResponse() {
+	now := r.getTime()
+	r.window.recordLatency(now-r.sendTime, now)
+	r.Remove()
+}
+
+func (r *Request) getTime() time.Duration { return r.service.scheduler.environment.Now() }
+
+// setState keeps the queue, Scheduler.attempts and window.usedCount consistent with the state.
+func (r *Request) setState(state requestState) {
+	scheduler := r.service.scheduler
+	switch r.state {
+	case stateQueued:
+		r.service.removeRequest(r)
+	case stateSent:
+		r.window.usedCount--
+		r.service.deferDrain()
+		fallthrough
+	case stateDelayed, statePending:
+		scheduler.attempts.Swap(r.index, len(scheduler.attempts)-1)
+		scheduler.attempts.Pop()
+	}
+	r.state = state
+	switch state {
+	case stateQueued:
+		r.service.pushRequest(r)
+	case stateSent:
+		r.window.usedCount++
+		fallthrough
+	case stateDelayed, statePending:
+		scheduler.attempts.Push(r)
+		scheduler.scheduleTick(retryInterval)
+	}
+}
+
+func (r *Request) detach() {
+	r.setState(stateDetached)
+	if r.window != nil {
+		r.window.unansweredCount--
+		r.window = nil
+	}
+}
+
+// dispatchOrQueue starts a new round for a detached request.
+func (r *Request) dispatchOrQueue() {
+	r.triedHosts, r.hints, r.refusalCode = r.triedHosts[:0], nil, failure.None
+	queue := r.service.queue
+	if isOldest := len(queue) == 0 || r.sequenceNumber < queue[0].sequenceNumber; isOldest && r.tryDispatch() {
+		return
+	}
+	if !r.wasQueued {
+		r.wasQueued = true
+		r.service.scheduler.QueuedCount++
+	}
+	r.setState(stateQueued)
+}
+
+// tryDispatch sends or refuses the service's oldest waiting request. It returns false if the request must wait.
+func (r *Request) tryDispatch() bool {
+	s, now := r.service, r.getTime()
+	if code := s.selectRefusal(r, now); code != failure.None {
+		r.refuse(code)
+		return true
+	}
+	if now < s.resumeTime {
+		return false
+	}
+	chosen := s.chooseHost(r.busyHost, now)
+	if chosen.window == nil {
+		return false
+	}
+	if chosen.isFailover {
+		s.scheduler.FailoverCount++
+	}
+	r.sendAcquire(chosen.window, r.busyCount+1 < chosen.usableCount)
+	return true
+}
+
+func (r *Request) sendAcquire(target *window, mayRejectFull bool) {
+	s, now := r.service, r.getTime()
+	r.window, r.sendTime, r.responsiveTime = target, now, now
+	target.unansweredCount++
+	r.setState(stateSent)
+	acquire := session.Acquire{
+		Service:       s.key,
+		MayRejectFull: mayRejectFull,
+		// A deferred Leased occupies the window, so it is allowed only while the window limits nothing.
+		MayDeferLeased: len(s.queue) == 0 && !target.isMostlyUsed() && now >= s.overloadEndTime,
+		ArrivalCount:   s.arrivalCount,
+		QueuedTime:     s.queuedTime,
+		Age:            now - r.arrivalTime,
+	}
+	s.arrivalCount, s.queuedTime = 0, 0
+	r.handler.OpenStream(target.host, acquire)
+}
+
+func (r *Request) refuse(code failure.Code) {
+	handler := r.handler
+	r.Remove()
+	handler.Refuse(code)
+}

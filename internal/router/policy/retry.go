@@ -1,0 +1,126 @@
+package policy
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+const (
+	// resetGracePeriod is how long a host that answers again gets to read the resets that it has missed.
+	resetGracePeriod = 250 * time.Millisecond
+	// hostLossTimeout is the silence after which a sent request is given up, once its deadline has passed.
+	hostLossTimeout = time.Second
+)
+
+// HandleRejection retries or refuses a request whose stream has ended without delivering a byte.
+func (r *Request) HandleRejection(rejection *session.Rejection) {
+	s, source, now := r.service, r.window, r.getTime()
+	r.detach()
+	s.applyFlags(rejection.LoadFlags, now)
+	switch retry := rejection.Retry; {
+	case retry == session.RetryLater:
+		s.returnTime = now
+		if rejection.IsOverloaded && source.size < 2 { // One request from every router can be too many.
+			source.resumeTime = now + retryInterval
+		}
+		source.recordLatency(source.latency+now-r.sendTime, now)
+		source.decreaseSize(r.sendTime, now)
+		fallthrough
+	case retry == session.RetryFull:
+		r.busyHost = source.host
+		r.busyCount++
+		r.dispatchOrQueue()
+	case rejection.Code == failure.ConcurrencyLimit && r.mayHoldSlot:
+		r.mayHoldSlot, r.refusalCode = false, rejection.Code
+		r.delayRetry(resetGracePeriod)
+	case now >= r.deadline:
+		r.refuse(rejection.Code)
+	case retry == session.RetryHere && r.sameHostRetryCount < maxAttemptCount:
+		r.sameHostRetryCount++
+		r.sendAcquire(source, false)
+	case retry == session.RetryElsewhere:
+		r.continueRound(source.host, rejection)
+	default:
+		if rejection.Code == failure.ConcurrencyLimit {
+			s.saturationTime = max(s.saturationTime, r.sendTime)
+		}
+		r.refuse(rejection.Code)
+	}
+}
+
+// continueRound tries the next host. Once all have rejected the request, only failure.Unavailable is retried.
+func (r *Request) continueRound(source *routing.Host, rejection *session.Rejection) {
+	s, now := r.service, r.getTime()
+	r.triedHosts = append(r.triedHosts, source)
+	if rejection.Code != failure.Unavailable {
+		r.refusalCode = rejection.Code
+	}
+	if len(rejection.Holders) > 0 {
+		r.hints = rejection.Holders
+	}
+	switch host := r.findUntriedHost(); {
+	case host != nil:
+		r.sendAcquire(s.ensureWindow(host), false)
+	case r.refusalCode != failure.None:
+		r.refuse(r.refusalCode)
+	default:
+		delay := min(max(now-r.arrivalTime, tickInterval), retryInterval)
+		// With a recent lease, the cause is this request's revision or domain, and the others need not wait.
+		if now-s.leaseTime > retryInterval {
+			s.resumeTime = now + delay
+		}
+		r.delayRetry(delay)
+	}
+}
+
+func (r *Request) delayRetry(delay time.Duration) {
+	r.retryTime = r.getTime() + delay
+	r.setState(stateDelayed)
+	r.service.scheduler.scheduleTick(tickInterval)
+}
+
+// checkTimeouts runs at each Tick for the requests in Scheduler.attempts.
+func (r *Request) checkTimeouts() {
+	now := r.getTime()
+	switch {
+	case r.state != stateDelayed:
+		r.checkStream(now)
+	case now >= r.deadline:
+		r.refuse(r.service.selectTimeoutCode(r))
+	case now >= r.retryTime:
+		r.detach()
+		r.dispatchOrQueue()
+	default:
+		r.service.scheduler.scheduleTick(tickInterval)
+	}
+}
+
+// checkStream never retries a request that is sent, and never refuses it with a
+// code that denies delivery: only its host can prove that no instance has it.
+func (r *Request) checkStream(now time.Duration) {
+	isSent, isSilent := r.handler.InspectStream()
+	if !isSilent {
+		r.responsiveTime = now
+	}
+	switch {
+	case isSent:
+		if now >= max(r.deadline, r.responsiveTime+hostLossTimeout) {
+			r.handler.ResetStream()
+			r.refuse(failure.HostLost)
+		}
+	case now >= r.deadline && (r.state == stateSent || isSilent): // The host rejects a pending request, with the cause.
+		r.handler.ResetStream()
+		r.refuse(r.service.selectTimeoutCode(r))
+	// The wait grows with each failover, so that one of several slow hosts gets the time to answer.
+	case isSilent && now-r.sendTime >= time.Duration(r.failoverCount*r.failoverCount)*retryInterval &&
+		r.service.chooseHost(nil, now).usableCount > 0:
+		r.failoverCount++
+		r.mayHoldSlot = true
+		r.handler.ResetStream()
+		r.detach()
+		r.dispatchOrQueue()
+	}
+}
