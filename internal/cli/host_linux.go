@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -20,7 +19,6 @@ func init() {
 func newHostCommand() *cobra.Command {
 	var config host.Config
 	var allowedNetworks, deniedNetworks []string
-	var decryptedCacheSize string
 	command := &cobra.Command{
 		Use:   "host",
 		Short: "Run a host, which stores snapshots and runs instances",
@@ -32,13 +30,6 @@ func newHostCommand() *cobra.Command {
 			}
 			if config.EgressPolicy.DeniedNetworks, err = parseNetworks("--deny-network", deniedNetworks); err != nil {
 				return err
-			}
-			if decryptedCacheSize != "" {
-				size, err := humanize.ParseBytes(decryptedCacheSize)
-				if err != nil {
-					return fmt.Errorf("--decrypted-cache-size %q is not a size such as 512MiB: %w", decryptedCacheSize, err)
-				}
-				config.MaxDecryptedBytes = &size
 			}
 			return runNode(command, &config.Config, pki.RoleHost, func(ctx context.Context) error { return host.Run(ctx, config) })
 		},
@@ -53,7 +44,6 @@ func newHostCommand() *cobra.Command {
 		"let instances reach every port of this machine's 127.0.0.1 as "+egress.HostName+" and *.localhost; for development")
 	flags.IntVar(&config.EventLoopCount, "event-loops", 0, "threads that forward requests (default: by the number of cores)")
 	flags.DurationVar(&config.GarbageDelay, "garbage-delay", host.DefaultGarbageDelay, "minimum age of an unreferenced snapshot or artifact that is deleted")
-	flags.StringVar(&decryptedCacheSize, "decrypted-cache-size", "", "memory for the decrypted snapshots of dormant services with secrets (default: an eighth of the memory)")
 	return command
 }
 

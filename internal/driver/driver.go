@@ -22,9 +22,9 @@ type Driver interface {
 	BuildSnapshot(ctx context.Context, spec BuildSpec) error
 
 	// OpenSnapshot reads the whole file at path and verifies its version, class
-	// and checksums. It returns ErrCorruptSnapshot on a mismatch. path may be
+	// and content. It returns ErrCorruptSnapshot on a mismatch. path may be
 	// /proc/self/fd/N.
-	OpenSnapshot(path string) (Snapshot, error)
+	OpenSnapshot(path string, key EncryptionKey) (Snapshot, error)
 
 	// Restore starts an instance. It returns as soon as the instance accepts
 	// connections, which can be before the app runs: see Instance.Restored.
@@ -55,12 +55,18 @@ type Driver interface {
 	Close() error
 }
 
+// EncryptionKey encrypts and authenticates a snapshot file.
+type EncryptionKey = [32]byte
+
 // Snapshot is a verified snapshot file. It holds no descriptor and little
 // memory, so keep it open while its service is dormant: OpenSnapshot is too
 // slow for the wake path.
 type Snapshot interface {
 	// GetStartDecision returns how the snapshot's instances start.
 	GetStartDecision() StartDecision
+
+	// ListSecrets returns BuildSpec.Secrets.
+	ListSecrets() []string
 
 	// Close releases what the driver derived from the file, once the last
 	// instance of the snapshot has exited.
@@ -137,7 +143,11 @@ type BuildSpec struct {
 	// OutputPath names the file to create or truncate, and may be
 	// /proc/self/fd/N. The snapshot is that one file, which may be renamed or
 	// copied to other hosts. The caller makes it durable.
-	OutputPath string
+	OutputPath    string
+	EncryptionKey EncryptionKey
+	// Secrets are the confidential values in Environment. If there are any, the files
+	// that the app writes during its boot reach no disk unencrypted either.
+	Secrets []string
 
 	Command     []string
 	Environment []string // KEY=VALUE; the driver adds PORT, and defaults for PATH and HOME
@@ -170,7 +180,11 @@ type RestoreSpec struct {
 	Snapshot Snapshot // from OpenSnapshot of the same driver
 	// SnapshotPath names the file that OpenSnapshot verified. A Snapshot does not
 	// retain it, since a path is larger than all else that it holds.
-	SnapshotPath string
+	SnapshotPath  string
+	EncryptionKey EncryptionKey
+	// WorkingSetPath, if set, names a file in which the driver keeps what it learns from the
+	// snapshot's wakes. It also uses that name with a dot prepended. Both may be deleted at any time.
+	WorkingSetPath string
 	// ArtifactDirectory has the same contents as at the build, at any path. It
 	// must exist until the instance exits.
 	ArtifactDirectory string

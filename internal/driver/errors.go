@@ -2,6 +2,7 @@ package driver
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -9,6 +10,9 @@ var (
 	// ErrCorruptSnapshot means that a snapshot is missing, damaged or of another
 	// compatibility class. None of it was executed; fetch or rebuild it.
 	ErrCorruptSnapshot = errors.New("snapshot is missing or corrupt")
+	// ErrDamagedSnapshot is the ErrCorruptSnapshot of a file that another host's copy can replace.
+	// It is also the ExitError of an instance that was killed when it accessed a damaged page.
+	ErrDamagedSnapshot = fmt.Errorf("%w", ErrCorruptSnapshot)
 	// ErrNoCapacity means that the machine lacks the memory, processes or
 	// descriptors for another instance.
 	ErrNoCapacity = errors.New("host has no capacity for another instance")

@@ -11,10 +11,7 @@ import (
 // DefaultGarbageDelay is the default of Config.GarbageDelay.
 const DefaultGarbageDelay = 10 * time.Minute
 
-const (
-	minGarbageDelay        = time.Second
-	decryptedMemoryDivisor = 8
-)
+const minGarbageDelay = time.Second
 
 // Config configures a host.
 type Config struct {
@@ -30,9 +27,6 @@ type Config struct {
 	// GarbageDelay is the minimum age of a snapshot or artifact that is deleted
 	// because no revision refers to it.
 	GarbageDelay time.Duration
-	// MaxDecryptedBytes bounds the memory that keeps the snapshots of dormant
-	// services with secrets ready to restore. Nil selects an eighth of the memory.
-	MaxDecryptedBytes *uint64
 }
 
 func (c *Config) validate() error {

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -129,7 +128,6 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		ReadClock:     readClock,
 		SendMessage:   h.network.Send,
 		UpdateHolders: func(update escrow.HolderUpdate) { holders.enqueue(ctx, update) },
-		FreeMemory:    h.snapshots.ShrinkDecrypted,
 		Metrics:       h.metrics,
 	})
 	if err != nil {
@@ -148,17 +146,12 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 }
 
 func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
-	maxDecryptedBytes := h.driver.ReadMemory().TotalBytes / decryptedMemoryDivisor
-	if h.config.MaxDecryptedBytes != nil {
-		maxDecryptedBytes = int64(min(*h.config.MaxDecryptedBytes, math.MaxInt64))
-	}
 	// The caches go first: on a full disk, they free space by deleting unfinished files.
 	artifacts, artifactsError := dircache.Open(filepath.Join(h.config.DataDir, "artifacts"))
 	h.snapshots, err = snapshots.Open(snapshots.Config{
-		Directory:         filepath.Join(h.config.DataDir, "snapshots"),
-		Verifier:          h.driver,
-		DataKey:           dataKey,
-		MaxDecryptedBytes: maxDecryptedBytes,
+		Directory: filepath.Join(h.config.DataDir, "snapshots"),
+		Verifier:  h.driver,
+		DataKey:   dataKey,
 	})
 	if err = errors.Join(artifactsError, err); err != nil {
 		return err

@@ -122,8 +122,7 @@ func TestFullDiskFailsTheDeployAndKeepsThePreviousRevision(t *testing.T) {
 func TestSecretReachesTheAppAndNoFile(t *testing.T) {
 	t.Parallel()
 	const secret = "correct-horse-battery-staple"
-	// Without a cache, every wake decrypts the snapshot.
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Arguments: []string{"--host-arg=--decrypted-cache-size=0"}})
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1})
 	cluster.DeployTestApp(t, "web", "--secret=TOKEN="+secret, "--env=LOG_REQUESTS=1", "--idle-timeout=10ms")
 	require.Contains(t, cluster.GetAppInfo(t, "web").Environment, "TOKEN="+secret)
 	cluster.WaitUntilAsleep(t, "web")

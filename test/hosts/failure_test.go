@@ -38,7 +38,7 @@ func TestAnotherHostTakesOverWithTheWholeCap(t *testing.T) {
 
 func TestServicesWakeAndSleepWithAllControllersDown(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--restart=false", "--host-arg=--decrypted-cache-size=0"}})
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--restart=false"}})
 	cluster.DeployTestApp(t, "streaming")
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10ms", "--secret=TOKEN=hunter2")
 	socket := openWebSocket(t, cluster, "streaming")

@@ -18,7 +18,7 @@ import (
 
 func TestBootingServiceWakesScalesAndFailsOverWithoutControllers(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--restart=false", "--host-arg=--decrypted-cache-size=0"}})
+	cluster := harness.StartCluster(t, harness.Options{Arguments: []string{"--restart=false"}})
 	cluster.DeployTestApp(t, "web", "--start-mode=boot", "--idle-timeout=10ms", "--instance-concurrency=1", "--secret=TOKEN=hunter2")
 	home := findHome(t, cluster, "web")
 	stored, err := os.ReadFile(listSnapshots(t, home)[0])

@@ -1,5 +1,5 @@
-// Package seal encrypts secrets, and files that contain them, with the cluster's
-// data key. Controllers store the key; hosts keep it in memory only.
+// Package seal encrypts secrets with the cluster's data key, and derives the keys
+// of snapshots from it. Controllers store the key; hosts keep it in memory only.
 package seal
 
 import (
@@ -27,7 +27,8 @@ func NewKey(material []byte) (*Key, error) {
 		return nil, fmt.Errorf("data key has %d bytes, expected %d", len(material), KeySize)
 	}
 	key := &Key{material: material}
-	block, err := key.deriveCipher(nil, "value")
+	derived := key.deriveKey("value")
+	block, err := aes.NewCipher(derived[:])
 	if err != nil {
 		return nil, err
 	}
@@ -35,13 +36,16 @@ func NewKey(material []byte) (*Key, error) {
 	return key, err
 }
 
-func (k *Key) deriveCipher(salt []byte, purpose string) (cipher.Block, error) {
-	derived, err := hkdf.Key(sha256.New, k.material, salt, "cirrus seal "+purpose, KeySize)
+func (k *Key) deriveKey(purpose string) [KeySize]byte {
+	derived, err := hkdf.Key(sha256.New, k.material, nil, "cirrus seal "+purpose, KeySize)
 	if err != nil {
-		return nil, fmt.Errorf("derive key for %q: %w", purpose, err)
+		panic(err) // HKDF fails only for invalid sizes, and NewKey has checked that of material.
 	}
-	return aes.NewCipher(derived)
+	return [KeySize]byte(derived)
 }
+
+// DeriveSnapshotKey returns the key that encrypts the snapshot with the given name.
+func (k *Key) DeriveSnapshotKey(name string) [KeySize]byte { return k.deriveKey("snapshot " + name) }
 
 // FormatSecretContext returns the context that binds a secret to its project and name.
 func FormatSecretContext(project, name string) string {

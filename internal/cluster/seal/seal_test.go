@@ -2,8 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"math/rand/v2"
-	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,23 +11,6 @@ func newTestKey(t testing.TB, fill byte) *Key {
 	key, err := NewKey(bytes.Repeat([]byte{fill}, KeySize))
 	require.NoError(t, err)
 	return key
-}
-
-// convertBytes runs SealFile or OpenFile on content.
-func convertBytes(t *testing.T, convert func(target, source *os.File, context string) error, content []byte, context string) ([]byte, error) {
-	var files [2]*os.File
-	for index := range files {
-		file, err := os.CreateTemp(t.TempDir(), "")
-		require.NoError(t, err)
-		defer file.Close()
-		files[index] = file
-	}
-	_, err := files[1].Write(content)
-	require.NoError(t, err)
-	if err := convert(files[0], files[1], context); err != nil {
-		return nil, err
-	}
-	return os.ReadFile(files[0].Name())
 }
 
 func TestValueOpensOnlyWithItsKeyAndContext(t *testing.T) {
@@ -50,38 +31,9 @@ func TestValueOpensOnlyWithItsKeyAndContext(t *testing.T) {
 	}
 }
 
-func TestFileRoundTripAtChunkBoundaries(t *testing.T) {
-	key := newTestKey(t, 1)
-	for _, size := range []int{0, 1, chunkSize - 1, chunkSize, chunkSize + 1, 9 * chunkSize} {
-		plain := make([]byte, size)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(plain[:size/2]) // The second half tests holes.
-		sealed, err := convertBytes(t, key.SealFile, plain, "context")
-		require.NoError(t, err)
-		opened, err := convertBytes(t, key.OpenFile, sealed, "context")
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(plain, opened), "size %d", size)
-	}
-}
-
-func TestDamagedFileIsRejected(t *testing.T) {
-	key := newTestKey(t, 1)
-	sealed, err := convertBytes(t, key.SealFile, bytes.Repeat([]byte("secret"), chunkSize/2), "context")
-	require.NoError(t, err)
-	require.False(t, bytes.Contains(sealed, []byte("secret")))
-	flipByte := func(index int) []byte {
-		damaged := bytes.Clone(sealed)
-		damaged[index] ^= 0x80
-		return damaged
-	}
-	duplicated := bytes.Clone(sealed)
-	copy(duplicated[fileHeaderSize:], sealed[fileHeaderSize+chunkSize+tagSize:][:chunkSize+tagSize])
-	for name, damaged := range map[string][]byte{
-		"salt": flipByte(len(fileMagic)), "size": flipByte(fileHeaderSize - 8), "content": flipByte(len(sealed) / 2),
-		"truncated": sealed[:len(sealed)-tagSize], "partial header": sealed[:10], "duplicated chunk": duplicated,
-	} {
-		_, err := convertBytes(t, key.OpenFile, damaged, "context")
-		require.ErrorIs(t, err, ErrCorruptFile, name)
-	}
-	_, err = convertBytes(t, key.OpenFile, sealed, "other context")
-	require.ErrorIs(t, err, ErrCorruptFile)
+func TestSnapshotKeyDependsOnDataKeyAndName(t *testing.T) {
+	derived := newTestKey(t, 1).DeriveSnapshotKey("a")
+	require.Equal(t, derived, newTestKey(t, 1).DeriveSnapshotKey("a"))
+	require.NotEqual(t, derived, newTestKey(t, 1).DeriveSnapshotKey("b"))
+	require.NotEqual(t, derived, newTestKey(t, 2).DeriveSnapshotKey("a"))
 }

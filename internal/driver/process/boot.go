@@ -14,7 +14,7 @@ import (
 
 // startFromBootPlan returns a booted instance that is ready for requests.
 func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
-	plan, err := readBootPlan(spec.SnapshotPath)
+	plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
 	if err != nil {
 		return nil, err
 	}

@@ -4,21 +4,17 @@ package process
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/gob"
-	"errors"
 	"fmt"
-	"io"
-	"os"
-	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 )
 
-// bootPlanMagic starts the snapshot file of an app that boots, and includes the
-// format version. The SHA-256 of the rest follows, and then a bootPlan in gob.
-const bootPlanMagic = "CIRRUS BOOT 1\n"
+// bootPlanMagic starts the metadata of the page file that is the snapshot of an app
+// that boots, and includes the format version. A bootPlan in gob follows.
+const bootPlanMagic = "CIRRUS BOOT 2\n"
 
 var errNotBootPlan = fmt.Errorf("%w: the file is not a boot plan", driver.ErrCorruptSnapshot)
 
@@ -29,6 +25,7 @@ type bootPlan struct {
 
 	// These are the fields of driver.BuildSpec.
 	Command, Environment []string
+	Secrets              []string
 	ReadinessPath        string
 	AfterRestorePath     string
 	UsesH2C              bool
@@ -44,38 +41,30 @@ type bootPlan struct {
 // hasProbePath reports whether a request shows when a booted instance can serve.
 func (p *bootPlan) hasProbePath() bool { return p.ReadinessPath != "" || p.LoadingPath != "" }
 
-func writeBootPlan(path string, plan *bootPlan) error {
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(plan); err != nil {
+func writeBootPlan(path string, key driver.EncryptionKey, plan *bootPlan) error {
+	metadata := bytes.NewBufferString(bootPlanMagic)
+	if err := gob.NewEncoder(metadata).Encode(plan); err != nil {
 		return fmt.Errorf("encode the boot plan: %w", err)
 	}
-	checksum := sha256.Sum256(body.Bytes())
-	return os.WriteFile(path, slices.Concat([]byte(bootPlanMagic), checksum[:], body.Bytes()), 0o600)
+	writer, err := pagefile.Create(path, key)
+	if err != nil {
+		return err
+	}
+	return writer.Finish(metadata.Bytes())
 }
 
-func readBootPlan(path string) (*bootPlan, error) {
-	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
-	} else if err != nil {
+func readBootPlan(path string, key driver.EncryptionKey) (*bootPlan, error) {
+	reader, err := pagefile.Open(path, key)
+	if err != nil {
 		return nil, classifyError(err)
 	}
-	defer file.Close()
-	var header [len(bootPlanMagic) + sha256.Size]byte
-	_, err = io.ReadFull(file, header[:])
-	checksum, hasMagic := bytes.CutPrefix(header[:], []byte(bootPlanMagic))
-	if err != nil || !hasMagic {
+	defer reader.Close()
+	body, hasMagic := bytes.CutPrefix(reader.Metadata(), []byte(bootPlanMagic))
+	if !hasMagic {
 		return nil, errNotBootPlan
 	}
 	plan := &bootPlan{}
-	body, err := io.ReadAll(file)
-	if err == nil && sha256.Sum256(body) != [sha256.Size]byte(checksum) {
-		err = errors.New("checksum mismatch")
-	}
-	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(body)).Decode(plan)
-	}
-	if err != nil {
+	if err := gob.NewDecoder(bytes.NewReader(body)).Decode(plan); err != nil {
 		return nil, fmt.Errorf("%w: read the boot plan %s: %w", driver.ErrCorruptSnapshot, path, err)
 	}
 	return plan, nil

@@ -46,14 +46,14 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 	if err != nil {
 		return err
 	}
-	descriptor, err := d.layers.createTemporaryFile(spec.OutputPath)
+	descriptor, err := d.layers.createTemporaryFile()
 	if err != nil {
 		return classifyError(fmt.Errorf("create the checkpoint file: %w", err))
 	}
 	defer unix.Close(descriptor)
 	newBuild := func(loadingPath string) *build {
 		return &build{driver: d, pool: pool, spec: spec, checkpointPath: fmt.Sprintf("/proc/self/fd/%d", descriptor), plan: bootPlan{
-			Command: spec.Command, Environment: spec.Environment, ReadinessPath: spec.ReadinessPath, AfterRestorePath: spec.AfterRestorePath,
+			Command: spec.Command, Environment: spec.Environment, Secrets: spec.Secrets, ReadinessPath: spec.ReadinessPath, AfterRestorePath: spec.AfterRestorePath,
 			UsesH2C: spec.UsesH2C, BootTimeout: cmp.Or(spec.BootTimeout, defaultBootTimeout), LoadingPath: loadingPath,
 		}}
 	}
@@ -163,6 +163,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		InitPID:            initPID,
 		Port:               appPort,
 		Path:               path,
+		Key:                b.spec.EncryptionKey,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,
@@ -183,7 +184,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		},
 		WriteAttachment: func(output io.Writer) error {
 			manifest.Start = b.describeCloneDecision()
-			return writeAttachment(output, manifest, upper)
+			return writeAttachment(output, manifest, b.spec.Secrets, upper)
 		},
 	})
 }

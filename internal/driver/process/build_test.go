@@ -86,7 +86,7 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 	require.NoError(t, startDriver(t, Config{}).BuildSnapshot(t.Context(), spec))
 
 	other, artifactCopy := startDriver(t, Config{}), copyArtifact()
-	opened, err := other.OpenSnapshot(spec.OutputPath)
+	opened, err := other.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	var instances []driver.Instance
 	for range 2 {
@@ -110,11 +110,11 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 func TestDamagedSnapshotIsRefused(t *testing.T) {
 	d := startDriver(t, Config{})
 	spec := completeSpec(t, driver.BuildSpec{})
-	_, err := d.OpenSnapshot(spec.OutputPath)
+	_, err := d.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
 
 	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
-	opened, err := d.OpenSnapshot(spec.OutputPath)
+	opened, err := d.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	contents, err := os.ReadFile(spec.OutputPath)
 	require.NoError(t, err)
@@ -124,6 +124,6 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 
 	contents[len(contents)/2] ^= 1
 	require.NoError(t, os.WriteFile(spec.OutputPath, contents, 0o600))
-	_, err = d.OpenSnapshot(spec.OutputPath)
+	_, err = d.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
 }

@@ -81,7 +81,7 @@ func buildSnapshot(t testing.TB, d *Driver, spec driver.BuildSpec) driver.Restor
 	t.Helper()
 	spec = completeSpec(t, spec)
 	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
-	opened, err := d.OpenSnapshot(spec.OutputPath)
+	opened, err := d.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	return driver.RestoreSpec{Snapshot: opened, SnapshotPath: spec.OutputPath, ArtifactDirectory: spec.ArtifactDirectory, Limits: spec.Limits}
 }

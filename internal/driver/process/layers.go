@@ -5,6 +5,7 @@ package process
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
 
 const memoryDirectoryPrefix = "/dev/shm/cirrus-layers-"
@@ -25,8 +27,8 @@ const memoryDirectoryPrefix = "/dev/shm/cirrus-layers-"
 // mounts them instead of copying them.
 type layerStore struct {
 	diskDirectory string
-	// memoryLink is a symlink to a directory on tmpfs, created on first use. A
-	// snapshot that the host keeps off the disk may contain secrets, and so may its layer.
+	// memoryLink is a symlink to a directory on tmpfs, created on first use. It
+	// holds the confidential layers.
 	memoryLink string
 	mutex      sync.Mutex // guards the creation of memoryLink
 	layerCount atomic.Uint64
@@ -44,43 +46,25 @@ func newLayerStore(stateDirectory string) (*layerStore, error) {
 	return store, os.Mkdir(store.diskDirectory, 0o700)
 }
 
-// extractLayer returns a new directory with the layer of the snapshot at snapshotPath.
-func (s *layerStore) extractLayer(archive io.Reader, snapshotPath string) (*extractedLayer, error) {
-	parent, err := s.selectParent(snapshotPath)
-	if err != nil {
-		return nil, err
-	}
-	extracted := &extractedLayer{parent: unique.Make(parent), number: s.layerCount.Add(1)}
-	if err := os.Mkdir(extracted.formatPath(), 0o700); err != nil {
-		return nil, err
-	}
-	if err := layer.Extract(archive, extracted.formatPath()); err != nil {
-		return nil, errors.Join(err, extracted.close())
-	}
-	return extracted, nil
+// extractToDisk returns a new directory with the content of archive.
+func (s *layerStore) extractToDisk(archive io.Reader) (*extractedLayer, error) {
+	extracted := &extractedLayer{parent: unique.Make(s.diskDirectory), number: s.layerCount.Add(1)}
+	return extracted, extracted.extractArchive(archive)
 }
 
-// createTemporaryFile creates the snapshot file at outputPath, and returns the
-// descriptor of an unnamed file on the same kind of storage.
-func (s *layerStore) createTemporaryFile(outputPath string) (int, error) {
-	if err := os.WriteFile(outputPath, nil, 0o600); err != nil {
-		return -1, err
-	}
-	parent, err := s.selectParent(outputPath)
-	if err != nil {
-		return -1, err
-	}
-	if parent != s.diskDirectory {
-		return unix.MemfdCreate("cirrus-checkpoint", unix.MFD_CLOEXEC) // /dev/shm may be noexec
-	}
-	return unix.Open(parent, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+// newConfidentialLayer returns a layer that may contain secrets. It is never on a disk, and is
+// in memory only while it has instances.
+func (s *layerStore) newConfidentialLayer() (*extractedLayer, error) {
+	parent, err := s.getMemoryDirectory()
+	return &extractedLayer{parent: unique.Make(parent), number: s.layerCount.Add(1), isConfidential: true}, err
 }
 
-func (s *layerStore) selectParent(snapshotPath string) (string, error) {
-	var filesystem unix.Statfs_t
-	if err := unix.Statfs(snapshotPath, &filesystem); err != nil || filesystem.Type != unix.TMPFS_MAGIC {
-		return s.diskDirectory, err
-	}
+// createTemporaryFile returns the descriptor of an unnamed file.
+func (s *layerStore) createTemporaryFile() (int, error) {
+	return unix.Open(s.diskDirectory, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
+}
+
+func (s *layerStore) getMemoryDirectory() (string, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if directory, err := os.Readlink(s.memoryLink); err == nil {
@@ -106,16 +90,29 @@ type extractedLayer struct {
 	parent unique.Handle[string]
 	number uint64
 
-	mutex         sync.Mutex
-	instanceCount int32
-	isClosed      bool
+	mutex          sync.Mutex
+	instanceCount  int32
+	isClosed       bool
+	isConfidential bool // constant; the directory exists only while instanceCount is positive
 }
 
 func (l *extractedLayer) formatPath() string {
 	return l.parent.Value() + "/" + strconv.FormatUint(l.number, 10)
 }
 
-func (l *extractedLayer) addInstance() error {
+func (l *extractedLayer) extractArchive(archive io.Reader) error {
+	err := os.Mkdir(l.formatPath(), 0o700)
+	if err == nil {
+		err = layer.Extract(archive, l.formatPath())
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("extract the files written during boot: %w", err), os.RemoveAll(l.formatPath()))
+	}
+	return nil
+}
+
+// addInstance takes the image to which the layer belongs.
+func (l *extractedLayer) addInstance(source *image.Image) error {
 	if l == nil {
 		return nil
 	}
@@ -123,6 +120,11 @@ func (l *extractedLayer) addInstance() error {
 	defer l.mutex.Unlock()
 	if l.isClosed {
 		return errors.New("the snapshot is closed")
+	}
+	if l.isConfidential && l.instanceCount == 0 {
+		if err := readAttachment(source, func(_ storedManifest, archive io.Reader) error { return l.extractArchive(archive) }); err != nil {
+			return err
+		}
 	}
 	l.instanceCount++
 	return nil
@@ -141,7 +143,8 @@ func (l *extractedLayer) removeIfUnused(update func()) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if update(); !l.isClosed || l.instanceCount > 0 {
+	update()
+	if l.instanceCount > 0 || !l.isClosed && !l.isConfidential {
 		return nil
 	}
 	return os.RemoveAll(l.formatPath())

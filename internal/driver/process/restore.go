@@ -61,8 +61,8 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 // startFromImage returns a clone that may receive requests. Its restore is still in
 // progress, unless it has timer threads that must run before the first request.
 func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
-	if err := source.layer.addInstance(); err != nil {
-		return nil, err
+	if err := source.layer.addInstance(source.getImage(spec)); err != nil {
+		return nil, classifyError(err)
 	}
 	clone, err := d.startSandbox(ctx, source, spec, options)
 	if err != nil {
@@ -101,7 +101,7 @@ func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver
 		box.DisableEgress()
 	}
 	clone := newInstance(box, source, spec)
-	if err := box.StartRestore(source.getImage(spec.SnapshotPath), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
 		box.Discard()
 		return nil, err
 	}

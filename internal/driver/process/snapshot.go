@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
@@ -30,8 +32,21 @@ type manifest struct {
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
 }
 
-func writeAttachment(output io.Writer, manifest *manifest, upper *os.Root) error {
-	if err := json.NewEncoder(output).Encode(manifest); err != nil {
+// storedManifest adds what snapshots cannot share.
+type storedManifest struct {
+	manifest
+	Secrets []byte `json:"secrets,omitempty"` // a secretList
+}
+
+// secretList holds values that each end with NUL, which no environment variable can contain.
+type secretList string
+
+func newSecretList(secrets []string) secretList {
+	return secretList(strings.Join(append(slices.Clip(secrets), ""), "\x00"))
+}
+
+func writeAttachment(output io.Writer, manifest *manifest, secrets []string, upper *os.Root) error {
+	if err := json.NewEncoder(output).Encode(storedManifest{*manifest, []byte(newSecretList(secrets))}); err != nil {
 		return err
 	}
 	return layer.Archive(output, upper, sandbox.ScratchBytes)
@@ -42,55 +57,69 @@ type snapshot struct {
 	metadata *image.Metadata // nil in the mode driver.StartBoot
 	manifest *manifest       // shared between snapshots
 	layer    *extractedLayer // nil if the boot layer is empty
+	secrets  secretList
 }
 
 // OpenSnapshot implements driver.Driver.
-func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
-	opened, err := d.openSnapshot(path)
+func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Snapshot, error) {
+	opened, err := d.openSnapshot(path, key)
 	if err != nil {
 		return nil, err
 	}
 	return opened, nil
 }
 
-func (d *Driver) openSnapshot(path string) (*snapshot, error) {
-	if plan, err := readBootPlan(path); err == nil {
+func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot, error) {
+	if plan, err := readBootPlan(path, key); err == nil {
 		start := driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason, BootTimeout: plan.BootTimeout}
-		return &snapshot{manifest: intern.ShareValue(manifest{Start: start})}, nil
+		return &snapshot{manifest: intern.ShareValue(manifest{Start: start}), secrets: newSecretList(plan.Secrets)}, nil
 	} else if !errors.Is(err, errNotBootPlan) {
 		return nil, err
 	}
-	verified, err := image.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
-	} else if err != nil {
-		return nil, classifyError(err)
-	}
-	attachment, err := verified.OpenAttachment()
+	verified, err := image.Open(path, key)
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	defer attachment.Close()
+	opened := &snapshot{metadata: verified.Metadata}
+	err = readAttachment(verified, func(decoded storedManifest, archive io.Reader) (err error) {
+		opened.manifest, opened.secrets = intern.ShareValue(decoded.manifest), secretList(decoded.Secrets)
+		switch {
+		case archive == nil:
+		case opened.secrets == "":
+			opened.layer, err = d.layers.extractToDisk(archive)
+		default:
+			opened.layer, err = d.layers.newConfidentialLayer()
+		}
+		return err
+	})
+	return opened, classifyError(err)
+}
 
-	var decoded manifest
-	reader := bufio.NewReader(attachment)
+// readAttachment calls consume with the manifest and the boot layer of source. archive is nil if that layer is empty.
+func readAttachment(source *image.Image, consume func(decoded storedManifest, archive io.Reader) error) error {
+	attachment, err := source.OpenAttachment()
+	if err != nil {
+		return err
+	}
+	defer attachment.Close()
+	var decoded storedManifest
+	reader := bufio.NewReaderSize(attachment, int(min(attachment.Size(), 128<<10)))
 	line, err := reader.ReadBytes('\n')
 	if err != nil || json.Unmarshal(line, &decoded) != nil || decoded.Version != sandboxVersion {
-		return nil, fmt.Errorf("%w: %s has no manifest of version %d", driver.ErrCorruptSnapshot, path, sandboxVersion)
+		return fmt.Errorf("%w: %s has no manifest of version %d", image.ErrCorrupt, source.Path, sandboxVersion)
 	}
-	opened := &snapshot{metadata: verified.Metadata, manifest: intern.ShareValue(decoded)}
-	if attachment.Size() > int64(len(line)) {
-		if opened.layer, err = d.layers.extractLayer(reader, path); err != nil {
-			return nil, fmt.Errorf("extract the files written during boot: %w", err)
-		}
+	if attachment.Size() == int64(len(line)) {
+		return consume(decoded, nil)
 	}
-	return opened, nil
+	return consume(decoded, reader)
 }
 
 // classifyError wraps err in the error of package driver that tells the host how to react.
 func classifyError(err error) error {
 	switch {
-	case errors.Is(err, image.ErrCorrupt) || errors.Is(err, image.ErrIncompatible):
+	case errors.Is(err, image.ErrCorrupt):
+		return fmt.Errorf("%w: %w", driver.ErrDamagedSnapshot, err)
+	case errors.Is(err, image.ErrIncompatible):
 		return fmt.Errorf("%w: %w", driver.ErrCorruptSnapshot, err)
 	case sandbox.IsExhausted(err):
 		return fmt.Errorf("%w: %w", driver.ErrNoCapacity, err)
@@ -98,8 +127,8 @@ func classifyError(err error) error {
 	return err
 }
 
-func (s *snapshot) getImage(path string) *image.Image {
-	return &image.Image{Path: path, Metadata: s.metadata}
+func (s *snapshot) getImage(spec driver.RestoreSpec) *image.Image {
+	return &image.Image{Path: spec.SnapshotPath, Key: spec.EncryptionKey, WorkingSetPath: spec.WorkingSetPath, Metadata: s.metadata}
 }
 
 func (s *snapshot) listLayers(artifactDirectory string) []string {
@@ -111,6 +140,12 @@ func (s *snapshot) listLayers(artifactDirectory string) []string {
 
 // GetStartDecision implements driver.Snapshot.
 func (s *snapshot) GetStartDecision() driver.StartDecision { return s.manifest.Start }
+
+// ListSecrets implements driver.Snapshot.
+func (s *snapshot) ListSecrets() []string {
+	values := strings.Split(string(s.secrets), "\x00")
+	return values[:len(values)-1]
+}
 
 // Close implements driver.Snapshot.
 func (s *snapshot) Close() error { return s.layer.close() }

@@ -57,7 +57,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		reason = appFailure.Cause
 	}
 	b.plan.Reason = reason.Error()
-	if err := writeBootPlan(b.spec.OutputPath, &b.plan); err != nil {
+	if err := writeBootPlan(b.spec.OutputPath, b.spec.EncryptionKey, &b.plan); err != nil {
 		return err
 	}
 	if app != nil && !b.plan.hasProbePath() {

@@ -117,7 +117,7 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 	})
 	startSubtest("wakes do not wait for a long poll", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "long poll"}, Environment: environment})
-		plan, err := readBootPlan(spec.SnapshotPath)
+		plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
 		require.NoError(t, err)
 		require.Zero(t, plan.QuiescenceTimeout)
 		require.Empty(t, plan.LoadingPath)
@@ -178,7 +178,7 @@ func TestDamagedBootPlanIsRefused(t *testing.T) {
 		contents[index] ^= 1
 		for _, damaged := range [][]byte{contents, contents[:index]} {
 			require.NoError(t, os.WriteFile(spec.SnapshotPath, damaged, 0o600))
-			_, err = d.OpenSnapshot(spec.SnapshotPath)
+			_, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
 			require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
 			_, err = d.Restore(t.Context(), spec)
 			require.ErrorIs(t, err, driver.ErrCorruptSnapshot)

@@ -54,6 +54,11 @@ func isRunning(pid int) bool {
 	return err == nil && !strings.Contains(string(stat), ") Z ") && !strings.Contains(string(stat), ") X ")
 }
 
+func isPagerSentinel(pid int) bool {
+	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
+	return string(name) == "cirrus-pager\n"
+}
+
 // findCgroupTree returns the directories of the cgroup tree that holds pid.
 func findCgroupTree(t *testing.T, pid int) (directories []string) {
 	memberships, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
@@ -74,6 +79,8 @@ func TestKilledHostLeavesNothing(t *testing.T) {
 	}
 	stateDirectory := t.TempDir()
 	processes, stdin := startChildHost(t, stateDirectory)
+	allProcesses := slices.Clone(processes)
+	processes = slices.DeleteFunc(processes, isPagerSentinel)
 	cgroups := findCgroupTree(t, processes[2])
 	require.NoError(t, stdin.Close())
 
@@ -83,6 +90,7 @@ func TestKilledHostLeavesNothing(t *testing.T) {
 	for _, directory := range cgroups {
 		require.NoDirExists(t, directory)
 	}
+	require.Eventually(t, func() bool { return !slices.ContainsFunc(allProcesses, isRunning) }, testTimeout, pollInterval)
 }
 
 func TestSurvivalDeadlineKillsInstancesOfStoppedHost(t *testing.T) {

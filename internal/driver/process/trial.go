@@ -72,7 +72,7 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, pat
 		}
 		initPID, err := trial.sandbox.ReadInitPID()
 		if err == nil {
-			err = workingset.Optimize(trial.snapshot.getImage(checkpointPath), initPID, b.spec.OutputPath)
+			err = workingset.Optimize(trial.snapshot.getImage(b.newTrialSpec(checkpointPath)), initPID, b.spec.OutputPath)
 		}
 		if err != nil && trial.IsCrashing() {
 			return describeTrialExit(trial)
@@ -91,12 +91,15 @@ func describeTrialExit(trial *instance) error {
 }
 
 func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
-	return driver.RestoreSpec{Project: b.spec.Project, SnapshotPath: snapshotPath, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk}
+	return driver.RestoreSpec{
+		Project: b.spec.Project, SnapshotPath: snapshotPath, EncryptionKey: b.spec.EncryptionKey,
+		ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk,
+	}
 }
 
 // runTrial restores the snapshot at path, calls inspect and kills the instance.
 func (b *build) runTrial(ctx context.Context, path string, options restoreOptions, inspect func(*instance) error) error {
-	source, err := b.driver.openSnapshot(path)
+	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
 	if err != nil {
 		return err
 	}

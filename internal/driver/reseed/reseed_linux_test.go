@@ -109,7 +109,7 @@ func prepareApp(t testing.TB, app app) driver.BuildSpec {
 func buildSnapshot(t testing.TB, d *process.Driver, spec driver.BuildSpec) driver.RestoreSpec {
 	spec.OutputPath = filepath.Join(t.TempDir(), "snapshot")
 	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
-	snapshot, err := d.OpenSnapshot(spec.OutputPath)
+	snapshot, err := d.OpenSnapshot(spec.OutputPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	return driver.RestoreSpec{Snapshot: snapshot, SnapshotPath: spec.OutputPath, ArtifactDirectory: spec.ArtifactDirectory}
 }

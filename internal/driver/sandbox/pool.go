@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
@@ -48,6 +49,7 @@ type Pool struct {
 	config         Config
 	host           resourceview.Host
 	supervisor     *supervisor
+	pager          *pager.Pager
 	access         namespaceAccess
 	firstPrograms  [useCount]*syscallvm.Program // create a slot's first sandbox
 	recycleProgram *syscallvm.Program           // creates each later one
@@ -96,6 +98,7 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, addRemedy(err)
 	}
 	p := &Pool{config: config, host: host, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
+	p.pager = pager.Start(pager.Config{IsPrivileged: config.IsPrivileged, WatchedPID: supervisor.watchdogProcess.Pid, Logger: config.Logger})
 	p.buildForkPrograms()
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())
@@ -227,4 +230,5 @@ func (p *Pool) Close() {
 	p.mutex.Unlock()
 	p.supervisor.close()
 	p.slots.Wait()
+	p.pager.Close()
 }

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
@@ -37,6 +38,7 @@ type Sandbox struct {
 	slot    *slot
 	channel *syscallvm.Channel // to the sandbox's init
 	target  *restore.Target
+	memory  *pager.Memory // set by StartRestore
 	output  *os.File
 	scratch int // descriptor of the root of the scratch filesystem
 	view    resourceview.View
@@ -88,6 +90,26 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
 	s.releasePermit = s.pool.permits.acquire()
 	s.scheduleCPUWeightReset()
+	var err error
+	s.memory, err = restore.OpenMemory(s.pool.pager, snapshot, mode, func() { s.SendSignal(unix.SIGKILL) })
+	if err != nil {
+		return err
+	}
+	return s.explainFailure(s.sendRestorePrograms(snapshot, mode, layers))
+}
+
+// Memory returns the memory of the restored app, or nil if the app was booted.
+func (s *Sandbox) Memory() *pager.Memory { return s.memory }
+
+// explainFailure replaces a non-nil err with the cause for which the pager has killed the sandbox, if it has.
+func (s *Sandbox) explainFailure(err error) error {
+	if err == nil || s.memory == nil {
+		return err
+	}
+	return cmp.Or(s.memory.Err(), err)
+}
+
+func (s *Sandbox) sendRestorePrograms(snapshot *image.Image, mode plan.Mode, layers []string) error {
 	prologue := syscallvm.NewProgram()
 	descriptors, err := s.addMountApp(prologue, layers)
 	if err != nil {
@@ -97,11 +119,8 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 	if err := s.target.StartPrologue(prologue, descriptors...); err != nil {
 		return fmt.Errorf("mount the app's directory: %w", err)
 	}
-	err = s.target.Start(snapshot, restore.Options{Mode: mode, OpenSocket: s.openSocket, IsGuardBusy: s.slot.guard.IsBusy})
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return fmt.Errorf("%w: %w", image.ErrCorrupt, err)
-	case errors.Is(err, unix.ESRCH): // init has exited, and may have reported why
+	err = s.target.Start(snapshot, restore.Options{Memory: s.memory, Mode: mode, OpenSocket: s.openSocket, IsGuardBusy: s.slot.guard.IsBusy})
+	if errors.Is(err, unix.ESRCH) { // init has exited, and may have reported why
 		return s.target.Wait(context.Background())
 	}
 	return err
@@ -113,7 +132,7 @@ func (s *Sandbox) WaitRestored(timeout time.Duration) error {
 	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
 	defer s.recordProgress(&s.isRestored)
-	return s.target.Wait(context.Background())
+	return s.explainFailure(s.target.Wait(context.Background()))
 }
 
 func (s *Sandbox) recordProgress(condition *atomic.Bool) {
@@ -209,7 +228,9 @@ func (s *Sandbox) ReadInitPID() (int, error) {
 
 // Wait blocks until every process of the sandbox has ended, and returns an
 // error, never nil, that describes how. It must be called exactly once.
-func (s *Sandbox) Wait() error {
+func (s *Sandbox) Wait() error { return s.explainFailure(s.waitForExit()) }
+
+func (s *Sandbox) waitForExit() error {
 	_, err := s.slot.keeper.Wait(context.Background())
 	if err != nil {
 		s.process.killAndWait()
@@ -252,6 +273,9 @@ func (s *Sandbox) close() {
 	s.releasePermit()
 	s.releaseEndpoint()
 	s.channel.Close()
+	if s.memory != nil {
+		s.memory.Close()
+	}
 	if s.process != noProcess {
 		s.output.Close()
 		unix.Close(s.scratch)

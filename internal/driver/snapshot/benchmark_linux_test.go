@@ -34,26 +34,19 @@ func benchmarkServer(b *testing.B, command []string) {
 	plain := booted.saveImage()
 	optimized := optimizeImage(b, plain)
 	for _, variant := range []struct {
-		name    string
-		source  *image.Image
-		mode    plan.Mode
-		evicted bool
+		name   string
+		source *image.Image
+		mode   plan.Mode
 	}{
-		{"eager", plain, plan.Eager, false},
-		{"plain", plain, plan.Mapped, false},
-		{"optimized", optimized, plan.Mapped, false},
-		{"plain-evicted", plain, plan.Mapped, true},
-		{"optimized-evicted", optimized, plan.Mapped, true},
+		{"eager", plain, plan.Eager},
+		{"plain", plain, plan.Mapped},
+		{"optimized", optimized, plan.Mapped},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			measureWakes(b, "/", func(s *sandbox) func() error {
-				if variant.evicted {
-					evictImage(b, variant.source)
-				}
 				return s.prepareRestore(variant.source, restore.Options{Mode: variant.mode})
 			})
 			b.ReportMetric(float64(variant.source.ProgramSection().End)/(1<<20), "image-MiB")
-			b.ReportMetric(float64(variant.source.WorkingSetSection().Size())/(1<<20), "set-MiB")
 		})
 	}
 }
@@ -97,18 +90,6 @@ func BenchmarkChurn(b *testing.B) {
 			})
 		}
 	}
-}
-
-// evictImage returns once no page of source is cached. Eviction skips pages that
-// the previous instance has not released yet.
-func evictImage(tb testing.TB, source *image.Image) {
-	file, err := source.OpenFile()
-	require.NoError(tb, err)
-	defer file.Close()
-	require.Eventually(tb, func() bool {
-		var status unix.Cachestat_t
-		return source.EvictFromPageCache() == nil && unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{}, &status, 0) == nil && status.Cache == 0
-	}, timeout, time.Millisecond)
 }
 
 // measureWakes times the function that prepare returns, and the first request.

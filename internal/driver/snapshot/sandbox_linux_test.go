@@ -20,6 +20,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
@@ -39,6 +40,9 @@ var (
 	appDirectory       = os.Getenv(appDirectoryVariable)
 	scratchDirectories = []string{"/tmp", "/dev/shm"}
 
+	fusePager       *pager.Pager
+	memoryFilePager = pager.Start(pager.Config{DisablesFUSE: true})
+
 	seedCount = flag.Int("seeds", 6, "number of seeds in the differential memory test")
 )
 
@@ -50,6 +54,8 @@ func TestMain(m *testing.M) {
 			panic(err)
 		}
 	}
+	fusePager = pager.Start(pager.Config{IsPrivileged: os.Geteuid() == 0, WatchedPID: os.Getpid()})
+	defer fusePager.Close()
 	m.Run()
 }
 
@@ -75,6 +81,8 @@ type sandbox struct {
 	pid     int
 	channel *syscallvm.Channel
 	target  *restore.Target
+	pager   *pager.Pager
+	memory  *pager.Memory
 	output  *os.File
 	sockets []int // unconnected, in the sandbox's network namespace
 	stop    func()
@@ -94,7 +102,7 @@ func startSandbox(tb testing.TB, requestCount int) *sandbox {
 	output, err := unix.MemfdCreate("output", unix.MFD_CLOEXEC)
 	require.NoError(tb, err)
 	ctx, cancel := context.WithTimeout(tb.Context(), timeout)
-	s := &sandbox{tb: tb, ctx: ctx, channel: channel, output: os.NewFile(uintptr(output), "output")}
+	s := &sandbox{tb: tb, ctx: ctx, pager: fusePager, channel: channel, output: os.NewFile(uintptr(output), "output")}
 
 	command := exec.CommandContext(ctx, "/proc/self/fd/4")
 	command.Stdout, command.Stderr, command.ExtraFiles = s.output, s.output, []*os.File{child, executable}
@@ -118,6 +126,9 @@ func startSandbox(tb testing.TB, requestCount int) *sandbox {
 		}
 		for _, closer := range []io.Closer{guard, channel, s.output} {
 			closer.Close()
+		}
+		if s.memory != nil {
+			s.memory.Close()
 		}
 		for _, socket := range s.sockets {
 			unix.Close(socket)
@@ -184,7 +195,13 @@ func (s *sandbox) prepareRestore(source *image.Image, options restore.Options) f
 	require.NoError(s.tb, err)
 	options.OpenSocket = func(int) (int, error) { return listener[0], nil }
 	s.target = restore.NewTarget(s.channel)
-	return func() error { return s.target.Start(source, options) }
+	return func() (err error) {
+		if s.memory, err = restore.OpenMemory(s.pager, source, options.Mode, func() { _ = unix.Kill(s.pid, unix.SIGKILL) }); err != nil {
+			return err
+		}
+		options.Memory = s.memory
+		return s.target.Start(source, options)
+	}
 }
 
 // sendRequest connects and sends a GET. Only a booting app may refuse.
@@ -245,7 +262,7 @@ func (s *sandbox) saveImageWith(options checkpoint.Options) *image.Image {
 	s.tb.Helper()
 	require.NoError(s.tb, checkpoint.Save(s.ctx, options))
 	s.stop()
-	saved, err := image.Open(options.Path)
+	saved, err := image.Open(options.Path, options.Key)
 	require.NoError(s.tb, err)
 	return saved
 }
@@ -257,7 +274,13 @@ func (s *sandbox) saveImage() *image.Image {
 
 func restoreImage(tb testing.TB, source *image.Image, mode plan.Mode) *sandbox {
 	tb.Helper()
+	return restoreWithPager(tb, fusePager, source, mode)
+}
+
+func restoreWithPager(tb testing.TB, selected *pager.Pager, source *image.Image, mode plan.Mode) *sandbox {
+	tb.Helper()
 	s := startSandbox(tb, 3)
+	s.pager = selected
 	require.NoError(tb, s.prepareRestore(source, restore.Options{Mode: mode})())
 	require.NoError(tb, s.target.Wait(s.ctx))
 	return s
@@ -270,7 +293,7 @@ func optimizeImage(tb testing.TB, source *image.Image) *image.Image {
 	path := filepath.Join(tb.TempDir(), "optimized")
 	require.NoError(tb, workingset.Optimize(source, s.pid, path))
 	s.stop()
-	optimized, err := image.Open(path)
+	optimized, err := image.Open(path, source.Key)
 	require.NoError(tb, err)
 	return optimized
 }
@@ -279,5 +302,6 @@ func optimizeImage(tb testing.TB, source *image.Image) *image.Image {
 func forEachRestore(t *testing.T, source *image.Image, check func(*testing.T, *sandbox)) {
 	t.Run("eager", func(t *testing.T) { check(t, restoreImage(t, source, plan.Eager)) })
 	t.Run("mapped", func(t *testing.T) { check(t, restoreImage(t, source, plan.Mapped)) })
+	t.Run("without FUSE", func(t *testing.T) { check(t, restoreWithPager(t, memoryFilePager, source, plan.Mapped)) })
 	t.Run("optimized", func(t *testing.T) { check(t, restoreImage(t, optimizeImage(t, source), plan.Mapped)) })
 }

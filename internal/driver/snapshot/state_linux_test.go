@@ -2,6 +2,7 @@ package snapshot_test
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -82,7 +83,7 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 			booted := bootScenario(t, "create_"+name)
 			options := booted.newCheckpointOptions()
 			require.ErrorContains(t, checkpoint.Save(booted.ctx, options), expected)
-			_, err := image.Open(options.Path)
+			_, err := image.Open(options.Path, options.Key)
 			require.ErrorIs(t, err, image.ErrCorrupt)
 		})
 	}
@@ -215,7 +216,10 @@ func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
 	startRestore := startSandbox(t, 1).prepareRestore(saved, restore.Options{})
 	content, err := os.ReadFile(options.Path)
 	require.NoError(t, err)
-	content[len(content)/2] ^= 1
+	// The program precedes the index, whose size is in the file's footer.
+	const footerSize, indexSizeOffset = 48, 32
+	footerStart := len(content) - footerSize
+	content[footerStart-int(binary.LittleEndian.Uint64(content[footerStart+indexSizeOffset:]))-1] ^= 1
 	require.NoError(t, os.WriteFile(options.Path, content, 0o600))
 	require.ErrorIs(t, startRestore(), image.ErrCorrupt)
 }

@@ -35,7 +35,7 @@ type Driver struct {
 // CompatibilityClass returns a name that depends on d.Class.
 func (d *Driver) CompatibilityClass() string { return "fake" + d.Class }
 
-// BuildSnapshot writes spec.Environment and a checksum that covers the class.
+// BuildSnapshot writes spec.Environment, spec.Secrets and a checksum that covers the class and the key.
 func (d *Driver) BuildSnapshot(_ context.Context, spec driver.BuildSpec) error {
 	d.BuildCount.Add(1)
 	if d.BeforeBuild != nil {
@@ -43,26 +43,32 @@ func (d *Driver) BuildSnapshot(_ context.Context, spec driver.BuildSpec) error {
 			return err
 		}
 	}
-	return os.WriteFile(spec.OutputPath, d.encodeSnapshot(strings.Join(spec.Environment, "\n")), 0o600)
+	content := strings.Join(append([]string{strings.Join(spec.Environment, "\n")}, spec.Secrets...), "\x00")
+	return os.WriteFile(spec.OutputPath, d.encodeSnapshot(content, spec.EncryptionKey), 0o600)
 }
 
-func (d *Driver) encodeSnapshot(content string) []byte {
-	checksum := sha256.Sum256([]byte(d.Class + content))
+func (d *Driver) encodeSnapshot(content string, key driver.EncryptionKey) []byte {
+	checksum := sha256.Sum256([]byte(d.Class + string(key[:]) + content))
 	return append(checksum[:], content...)
 }
 
 // OpenSnapshot verifies the checksum.
-func (d *Driver) OpenSnapshot(path string) (driver.Snapshot, error) {
+func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Snapshot, error) {
 	d.VerifyCount.Add(1)
 	data, err := os.ReadFile(path)
-	if err != nil || len(data) < sha256.Size || !bytes.Equal(data, d.encodeSnapshot(string(data[sha256.Size:]))) {
+	if err != nil || len(data) < sha256.Size || !bytes.Equal(data, d.encodeSnapshot(string(data[sha256.Size:]), key)) {
 		return nil, driver.ErrCorruptSnapshot
 	}
 	d.OpenCount.Add(1)
-	return snapshot{d}, nil
+	return snapshot{d, strings.Split(string(data[sha256.Size:]), "\x00")[1:]}, nil
 }
 
-type snapshot struct{ driver *Driver }
+type snapshot struct {
+	driver  *Driver
+	secrets []string
+}
+
+func (s snapshot) ListSecrets() []string { return s.secrets }
 
 func (s snapshot) GetStartDecision() driver.StartDecision { return s.driver.Start }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -86,6 +87,9 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.endProcess(i, i.shutdownTimeout)
 	if err := i.process.ExitError(); err != nil {
 		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
+		if errors.Is(err, driver.ErrDamagedSnapshot) {
+			slog.Warn("an instance accessed a damaged page of its snapshot", "service", i.serviceKey, "error", s.recordSnapshotResult(i, err))
+		}
 	}
 	s.removeInstance(i, failure.None)
 }

@@ -14,8 +14,6 @@ import (
 
 const (
 	loadInterval = 250 * time.Millisecond
-	// Caches shrink when the headroom is below this fraction of the memory, before a wake is refused.
-	lowMemoryDivisor = 10
 	// The gap between the two CPU utilizations keeps the load level from oscillating.
 	busyUtilization   = 0.85
 	normalUtilization = 0.70
@@ -36,9 +34,6 @@ func (s *Shell) monitorLoad() {
 			load = gate.LoadBusy
 		}
 		memory := s.config.Driver.ReadMemory()
-		if memory.HeadroomBytes <= memory.TotalBytes/lowMemoryDivisor {
-			s.config.FreeMemory()
-		}
 		if memory.HeadroomBytes <= 0 {
 			load = gate.LoadFull
 		}

@@ -38,12 +38,14 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.core.ReportBoot(i.id, start.BootTimeout)
 		s.unlockCore(now)
 	}
-	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Secrets))
+	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
 	project, _ := naming.SplitKey(i.serviceKey)
 	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
 		Project:           project,
 		Snapshot:          i.files.Snapshot.Snapshot,
 		SnapshotPath:      i.files.Snapshot.Path,
+		EncryptionKey:     i.files.Snapshot.EncryptionKey,
+		WorkingSetPath:    i.files.Snapshot.WorkingSetPath,
 		ArtifactDirectory: i.files.Artifact.Path,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
@@ -125,7 +127,6 @@ func (s *Shell) recordRestoreFailure(ctx context.Context, i *instance, err error
 	code := failure.RestoreFailed
 	if errors.Is(err, driver.ErrNoCapacity) || provision.IsDiskFull(err) {
 		code = failure.NoCapacity
-		s.config.FreeMemory()
 	}
 	if ctx.Err() != nil || errors.Is(err, errRevisionRemoved) {
 		s.metrics.restores.WithLabelValues(resultCanceled).Inc()

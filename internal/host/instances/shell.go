@@ -43,9 +43,7 @@ type Config struct {
 	// SendMessage and UpdateHolders run under the mutex and must not block.
 	SendMessage   func(escrow.Envelope)
 	UpdateHolders func(escrow.HolderUpdate)
-	// FreeMemory is called repeatedly while memory is scarce.
-	FreeMemory func()
-	Metrics    prometheus.Registerer // optional
+	Metrics       prometheus.Registerer // optional
 }
 
 // Shell is safe for concurrent use.

@@ -17,6 +17,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/host/core"
@@ -51,7 +52,9 @@ func (w channelWaiter) Deliver(decision forwarder.Decision) { w <- decision }
 
 // newTestShell returns the shell of the only host of a cluster.
 func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
-	store, storeError := snapshots.Open(snapshots.Config{Directory: t.TempDir(), Verifier: fake})
+	dataKey, keyError := seal.NewKey(make([]byte, seal.KeySize))
+	require.NoError(t, keyError)
+	store, storeError := snapshots.Open(snapshots.Config{Directory: t.TempDir(), Verifier: fake, DataKey: dataKey})
 	artifacts, artifactsError := dircache.Open(t.TempDir())
 	logStore, logsError := logs.Open(t.TempDir())
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
@@ -62,8 +65,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 			Driver: fake, Snapshots: store, Artifacts: artifacts, Logs: logStore, Catalog: records, Controllers: fakeControllers{},
 			FindNode: func(string) *clusterv1.NodeRecord { return nil },
 		}),
-		ReadClock:  func() time.Duration { return time.Since(start) },
-		FreeMemory: func() {},
+		ReadClock: func() time.Duration { return time.Since(start) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

@@ -40,11 +40,13 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 	redactor := logs.NewRedactor(secrets)
 	output := p.config.Logs.NewWriter(naming.FormatIdentity(request.ServiceKey, spec.ServiceId), request.Revision, logs.BootSource, redactor)
 	defer output.Close()
-	err = p.config.Snapshots.Create(request.SnapshotKey, secrets, func(outputPath string) error {
+	err = p.config.Snapshots.Create(request.SnapshotKey, func(outputPath string, encryptionKey driver.EncryptionKey) error {
 		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
 			Project:           spec.Project,
 			ArtifactDirectory: artifact.Path,
 			OutputPath:        outputPath,
+			EncryptionKey:     encryptionKey,
+			Secrets:           secrets,
 			Command:           spec.Command,
 			Environment:       environment,
 			Limits:            driver.Limits{MemoryBytes: int64(spec.MemoryBytes), CPUMillicores: int(spec.CpuMillicores)},
@@ -78,7 +80,7 @@ func sanitizeText(redactor logs.Redactor, text string) string {
 func DescribeStart(handle *snapshots.Handle) *hostv1.StartDecision {
 	const maxReasonLength = 500 // in characters; controllers store the reason with each revision
 	decision := handle.Snapshot.GetStartDecision()
-	reason := sanitizeText(logs.NewRedactor(handle.Secrets), decision.Reason)
+	reason := sanitizeText(logs.NewRedactor(handle.Snapshot.ListSecrets()), decision.Reason)
 	return &hostv1.StartDecision{Mode: string(decision.Mode), Reason: fmt.Sprintf("%.*s", maxReasonLength, reason)}
 }
 

@@ -98,11 +98,7 @@ func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
 			lastError = err
 			continue
 		}
-		if files.Artifact.Release(); p.config.Catalog.IsHome(shard) {
-			files.Snapshot.Release()
-		} else {
-			files.Snapshot.ReleaseForEviction()
-		}
+		files.Release()
 	}
 	return lastError
 }

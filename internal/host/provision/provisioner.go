@@ -170,10 +170,13 @@ func (p *Provisioner) waitForSnapshot(ctx context.Context, request Request) (has
 	}
 }
 
-// RejectSnapshot deletes a snapshot that verified but did not restore, for example
-// because a system library has been upgraded. The copies on other hosts would
-// fail in the same way, so the next Acquire boots the app.
+// RejectSnapshot deletes a snapshot for which the driver has returned ErrCorruptSnapshot. If the
+// file is damaged, the next Acquire copies it from another host. If it is intact, for example
+// because a system library has been upgraded, those copies would fail too, so Acquire boots the app.
 func (p *Provisioner) RejectSnapshot(snapshot *snapshots.Handle, cause error) error {
+	if errors.Is(cause, driver.ErrDamagedSnapshot) {
+		return snapshot.RemoveCorrupt(cause)
+	}
 	p.rejectedKeys.Store(snapshot.Key, true)
 	return snapshot.RemoveCorrupt(cause)
 }

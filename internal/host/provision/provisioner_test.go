@@ -140,7 +140,7 @@ func TestDownloadSkipsASourceWithACorruptCopy(t *testing.T) {
 	cluster := newTestCluster(t)
 	corrupt, intact, empty := cluster.addHost("a", &fakedriver.Driver{}), cluster.addHost("b", &fakedriver.Driver{}), cluster.addHost("c", &fakedriver.Driver{})
 	acquireAndRelease(t, intact)
-	require.NoError(t, corrupt.config.Snapshots.Create(testRequest.SnapshotKey, nil, func(path string) error { return os.WriteFile(path, []byte("damaged"), 0o600) }))
+	require.NoError(t, corrupt.config.Snapshots.Create(testRequest.SnapshotKey, func(path string, _ driver.EncryptionKey) error { return os.WriteFile(path, []byte("damaged"), 0o600) }))
 	require.False(t, acquireAndRelease(t, empty).HasBooted)
 }
 

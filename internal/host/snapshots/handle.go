@@ -1,7 +1,6 @@
 package snapshots
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -12,22 +11,17 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/util/fileversion"
 )
-
-// maxUnusedDecryptedCount bounds descriptors when snapshots are small.
-const maxUnusedDecryptedCount = 1024
 
 // Handle is one reference to a verified snapshot.
 type Handle struct {
 	*entry
 	Key string
-	// Path names the file with the plain snapshot.
-	Path string
-	// Secrets holds the values of the app's secrets, for the redaction of its output.
-	Secrets []string
+	// These are the fields of driver.RestoreSpec.
+	Path, WorkingSetPath string
+	EncryptionKey        driver.EncryptionKey
 
 	store     *Store
 	binaryKey binaryKey
@@ -45,14 +39,6 @@ type entry struct {
 	touchedUnixNanos int64
 
 	fileVersion uint64
-	decrypted   *decryptedCopy // nil unless the file is sealed
-}
-
-type decryptedCopy struct {
-	file          *os.File
-	secrets       []string
-	size          int64
-	unusedElement *list.Element // guarded by Store.mutex
 }
 
 func (s *Store) readVersion(key string) (version uint64, size int64, err error) {
@@ -65,6 +51,7 @@ func (s *Store) readVersion(key string) (version uint64, size int64, err error) 
 // It is on the wake path and makes one system call.
 func (s *Store) tryAcquire(key string, parsedKey binaryKey) *Handle {
 	version, size, err := s.readVersion(key)
+	encryptionKey := s.config.DataKey.DeriveSnapshotKey(key)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found := s.verified[parsedKey]
@@ -72,16 +59,14 @@ func (s *Store) tryAcquire(key string, parsedKey binaryKey) *Handle {
 		s.forgetLocked(parsedKey)
 		return nil
 	}
-	s.removeFromUnusedLocked(found.decrypted)
 	found.referenceCount++
-	handle := &Handle{entry: found, Key: key, Path: s.formatPath(key), store: s, binaryKey: parsedKey, size: size}
-	if found.decrypted != nil {
-		handle.Path, handle.Secrets = found.decrypted.file.Name(), found.decrypted.secrets
+	return &Handle{
+		entry: found, Key: key, Path: s.formatPath(key), WorkingSetPath: s.formatWorkingSetPath(key), EncryptionKey: encryptionKey,
+		store: s, binaryKey: parsedKey, size: size,
 	}
-	return handle
 }
 
-// Acquire returns the snapshot, after decrypting and verifying it if needed.
+// Acquire returns the snapshot, after verifying it if needed.
 func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 	parsedKey, err := parseKey(key)
 	if err != nil {
@@ -104,13 +89,13 @@ func (s *Store) Acquire(ctx context.Context, key string) (*Handle, error) {
 
 // openEntry verifies the file of key, and deletes it if it is corrupt.
 func (s *Store) openEntry(key string) (*entry, error) {
-	version, size, err := s.readVersion(key)
+	version, _, err := s.readVersion(key)
 	loaded := &entry{fileVersion: version}
 	if err == nil {
-		loaded.Snapshot, loaded.decrypted, err = s.verifyFile(key, size)
+		loaded.Snapshot, err = s.config.Verifier.OpenSnapshot(s.formatPath(key), s.config.DataKey.DeriveSnapshotKey(key))
 	}
 	switch {
-	case errors.Is(err, driver.ErrCorruptSnapshot) || errors.Is(err, seal.ErrCorruptFile):
+	case errors.Is(err, driver.ErrCorruptSnapshot):
 		return nil, errors.Join(ErrNotFound, s.removeCorrupt(key, version, err))
 	case errors.Is(err, os.ErrNotExist):
 		return nil, ErrNotFound
@@ -129,35 +114,7 @@ func (s *Store) load(key string, parsedKey binaryKey) error {
 	defer s.mutex.Unlock()
 	s.forgetLocked(parsedKey)
 	s.verified[parsedKey] = loaded
-	// No trim follows, or a snapshot above the bound could never be acquired.
-	s.addToUnusedLocked(parsedKey, loaded.decrypted)
 	return nil
-}
-
-func (s *Store) verifyFile(key string, size int64) (snapshot driver.Snapshot, decrypted *decryptedCopy, err error) {
-	path := s.formatPath(key)
-	stored, err := os.Open(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer stored.Close()
-	if seal.IsSealedFile(stored) {
-		decrypted = &decryptedCopy{size: size}
-		if decrypted.file, err = createMemoryFile(); err != nil {
-			return nil, nil, err
-		}
-		path = decrypted.file.Name()
-		if err = s.config.DataKey.OpenFile(decrypted.file, stored, key); err == nil {
-			decrypted.secrets, err = removeSecrets(decrypted.file)
-		}
-	}
-	if err == nil {
-		snapshot, err = s.config.Verifier.OpenSnapshot(path)
-	}
-	if err != nil && decrypted != nil {
-		decrypted.file.Close()
-	}
-	return snapshot, decrypted, err
 }
 
 // Size returns the size of the stored file in bytes.
@@ -184,50 +141,18 @@ func (s *Store) removeCorrupt(key string, corruptVersion uint64, cause error) er
 }
 
 // Release ends one reference.
-func (h *Handle) Release() { h.release(false) }
-
-// ReleaseForEviction is Release for a snapshot that is unlikely to be restored
-// here. Its decrypted copy is the next to be evicted.
-func (h *Handle) ReleaseForEviction() { h.release(true) }
-
-func (h *Handle) release(shouldEvictFirst bool) {
+func (h *Handle) Release() {
 	s := h.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if h.referenceCount--; h.referenceCount > 0 {
-		return
-	}
-	if s.verified[h.binaryKey] != h.entry {
+	h.referenceCount--
+	if h.referenceCount == 0 && s.verified[h.binaryKey] != h.entry {
 		go h.close()
-		return
-	}
-	s.addToUnusedLocked(h.binaryKey, h.decrypted)
-	if shouldEvictFirst && h.decrypted != nil {
-		s.unusedDecrypted.MoveToFront(h.decrypted.unusedElement)
-	}
-	s.trimLocked(s.config.MaxDecryptedBytes)
-}
-
-// close can free hundreds of megabytes, so callers that hold the mutex start it on a goroutine.
-func (e *entry) close() {
-	e.Snapshot.Close()
-	if e.decrypted != nil {
-		e.decrypted.file.Close()
 	}
 }
 
-// ShrinkDecrypted frees half of the decrypted snapshots that no instance uses.
-func (s *Store) ShrinkDecrypted() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.trimLocked(s.unusedDecryptedBytes / 2)
-}
-
-func (s *Store) trimLocked(maxBytes int64) {
-	for s.unusedDecryptedBytes > maxBytes || s.unusedDecrypted.Len() > maxUnusedDecryptedCount {
-		s.forgetLocked(s.unusedDecrypted.Front().Value.(binaryKey))
-	}
-}
+// close can delete many files, so callers that hold the mutex start it on a goroutine.
+func (e *entry) close() { e.Snapshot.Close() }
 
 func (s *Store) forgetLocked(key binaryKey) {
 	found := s.verified[key]
@@ -235,23 +160,7 @@ func (s *Store) forgetLocked(key binaryKey) {
 		return
 	}
 	delete(s.verified, key)
-	s.removeFromUnusedLocked(found.decrypted)
 	if found.referenceCount == 0 {
 		go found.close()
-	}
-}
-
-func (s *Store) addToUnusedLocked(key binaryKey, decrypted *decryptedCopy) {
-	if decrypted != nil {
-		decrypted.unusedElement = s.unusedDecrypted.PushBack(key)
-		s.unusedDecryptedBytes += decrypted.size
-	}
-}
-
-func (s *Store) removeFromUnusedLocked(decrypted *decryptedCopy) {
-	if decrypted != nil && decrypted.unusedElement != nil {
-		s.unusedDecrypted.Remove(decrypted.unusedElement)
-		s.unusedDecryptedBytes -= decrypted.size
-		decrypted.unusedElement = nil
 	}
 }

@@ -1,14 +1,14 @@
 // Package snapshots stores the snapshot files of one compatibility class, and
-// gives out only those that it has verified. A snapshot that contains secrets
-// is encrypted on disk, and in plain form only in a bounded set of memory files.
+// gives out only those that it has verified. Each is encrypted with its own key,
+// which is derived from the cluster's data key.
 package snapshots
 
 import (
-	"container/list"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,7 +20,10 @@ import (
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
-const temporaryDirectoryName = ".temporary"
+const (
+	temporaryDirectoryName  = ".temporary"
+	workingSetDirectoryName = ".working-sets"
+)
 
 // ErrNotFound means that a snapshot is not stored, or was corrupt and has been deleted.
 var ErrNotFound = errors.New("snapshot is not stored on this host")
@@ -28,7 +31,7 @@ var ErrNotFound = errors.New("snapshot is not stored on this host")
 // Verifier is the part of driver.Driver that the store uses.
 type Verifier interface {
 	CompatibilityClass() string
-	OpenSnapshot(path string) (driver.Snapshot, error)
+	OpenSnapshot(path string, key driver.EncryptionKey) (driver.Snapshot, error)
 }
 
 // Config configures a Store.
@@ -36,8 +39,6 @@ type Config struct {
 	Directory string
 	Verifier  Verifier
 	DataKey   *seal.Key
-	// MaxDecryptedBytes bounds the decrypted snapshots that no instance uses.
-	MaxDecryptedBytes int64
 }
 
 // Store is safe for concurrent use.
@@ -47,10 +48,8 @@ type Store struct {
 	loads           singleflight.Group
 	hasClassChanged bool
 
-	mutex                sync.Mutex
-	verified             map[binaryKey]*entry
-	unusedDecrypted      list.List // of binaryKey, least recently used first
-	unusedDecryptedBytes int64
+	mutex    sync.Mutex
+	verified map[binaryKey]*entry
 }
 
 // Open returns the store. It deletes unfinished files, and the snapshots of
@@ -58,12 +57,12 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	class := config.Verifier.CompatibilityClass()
 	store := &Store{config: config, classDirectory: filepath.Join(config.Directory, class), verified: map[binaryKey]*entry{}}
-	if err := atomicfile.MkdirAll(store.classDirectory, 0o700); err != nil {
+	if err := store.createDirectories(); err != nil {
 		return nil, fmt.Errorf("open snapshot store: %w", err)
 	}
 	entries, err := os.ReadDir(config.Directory)
 	for _, entry := range entries {
-		if entry.Name() != class {
+		if entry.Name() != class && entry.Name() != workingSetDirectoryName {
 			store.hasClassChanged = store.hasClassChanged || entry.Name() != temporaryDirectoryName
 			err = errors.Join(err, os.RemoveAll(filepath.Join(config.Directory, entry.Name())))
 		}
@@ -90,10 +89,29 @@ func parseKey(key string) (binaryKey, error) {
 
 func (s *Store) formatPath(key string) string { return s.classDirectory + "/" + key }
 
+func (s *Store) formatWorkingSetPath(key string) string {
+	return s.config.Directory + "/" + workingSetDirectoryName + "/" + key
+}
+
+func (s *Store) createDirectories() error {
+	return errors.Join(atomicfile.MkdirAll(s.classDirectory, 0o700), os.MkdirAll(s.formatWorkingSetPath(""), 0o700))
+}
+
+// collectWorkingSets deletes the working sets, and their temporary files, whose snapshot is gone.
+func (s *Store) collectWorkingSets() {
+	files, _ := os.ReadDir(s.formatWorkingSetPath("")) // The next collection retries after any error.
+	for _, file := range files {
+		if s.ReadFileSize(strings.TrimPrefix(file.Name(), ".")) == 0 {
+			_ = os.Remove(s.formatWorkingSetPath(file.Name()))
+		}
+	}
+}
+
 // Collect deletes each snapshot that is not in use and for which isGarbage is
 // true. touched is the later of the file's creation and the last Handle.Touch.
 // isGarbage runs for every snapshot, under the store's mutex.
 func (s *Store) Collect(isGarbage func(key string, touched time.Time) bool) error {
+	defer s.collectWorkingSets()
 	files, err := os.ReadDir(s.classDirectory)
 	for _, file := range files {
 		info, statError := file.Info()

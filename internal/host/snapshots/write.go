@@ -7,36 +7,18 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/klauspost/compress/s2"
+	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
-const transferBlockSize = 256 << 10
-
-// Create durably stores the snapshot that build writes to outputPath. If the
-// app has secrets, outputPath is in memory and only its encryption reaches the disk.
-func (s *Store) Create(key string, secrets []string, build func(outputPath string) error) error {
-	return s.writeFile(key, func(file *os.File) error {
-		if len(secrets) == 0 {
-			return build(file.Name())
-		}
-		plain, err := createMemoryFile()
-		if err != nil {
-			return err
-		}
-		defer plain.Close()
-		if err := build(plain.Name()); err != nil {
-			return err
-		}
-		if err := appendSecrets(plain, secrets); err != nil {
-			return err
-		}
-		return s.config.DataKey.SealFile(file, plain, key)
-	})
+// Create durably stores the snapshot that build writes to outputPath.
+func (s *Store) Create(key string, build func(outputPath string, encryptionKey driver.EncryptionKey) error) error {
+	return s.writeFile(key, func(file *os.File) error { return build(file.Name(), s.config.DataKey.DeriveSnapshotKey(key)) })
 }
 
-// Export writes the stored file of key, compressed. It does not verify the
+// Export writes the stored file of key. It does not verify the
 // file, because the receiver's Acquire does.
 func (s *Store) Export(key string, output io.Writer) error {
 	if _, err := parseKey(key); err != nil {
@@ -50,15 +32,15 @@ func (s *Store) Export(key string, output io.Writer) error {
 		return err
 	}
 	defer file.Close()
-	compressor := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(transferBlockSize))
-	_, err = compressor.ReadFrom(file)
-	return errors.Join(err, compressor.Close())
+	_, err = io.Copy(output, file)
+	dropFromPageCache(file)
+	return err
 }
 
 // Import durably stores the output of another host's Export.
 func (s *Store) Import(key string, input io.Reader) error {
 	return s.writeFile(key, func(file *os.File) error {
-		_, err := io.Copy(file, s2.NewReader(input, s2.ReaderMaxBlockSize(transferBlockSize)))
+		_, err := io.Copy(file, input)
 		return err
 	})
 }
@@ -69,7 +51,7 @@ func (s *Store) writeFile(key string, write func(*os.File) error) error {
 	}
 	// An operator may delete these directories at any time, since snapshots are recomputable.
 	temporaryDirectory := filepath.Join(s.config.Directory, temporaryDirectoryName)
-	if err := errors.Join(atomicfile.MkdirAll(s.classDirectory, 0o700), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
+	if err := errors.Join(s.createDirectories(), os.MkdirAll(temporaryDirectory, 0o700)); err != nil {
 		return fmt.Errorf("store snapshot: %w", err)
 	}
 	file, err := os.CreateTemp(temporaryDirectory, "")
@@ -87,5 +69,9 @@ func (s *Store) writeFile(key string, write func(*os.File) error) error {
 	if err != nil {
 		return fmt.Errorf("store snapshot: %w", err)
 	}
+	dropFromPageCache(file)
 	return atomicfile.SyncDirectory(s.classDirectory)
 }
+
+// dropFromPageCache frees memory that no wake would use, since wakes bypass the page cache.
+func dropFromPageCache(file *os.File) { _ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) }

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	Port int
 	// Path is the image file, which is created or truncated.
 	Path string
+	// Key encrypts the image.
+	Key pagefile.Key
 	// MaxSize bounds the saved memory and files. Zero means DefaultMaxSize.
 	MaxSize uint64
 	// ScratchDirectories are paths in the sandbox whose contents are saved. They
@@ -160,7 +163,7 @@ func (s *saver) openSandbox() (err error) {
 	if s.root, err = os.OpenRoot(procfs.FormatPath(s.InitPID, "root")); err != nil {
 		return err
 	}
-	s.writer, err = image.Create(s.Path)
+	s.writer, err = image.Create(s.Path, s.Key)
 	return err
 }
 

@@ -4,23 +4,19 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io"
 	"net/netip"
-	"os"
-	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sys/unix"
-
-	"cirrus.example/cirrus/internal/util/fileversion"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/util/intern"
 )
 
-// Image is the handle of a verified image file. It holds no descriptor, and is
-// safe for concurrent use.
+// Image is the handle of an image file. It holds no descriptor, and is safe for concurrent use.
 type Image struct {
 	Path string
+	Key  pagefile.Key
+	// WorkingSetPath is optional: see pager.Source.
+	WorkingSetPath string
 	*Metadata
 }
 
@@ -28,73 +24,46 @@ type Image struct {
 // keeps one for each dormant snapshot, so all else stays in the file.
 type Metadata struct {
 	Clocks
+	ID pagefile.ID
 
 	// shared has no clock values, so that most images have an equal one.
-	shared      *Summary
-	fileVersion atomic.Uint64 // at the last verification
-	headerHash  uint32
-	// Positions in the file, in pages.
-	workingSetStart, programStart, programEnd uint32
+	shared *Summary
+	// Positions in the logical file, in pages.
+	programStart, programEnd uint32
 }
 
-var hashSeed = maphash.MakeSeed()
-
-func hashHeader(fields header) uint32 { return uint32(maphash.Comparable(hashSeed, fields)) }
-
 // Open reads the whole file at path and verifies its version, class and
-// checksums. The error wraps ErrCorrupt or ErrIncompatible where they apply.
-func Open(path string) (*Image, error) {
-	file, err := os.Open(path)
+// content. The error wraps ErrCorrupt or ErrIncompatible where they apply.
+func Open(path string, key pagefile.Key) (*Image, error) {
+	return openImage(path, key, (*pagefile.Reader).Verify)
+}
+
+// OpenUnverified is Open for a file that was just written. A restore authenticates the pages that it reads.
+func OpenUnverified(path string, key pagefile.Key) (*Image, error) {
+	return openImage(path, key, func(*pagefile.Reader) error { return nil })
+}
+
+func openImage(path string, key pagefile.Key, verify func(*pagefile.Reader) error) (*Image, error) {
+	reader, err := pagefile.Open(path, key)
 	if err != nil {
-		return nil, fmt.Errorf("open snapshot image: %w", err)
+		return nil, err
 	}
-	defer file.Close()
-	var (
-		status  unix.Stat_t
-		fields  header
-		summary Summary
-	)
-	if err = unix.Fstat(int(file.Fd()), &status); err == nil {
-		fields, err = verifyContent(file, status.Size)
-	}
+	defer reader.Close()
+	var summary Summary
+	fields, err := decodeHeader(reader)
 	if err == nil {
-		err = decodeSection(file, fields.Summary, &summary)
+		err = errors.Join(verify(reader), decodeSection(reader, fields.Summary, &summary))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
 	metadata := &Metadata{
-		Clocks:     summary.Clocks,
-		headerHash: hashHeader(fields), workingSetStart: uint32(fields.WorkingSet.Start / PageSize),
+		Clocks: summary.Clocks, ID: reader.ID(),
 		programStart: uint32(fields.Program.Start / PageSize), programEnd: uint32(fields.Program.End / PageSize),
 	}
 	summary.Clocks = Clocks{}
 	metadata.shared = intern.ShareValue(summary)
-	metadata.fileVersion.Store(fileversion.Compute(&status))
-	return &Image{path, metadata}, nil
-}
-
-func readHeader(file io.ReaderAt, size int64) (header, error) {
-	var page [headerSize]byte
-	if _, err := file.ReadAt(page[:], 0); err != nil {
-		return header{}, fmt.Errorf("%w: read header: %w", ErrCorrupt, err)
-	}
-	return decodeHeader(&page, uint64(size))
-}
-
-func verifyContent(file io.ReaderAt, size int64) (header, error) {
-	fields, err := readHeader(file, size)
-	if err != nil {
-		return fields, err
-	}
-	checksum := xxhash.New()
-	if _, err := io.CopyBuffer(checksum, io.NewSectionReader(file, headerSize, size-headerSize), make([]byte, 128<<10)); err != nil {
-		return fields, fmt.Errorf("%w: %w", ErrCorrupt, err)
-	}
-	if checksum.Sum64() != fields.BodyChecksum {
-		return fields, fmt.Errorf("%w: checksum is %016x, expected %016x", ErrCorrupt, checksum.Sum64(), fields.BodyChecksum)
-	}
-	return fields, nil
+	return &Image{Path: path, Key: key, Metadata: metadata}, nil
 }
 
 func newSectionReader(file io.ReaderAt, section Range) *io.SectionReader {
@@ -108,47 +77,21 @@ func decodeSection(file io.ReaderAt, section Range, value any) error {
 	return nil
 }
 
-// OpenFile opens the image for reading. If the file was modified or replaced
-// since it was last verified, it is verified again, and must have the same
-// content as before.
-func (i *Image) OpenFile() (*os.File, error) {
-	// os.Open would spend five more system calls on registering with the poller.
-	descriptor, err := unix.Open(i.Path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, &os.PathError{Op: "open snapshot image", Path: i.Path, Err: err}
-	}
-	file := os.NewFile(uintptr(descriptor), i.Path)
-	var status unix.Stat_t
-	err = unix.Fstat(descriptor, &status)
-	if version := fileversion.Compute(&status); err == nil && version != i.fileVersion.Load() {
-		var current header
-		if current, err = verifyContent(file, status.Size); err == nil && hashHeader(current) != i.headerHash {
-			err = fmt.Errorf("%w: the file was replaced by a different image", ErrCorrupt)
-		}
-		if err == nil {
-			i.fileVersion.Store(version)
-		}
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", i.Path, err), file.Close())
-	}
-	return file, nil
+// OpenReader opens the logical file. The error wraps ErrCorrupt if another file has replaced the image.
+func (i *Image) OpenReader() (*pagefile.Reader, error) {
+	return pagefile.OpenWithID(i.Path, i.Key, i.ID)
 }
 
-func (i *Image) openWithHeader() (*os.File, header, error) {
-	file, err := i.OpenFile()
+func (i *Image) openWithHeader() (*pagefile.Reader, header, error) {
+	reader, err := i.OpenReader()
 	if err != nil {
 		return nil, header{}, err
 	}
-	var fields header
-	info, err := file.Stat()
-	if err == nil {
-		fields, err = readHeader(file, info.Size())
-	}
+	fields, err := decodeHeader(reader)
 	if err != nil {
-		return nil, header{}, errors.Join(err, file.Close())
+		return nil, header{}, errors.Join(err, reader.Close())
 	}
-	return file, fields, nil
+	return reader, fields, nil
 }
 
 // ReadState decodes and validates the saved state.
@@ -199,18 +142,5 @@ func (m *Metadata) ProgramSection() Range {
 	return Range{uint64(m.programStart) * PageSize, uint64(m.programEnd) * PageSize}
 }
 
-// WorkingSetSection returns the part of the file that every restore reads. It
-// ends with the program.
-func (m *Metadata) WorkingSetSection() Range {
-	return Range{uint64(m.workingSetStart) * PageSize, m.ProgramSection().End}
-}
-
-// EvictFromPageCache writes the file back and drops its unmapped pages.
-func (i *Image) EvictFromPageCache() error {
-	file, err := i.OpenFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return errors.Join(unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
-}
+// EvictFromPageCache writes the stored file back and drops its cached pages.
+func (i *Image) EvictFromPageCache() error { return pagefile.EvictFromPageCache(i.Path) }

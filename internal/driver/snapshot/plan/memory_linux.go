@@ -58,6 +58,7 @@ func (c *compiler) restoreMemory(process *image.Process) {
 			c.Call("install guard pages", unix.SYS_MADVISE, pages.Start, pages.Size(), image.AdviceGuardInstall)
 		}
 	}
+	c.Call("wait for the pager to load the working set", unix.SYS_READ, c.descriptors.Gate, c.Buffer(8), 8)
 	c.applyPatches(process.PID)
 }
 
@@ -84,16 +85,10 @@ func (c *compiler) restoreMapping(mapping *image.Mapping, sourceFlags int, sourc
 	}
 	for _, segment := range mapping.Segments {
 		mapGap(segment.Start)
-		c.Call(description+" from the image (its file system must allow execution)", unix.SYS_MMAP, segment.Start, segment.Size(), mapping.Protection, flags, c.descriptors.Image, segment.Offset)
-		if c.mode == Recording {
-			c.Call("disable readahead", unix.SYS_MADVISE, segment.Start, segment.Size(), unix.MADV_RANDOM)
-		}
+		c.Call(description+" from the image", unix.SYS_MMAP, segment.Start, segment.Size(), mapping.Protection, flags, c.descriptors.Image, segment.Offset)
 		position = segment.End
 	}
 	mapGap(mapping.End)
-	if c.mode == Mapped {
-		c.limitImageReadahead(mapping.Segments)
-	}
 }
 
 func (c *compiler) copySegment(segment image.Segment) {

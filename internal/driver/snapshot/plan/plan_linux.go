@@ -32,7 +32,7 @@ const (
 	// memory guard. Its cost grows with the image, so it serves as the reference
 	// in tests: see journal/012-mapped-or-copied-restore.md.
 	Eager
-	// Recording is Mapped without pre-faulting or readahead, so that the
+	// Recording is Mapped without pre-faulting or prefetching, so that the
 	// resident pages are those that the app uses. See package workingset.
 	Recording
 )
@@ -55,12 +55,12 @@ const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
-type Descriptors struct{ Control, ReleasePipe, Image, Listener int }
+type Descriptors struct{ Control, ReleasePipe, Image, Gate, Listener int }
 
 // AssignDescriptors returns the descriptor numbers for the program of an image.
 func AssignDescriptors(summary *image.Summary) Descriptors {
 	first := max(summary.DescriptorLimit, 2*image.InheritedDescriptorLimit)
-	return Descriptors{Control: first, ReleasePipe: first + 1, Image: first + 2, Listener: first + 3}
+	return Descriptors{Control: first, ReleasePipe: first + 1, Image: first + 2, Gate: first + 3, Listener: first + 4}
 }
 
 // ErrnoChangedFile is the errno with which a program fails when a system file

@@ -16,16 +16,6 @@ func (c *compiler) requestLargeFolios(pages image.Range) {
 	}
 }
 
-func (c *compiler) limitImageReadahead(segments []image.Segment) {
-	var ranges []image.Range
-	for _, segment := range segments {
-		ranges = image.AppendRange(ranges, segment.Range, 0)
-	}
-	for _, pages := range ranges {
-		c.requestLargeFolios(pages)
-	}
-}
-
 // limitFileReadahead takes the mappings of one of the app's own files. It skips
 // sparsely used ranges, for which large folios would multiply the bytes read.
 func (c *compiler) limitFileReadahead(mappings []*image.Mapping, readSet []image.Range) {

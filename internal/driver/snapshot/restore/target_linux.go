@@ -10,18 +10,28 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // Options configures one restore.
 type Options struct {
+	// Memory is the result of OpenMemory, which the caller closes after the app has ended. It is required.
+	Memory *pager.Memory
 	// OpenSocket returns a new TCP socket of the address family in the sandbox's
 	// network namespace, which becomes the app's listener. It is required.
 	OpenSocket func(family int) (int, error)
 	// IsGuardBusy is IsBusy of the sandbox's guard. Without it, Settled may be closed early.
 	IsGuardBusy func() bool
 	Mode        plan.Mode
+}
+
+// OpenMemory starts to load source for a restore in mode. kill is as in Pager.Open.
+func OpenMemory(p *pager.Pager, source *image.Image, mode plan.Mode, kill func()) (*pager.Memory, error) {
+	return p.Open(pager.Source{
+		Path: source.Path, Key: source.Key, ID: source.ID, WorkingSetPath: source.WorkingSetPath, DisablesPrefetch: mode == plan.Recording,
+	}, kill)
 }
 
 // Target is a stub that is ready for one restore.
@@ -65,19 +75,6 @@ func (t *Target) Start(source *image.Image, options Options) error {
 }
 
 func (t *Target) sendCommand(options Options) error {
-	file, err := t.image.OpenFile()
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if t.mode == plan.Recording {
-		// Fault-around maps only cached pages, so now it adds none.
-		if err := t.image.EvictFromPageCache(); err != nil {
-			return err
-		}
-	} else {
-		loadIntoPageCache(int(file.Fd()), t.image.WorkingSetSection())
-	}
 	summary := t.image.Summary()
 	listener, err := options.OpenSocket(summary.Listener.Family)
 	if err == nil {
@@ -102,8 +99,9 @@ func (t *Target) sendCommand(options Options) error {
 	command.Call("set the time namespace offsets", unix.SYS_WRITE, timeOffsetsDescriptor, offsets, len(offsets))
 	command.Call("enter the time namespace", unix.SYS_SETNS, timeNamespaceDescriptor, unix.CLONE_NEWTIME)
 	command.MoveControl(numbers.Control)
-	programFile, section := attach(int(file.Fd())), t.image.ProgramSection()
+	programFile, section := attach(options.Memory.Descriptor()), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
+	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
 	if t.mode != plan.Mapped {
 		compiled, size, err := t.compileToMemory()
@@ -119,6 +117,9 @@ func (t *Target) sendCommand(options Options) error {
 		command.Call("close", unix.SYS_CLOSE, syscallvm.Received(index))
 	}
 	command.Jump(syscallvm.Address(plan.LoadAddress))
+	if err := options.Memory.WaitForStartup(); err != nil {
+		return err
+	}
 	return t.channel.Start(command, descriptors...)
 }
 
@@ -173,7 +174,7 @@ func (t *Target) compileToMemory() (*os.File, uint64, error) {
 // isStoredProgram is false if another release compiled the image's program, so
 // that its addresses do not match the descriptions in program.
 func (t *Target) isStoredProgram(program *syscallvm.Program) bool {
-	file, err := t.image.OpenFile()
+	file, err := t.image.OpenReader()
 	if err != nil {
 		return false
 	}

@@ -1,0 +1,123 @@
+package pagefile
+
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxReadSize bounds one read of consecutive chunks.
+const maxReadSize = 192 << 10
+
+// workspace holds the buffers of one goroutine that decodes chunks.
+type workspace struct{ input, output []byte }
+
+// freeWorkspaces is no sync.Pool, which would be empty at most wakes: the page faults
+// in a new buffer cost more than decoding into it.
+var freeWorkspaces = make(chan *workspace, 16)
+
+func acquireWorkspace() *workspace {
+	select {
+	case space := <-freeWorkspaces:
+		return space
+	default:
+		return &workspace{allocateAligned(maxReadSize + 2*PageSize), make([]byte, hotChunkPageCount*PageSize)}
+	}
+}
+
+func (w *workspace) release() {
+	select {
+	case freeWorkspaces <- w:
+	default:
+	}
+}
+
+// cursor reads single pages. Consecutive pages alternate between tiers, so it keeps the last chunk that
+// it decoded from each tier of a file and of its base. The zero value is ready for use.
+type cursor [2 * tierCount]decodedChunk
+
+type decodedChunk struct {
+	space   *workspace
+	address chunkAddress
+	plain   []byte
+}
+
+type chunkAddress struct {
+	reader *Reader
+	tier   Tier
+	number uint32
+}
+
+// findChunk returns the chunk that stores page, and the page's index in it. It reports false for a page of zeros.
+func (r *Reader) findChunk(page uint32) (chunk chunkAddress, index uint32, isStored bool) {
+	tier, slot, isStored := r.index.findPage(page)
+	if isStored && tier == inBase {
+		return r.base.findChunk(slot)
+	}
+	return chunkAddress{r, tier, slot / tier.getChunkPageCount()}, slot % tier.getChunkPageCount(), isStored
+}
+
+// readPage returns a read-only page that is valid until the next call.
+func (c *cursor) readPage(source *Reader, page uint32) (content []byte, err error) {
+	chunk, index, isStored := source.findChunk(page)
+	if !isStored {
+		return zeroPage[:], nil
+	}
+	last := &c[chunk.tier]
+	if chunk.reader != source {
+		last = &c[tierCount+chunk.tier]
+	}
+	if chunk != last.address {
+		if err := last.load(chunk); err != nil {
+			return nil, err
+		}
+	}
+	return last.plain[index*PageSize:][:PageSize], nil
+}
+
+func (d *decodedChunk) load(chunk chunkAddress) (err error) {
+	if d.space == nil {
+		d.space = acquireWorkspace()
+	}
+	d.address = chunkAddress{}
+	r := chunk.reader
+	sealed := d.space.input[:r.index.chunkSizes[chunk.tier][chunk.number]]
+	if err := r.readAtLeast(r.cached, sealed, r.chunkOffsets[chunk.tier][chunk.number], len(sealed)); err != nil {
+		return err
+	}
+	d.plain, err = r.decodeChunk(chunk.tier, chunk.number, sealed, d.space.output)
+	if err == nil {
+		d.address = chunk
+	}
+	return err
+}
+
+func (c *cursor) release() {
+	for _, last := range c {
+		if last.space != nil {
+			last.space.release()
+		}
+	}
+	*c = cursor{}
+}
+
+// StartReadahead starts to read the Cold chunks of a range of logical pages into the
+// page cache, still encrypted, so that ReadAt does not wait for the disk.
+func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
+	for _, file := range []*Reader{r, r.base} {
+		var first, end uint32 = math.MaxUint32, 0
+		for page := firstPage; file != nil && page < firstPage+pageCount; page++ {
+			if chunk, _, isStored := r.findChunk(page); isStored && chunk.reader == file && chunk.tier == Cold {
+				first, end = min(first, chunk.number), max(end, chunk.number+1)
+			}
+		}
+		if first < end {
+			offsets := file.chunkOffsets[Cold]
+			end = min(end, first+pageCount) // Neighboring pages may refer to distant parts of the base.
+			_ = unix.Fadvise(file.cached, offsets[first], offsets[end]-offsets[first], unix.FADV_WILLNEED)
+		}
+	}
+}
+
+// AdviseSequential enables the kernel's readahead, for a caller that reads most of the file in order.
+func (r *Reader) AdviseSequential() { _ = unix.Fadvise(r.cached, 0, 0, unix.FADV_NORMAL) }

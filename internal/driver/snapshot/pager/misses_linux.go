@@ -1,0 +1,125 @@
+package pager
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+)
+
+// Prefetching follows the ski-rental rule: a region of the image is loaded once its misses
+// have cost about as much as loading it would.
+const (
+	regionPageCount = 32 // the kernel's largest read request
+	// readaheadMissCount misses start the disk read of a region.
+	readaheadMissCount = 2
+	// prefetchMissCount misses load a region into the page cache. During the wake the
+	// threshold is wakePrefetchMissCount, because every later wake loads those pages too.
+	prefetchMissCount, wakePrefetchMissCount = 2, 8
+
+	// killTimeout bounds the wait for killed instances, which cannot exit if a thread waits unkillably for the reply.
+	killTimeout = 2 * time.Second
+	// maxWakeDuration ends a wake for which Memory.EndWake is not called.
+	maxWakeDuration = time.Second
+)
+
+// missTracker is guarded by session.mutex.
+type missTracker struct {
+	regions map[uint32]regionState
+	// wakePages were read on demand or prefetched during the wake.
+	wakePages    pagefile.PageSet
+	hasWakeEnded bool
+}
+
+type regionState struct {
+	missCount    uint8
+	isPrefetched bool
+}
+
+// serveRead answers a read request of the kernel. An app could handle the SIGBUS or EFAULT of
+// a failed read and continue, so the error is returned only after the instances were killed.
+func (s *session) serveRead(buffer []byte, offset int64) error {
+	err := s.readPages(buffer, offset)
+	if err != nil {
+		s.fail(err)
+		select {
+		case <-s.closed:
+		case <-time.After(killTimeout):
+		}
+	}
+	return err
+}
+
+func (s *session) readPages(buffer []byte, offset int64) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	select {
+	case <-s.closed:
+		return errClosed
+	default:
+	}
+	startTime := time.Now()
+	reader, err := s.openReader()
+	if err == nil {
+		_, err = reader.ReadAt(buffer, offset)
+	}
+	if err != nil {
+		return err
+	}
+	if uint64(offset) >= reader.Size() {
+		return nil
+	}
+	firstPage := uint32(offset / pagefile.PageSize)
+	regionStart := firstPage &^ (regionPageCount - 1)
+	needsReadahead, needsPrefetch := s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize), time.Since(startTime))
+	if needsReadahead {
+		reader.StartReadahead(regionStart, regionPageCount)
+	}
+	if needsPrefetch {
+		// Unlike storePages this never waits: the kernel queues requests for the absent pages.
+		_ = unix.Fadvise(s.file, int64(regionStart)*pagefile.PageSize, regionPageCount*pagefile.PageSize, unix.FADV_WILLNEED)
+	}
+	return nil
+}
+
+func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration) (needsReadahead, needsPrefetch bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
+	var threshold uint8 = prefetchMissCount
+	if !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration {
+		threshold = wakePrefetchMissCount
+		for index := range pageCount {
+			s.wakePages.Add(firstPage + index)
+		}
+	}
+	region := s.regions[firstPage/regionPageCount]
+	if region.isPrefetched {
+		return false, false
+	}
+	s.statistics.MissCount++
+	s.statistics.DiskTime += duration
+	region.missCount++
+	region.isPrefetched = region.missCount >= threshold && !s.source.DisablesPrefetch
+	if s.regions == nil {
+		s.regions = map[uint32]regionState{}
+	}
+	s.regions[firstPage/regionPageCount] = region
+	return region.missCount == readaheadMissCount, region.isPrefetched
+}
+
+func (s *session) endWake() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasWakeEnded = true
+}
+
+func (s *session) getWorkingSet() pagefile.PageSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pages := slices.Clone(s.preloaded)
+	pages.AddAll(s.wakePages)
+	return pages
+}

@@ -1,0 +1,226 @@
+package pager
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+)
+
+const (
+	pageSize = pagefile.PageSize
+	// A test image has Startup pages, then Hot pages, then Cold pages.
+	firstHotPage, firstColdPage, testPageCount = 8, 256, 2048
+
+	testTimeout, pollInterval = time.Minute, 5 * time.Millisecond
+)
+
+func startPager(t testing.TB, usesFUSE bool) *Pager {
+	p := Start(Config{IsPrivileged: os.Geteuid() == 0, WatchedPID: os.Getpid(), DisablesFUSE: !usesFUSE})
+	t.Cleanup(p.Close)
+	if usesFUSE {
+		skipWithoutFUSE(t)
+		require.True(t, p.HasFUSE())
+	}
+	return p
+}
+
+func skipWithoutFUSE(t testing.TB) {
+	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
+		t.Skipf("/dev/fuse: %v", err)
+	}
+}
+
+// writeImage returns an incompressible image.
+func writeImage(t testing.TB, seed byte) (source Source, content []byte) {
+	directory := t.TempDir()
+	source = Source{Path: filepath.Join(directory, "image"), Key: pagefile.Key{1}, WorkingSetPath: filepath.Join(directory, "set")}
+	content = make([]byte, testPageCount*pageSize)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
+	writer, err := pagefile.Create(source.Path, source.Key)
+	require.NoError(t, err)
+	for _, part := range []struct {
+		tier    pagefile.Tier
+		endPage int
+	}{{pagefile.Startup, firstHotPage}, {pagefile.Hot, firstColdPage}, {pagefile.Cold, testPageCount}} {
+		writer.SetTier(part.tier)
+		_, _ = writer.Write(content[writer.Offset() : part.endPage*pageSize])
+	}
+	require.NoError(t, writer.Finish(nil))
+	reader, err := pagefile.Open(source.Path, source.Key)
+	require.NoError(t, err)
+	defer reader.Close()
+	source.ID = reader.ID()
+	return source, content
+}
+
+// openMemory returns when the working set is loaded.
+func openMemory(t testing.TB, p *Pager, source Source, kill func()) *Memory {
+	memory, err := p.Open(source, kill)
+	require.NoError(t, err)
+	t.Cleanup(memory.Close)
+	<-memory.session.loaded
+	require.NoError(t, memory.WaitForStartup())
+	_, err = unix.Read(memory.GateDescriptor(), make([]byte, 8))
+	require.NoError(t, err)
+	return memory
+}
+
+func mapMemory(t testing.TB, memory *Memory) []byte {
+	mapping, err := unix.Mmap(memory.Descriptor(), 0, testPageCount*pageSize, unix.PROT_READ, unix.MAP_PRIVATE)
+	require.NoError(t, err)
+	return mapping
+}
+
+// readPage faults inside a system call. A fault in Go code would block the garbage collector, and with it the pager.
+func readPage(mapping []byte, page int) ([]byte, error) {
+	content := make([]byte, pageSize)
+	remote := unix.RemoteIovec{Base: uintptr(unsafe.Pointer(unsafe.SliceData(mapping))) + uintptr(page*pageSize), Len: pageSize}
+	_, err := unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{{Base: &content[0], Len: pageSize}}, []unix.RemoteIovec{remote}, 0)
+	return content, err
+}
+
+func checkPages(t testing.TB, memory *Memory, content []byte, pages []int) {
+	mapping := mapMemory(t, memory)
+	defer func() { _ = unix.Munmap(mapping) }()
+	for _, page := range pages {
+		actual, err := readPage(mapping, page)
+		assert.NoError(t, err)
+		assert.True(t, bytes.Equal(content[page*pageSize:][:pageSize], actual), "page %d", page)
+	}
+}
+
+// countMisses runs one wake that accesses pages, and returns when its working set is saved.
+func countMisses(t *testing.T, source Source, content []byte, pages []int) int {
+	p := startPager(t, true)
+	defer p.Close()
+	memory := openMemory(t, p, source, func() { t.Error("the instance was killed") })
+	defer memory.Close()
+	checkPages(t, memory, content, pages)
+	return memory.ReadStatistics().MissCount
+}
+
+// listSparsePages returns one page of each region of Cold pages.
+func listSparsePages(indexInRegion int) (pages []int) {
+	for page := firstColdPage + indexInRegion; page < testPageCount; page += regionPageCount {
+		pages = append(pages, page)
+	}
+	return pages
+}
+
+func TestConcurrentInstancesReadTheirOwnImages(t *testing.T) {
+	t.Parallel()
+	for _, usesFUSE := range []bool{false, true} {
+		p := startPager(t, usesFUSE)
+		var instances sync.WaitGroup
+		for seed := range byte(3) {
+			source, content := writeImage(t, seed)
+			source.WorkingSetPath = ""
+			for index := range uint64(3) {
+				instances.Go(func() {
+					memory := openMemory(t, p, source, func() { t.Error("the instance was killed") })
+					defer memory.Close()
+					checkPages(t, memory, content, rand.New(rand.NewPCG(index, 0)).Perm(testPageCount))
+				})
+			}
+		}
+		instances.Wait()
+		require.Empty(t, p.sessions)
+	}
+}
+
+func TestWorkingSetIsLearnedExactlyAndSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	source, content := writeImage(t, 1)
+	first, second := listSparsePages(0), listSparsePages(1)
+	require.Zero(t, countMisses(t, source, content, []int{0, firstHotPage, firstColdPage - 1}))
+	require.NoFileExists(t, source.WorkingSetPath)
+	require.Equal(t, len(first), countMisses(t, source, content, first))
+	require.Equal(t, len(second), countMisses(t, source, content, slices.Concat(first, second)))
+	require.Zero(t, countMisses(t, source, content, slices.Concat(first, second, []int{0, firstHotPage})))
+}
+
+func TestPagesAfterTheWakeAreNotLearned(t *testing.T) {
+	t.Parallel()
+	source, content := writeImage(t, 1)
+	memory := openMemory(t, startPager(t, true), source, func() {})
+	memory.EndWake()
+	checkPages(t, memory, content, listSparsePages(0))
+	require.Equal(t, firstColdPage, memory.GetWorkingSet().Len())
+}
+
+func TestDamagedOrForeignWorkingSetIsNotUsed(t *testing.T) {
+	t.Parallel()
+	source, content := writeImage(t, 1)
+	pages := listSparsePages(0)
+	countMisses(t, source, content, pages)
+	learned, err := os.ReadFile(source.WorkingSetPath)
+	require.NoError(t, err)
+
+	rebuilt, rebuiltContent := writeImage(t, 2)
+	require.NoError(t, os.WriteFile(rebuilt.WorkingSetPath, learned, 0o600))
+	require.Equal(t, len(pages), countMisses(t, rebuilt, rebuiltContent, pages))
+
+	for _, offset := range []int{0, len(learned) / 2, len(learned) - 3*pageSize, len(learned) - 1} {
+		damaged := slices.Clone(learned)
+		damaged[offset] ^= 1
+		require.NoError(t, os.WriteFile(source.WorkingSetPath, damaged, 0o600))
+		countMisses(t, source, content, append(rand.New(rand.NewPCG(1, 0)).Perm(firstColdPage), pages...))
+		require.Zero(t, countMisses(t, source, content, pages), "the set is learned again")
+	}
+}
+
+func TestDamagedPageKillsInstancesBeforeTheAccessFails(t *testing.T) {
+	t.Parallel()
+	source, _ := writeImage(t, 1)
+	p := startPager(t, true)
+	var killCount atomic.Int32
+	first := openMemory(t, p, source, sync.OnceFunc(func() { killCount.Add(1) }))
+	second := openMemory(t, p, source, sync.OnceFunc(func() {
+		killCount.Add(1)
+		go first.Close()
+	}))
+	file, err := os.OpenFile(source.Path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteString("damage in the first Cold chunk")
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	mapping := mapMemory(t, first)
+	defer func() { _ = unix.Munmap(mapping) }()
+	_, err = readPage(mapping, firstColdPage)
+	require.ErrorIs(t, err, unix.EFAULT)
+	require.EqualValues(t, 2, killCount.Load())
+	require.ErrorIs(t, second.Err(), pagefile.ErrCorrupt)
+}
+
+func TestDamagedWorkingSetOfTheImageKeepsTheGateClosed(t *testing.T) {
+	t.Parallel()
+	source, _ := writeImage(t, 1)
+	stored, err := os.ReadFile(source.Path)
+	require.NoError(t, err)
+	stored[len(stored)-firstColdPage*pageSize/2] ^= 1
+	require.NoError(t, os.WriteFile(source.Path, stored, 0o600))
+	for _, usesFUSE := range []bool{false, true} {
+		killed := make(chan struct{})
+		memory, err := startPager(t, usesFUSE).Open(source, sync.OnceFunc(func() { close(killed) }))
+		require.NoError(t, err)
+		<-killed
+		require.ErrorIs(t, memory.Err(), pagefile.ErrCorrupt)
+		readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(memory.GateDescriptor()), Events: unix.POLLIN}}, 0)
+		require.LessOrEqual(t, readyCount, 0)
+		memory.Close()
+	}
+}
