@@ -250,8 +250,10 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 	switch code {
 	case failure.ServiceNotFound:
 		// A connection whose pinned revision is gone can still reach the service without its pin.
+		// A revision above all of Record.Revisions is not gone: this host has yet to receive it.
 		if !lease.isPreview && lease.service.chooseRevision(0) != nil {
-			decision.Code, decision.Superseded = failure.Unavailable, true
+			decision.Code = failure.Unavailable
+			decision.Superseded = slices.ContainsFunc(lease.service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision })
 		}
 	case failure.Unavailable, failure.NoCapacity, failure.RestoreFailed:
 		decision.Hosts = lease.service.Observer.Redirect(code, now)
