@@ -14,6 +14,7 @@ import (
 const tableWaitTimeout = 2 * time.Second
 
 func (r *router) handleStatus(status agent.Status) {
+	r.grantTime.Store(new(time.Now()))
 	r.isDrainRequested.Store(status.Draining)
 	select {
 	case r.statusSignal <- struct{}{}:

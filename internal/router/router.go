@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,8 @@ type router struct {
 	isDrainRequested atomic.Bool
 	statusSignal     chan struct{}
 	isAccepting      atomic.Bool
+	// grantTime is when the controllers last renewed the router's membership.
+	grantTime atomic.Pointer[time.Time]
 }
 
 // Run serves until ctx ends, and then drains unless node.ShouldDrain is false.
@@ -220,5 +223,6 @@ func (r *router) checkReady() error {
 	case !r.isAccepting.Load():
 		return errors.New("the router is draining")
 	}
-	return nil
+	grantTime := r.grantTime.Load()
+	return r.ingress.Dispatchers.CheckReady(grantTime != nil && time.Since(*grantTime) < dispatch.ReachabilityTimeout)
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -50,11 +51,12 @@ type Config struct {
 type Group struct {
 	config      Config
 	dispatchers []*Dispatcher
+	zones       zoneMonitor
 }
 
 // NewGroup starts a dispatcher on each of loops. They stop with their loops.
 func NewGroup(loops []*reactor.Loop, config Config) *Group {
-	group := &Group{config: config}
+	group := &Group{config: config, zones: zoneMonitor{answerTimes: map[string]time.Time{}}}
 	for _, loop := range loops {
 		dispatcher := &Dispatcher{group: group, config: &group.config, loop: loop, sessions: map[*hostSession]struct{}{}}
 		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
@@ -79,6 +81,7 @@ func (g *Group) OpenSessions(changed []*clusterv1.NodeRecord) {
 					dispatcher.ensureSession(host)
 				}
 			}
+			dispatcher.updateStartup()
 		})
 	}
 }
@@ -135,6 +138,7 @@ type Dispatcher struct {
 	sessions   map[*hostSession]struct{} // includes replaced sessions that still carry streams
 	counters   counters
 	load       loopLoad
+	hasStarted atomic.Bool
 	headBuffer []byte // the response head being relayed
 }
 
@@ -160,6 +164,8 @@ func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *rewrite.
 
 func (d *Dispatcher) runMaintenance() {
 	d.maintainSessions()
+	d.updateStartup()
+	d.probeZones()
 	d.scheduler.RemoveIdleState()
 	d.loop.StartTimer(&d.timer, maintenanceInterval, reactor.TimerFunc(d.runMaintenance))
 }

@@ -24,7 +24,8 @@ const (
 type hostState struct {
 	session *hostSession // takes new requests; nil if there is none
 	// redialTime is zero unless the last session failed and no later one has connected.
-	redialTime time.Duration
+	redialTime   time.Duration
+	hasConnected bool
 }
 
 // hostSession is a session with the exchanges that have a stream on it.
@@ -41,6 +42,7 @@ type hostSession struct {
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
+	isProbed           bool // a ping of probeZones is unanswered
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -123,8 +125,10 @@ func (s *hostSession) trackReset(service string) {
 
 func (s *hostSession) OnConnected(session.Hello) {
 	if state := s.dispatcher.getHostState(s.host); state.session == s {
-		state.redialTime = 0
+		state.redialTime, state.hasConnected = 0, true
 	}
+	s.dispatcher.group.zones.recordAnswer(s.record.GetZone())
+	s.dispatcher.updateStartup()
 }
 
 func (s *hostSession) OnSilent() {
