@@ -86,4 +86,5 @@ func TestLoadBalancerLeavesOnlyACutOffZone(t *testing.T) {
 	outage := cluster.Kill(cluster.Controllers...)
 	requireSuccesses(loadPeriod, cluster.Routers)
 	outage.Repair()
+	cluster.WaitForRecovery()
 }

@@ -69,7 +69,7 @@ func (q *request) submitToScheduler() {
 			return
 		}
 	}
-	r.scheduler.Submit(&q.scheduled, q.service.key, q)
+	r.scheduler.Submit(&q.scheduled, q.service.key, q, r.Now())
 }
 
 func (q *request) OpenStream(host *routing.Host, acquire frames.Acquire) {

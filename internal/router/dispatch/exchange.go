@@ -46,6 +46,8 @@ type Request struct {
 	Revision naming.Revision
 	// IsAwaited means that other requests wait for this one's OnLeased.
 	IsAwaited bool
+	// PinWaitDuration is how long the request has waited for another one's OnLeased.
+	PinWaitDuration time.Duration
 	// Refusal, if set, is the answer: the request failed while it waited for a pin.
 	Refusal failure.Code
 }
@@ -85,7 +87,7 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 		id:         newRequestID(),
 		service:    request.Route.Service,
 		revision:   request.Revision,
-		startTime:  dispatcher.loop.Now(),
+		startTime:  dispatcher.loop.Now() - request.PinWaitDuration,
 		isPreview:  request.Route.Preview != 0,
 		isPooled:   request.Peer.IsPooling,
 	}
@@ -108,7 +110,7 @@ func (e *Exchange) Start() {
 	case !e.admission.reserveBuffer():
 		e.refuse(failure.QueueFull)
 	default:
-		e.dispatcher.scheduler.Submit(&e.admission.scheduled, e.service, e.admission)
+		e.dispatcher.scheduler.Submit(&e.admission.scheduled, e.service, e.admission, e.startTime)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 // A session per loop and host would take 16,000 descriptors with 8 loops and
 // 2,000 hosts. So only some loops keep a session to a given host, and a client
 // connection moves to one of them, which is far cheaper than a TLS handshake.
+// The last loop keeps a session to every host and serves the spreads, so that a new
+// spread does not make every router dial each of its hosts while they are busiest.
 
 // maxRequestsForMove is the number of requests awaiting a response at which a
 // loop takes no more connections from other loops. They then dial sessions of
@@ -41,20 +43,32 @@ func (d *Dispatcher) getSessionOwnerLoop(host *routing.Host) *Dispatcher {
 
 // keepsSession reports whether this loop keeps a session to host ahead of need.
 func (d *Dispatcher) keepsSession(host *routing.Host) bool {
-	return host.IsAdmitting() && (d.loop.Index() < d.countSharedOwnerLoops() || d.getSessionOwnerLoop(host) == d)
+	return host.IsAdmitting() && (d.keepsAllSessions() || d.getSessionOwnerLoop(host) == d)
 }
+
+func (d *Dispatcher) keepsAllSessions() bool {
+	return d.loop.Index() < d.countSharedOwnerLoops() || d == d.group.getSpreadLoop()
+}
+
+func (g *Group) getSpreadLoop() *Dispatcher { return g.dispatchers[len(g.dispatchers)-1] }
 
 // SelectDispatcher returns the dispatcher that should serve a request for
 // service: that of the active loop for placementKey, a random value of the
-// client connection, or one that already has a session to the service's home.
+// client connection, or one that already has sessions to the service's hosts.
 // It is safe for concurrent use.
 func (d *Dispatcher) SelectDispatcher(service string, placementKey uint64) *Dispatcher {
 	active := d.group.GetDispatcher(d.loop.SelectActiveLoop(placementKey))
-	replicas := d.config.Table.ListReplicas(service)
-	if len(replicas) == 0 || active.keepsSession(replicas[0]) {
+	if active.keepsAllSessions() {
+		return active
+	}
+	replicas, spread := d.config.Table.ListServiceHosts(service)
+	if len(replicas) == 0 {
 		return active
 	}
 	sessionOwnerLoop := d.getSessionOwnerLoop(replicas[0])
+	if len(spread) > 0 {
+		sessionOwnerLoop = d.group.getSpreadLoop()
+	}
 	if sessionOwnerLoop.load.unansweredRequests.Load() >= maxRequestsForMove && sessionOwnerLoop.loop.GetUtilization() >= minBusyPercent {
 		return active
 	}

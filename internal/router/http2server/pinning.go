@@ -2,6 +2,7 @@ package http2server
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"cirrus.example/cirrus/internal/model/failure"
@@ -19,6 +20,8 @@ import (
 func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode failure.Code) {
 	c := s.connection
 	request := dispatch.Request{Head: head, Peer: &c.peer, Route: s.route, Revision: c.pins.Get(s.route), Refusal: refusalCode}
+	s.arrivalTime = cmp.Or(s.arrivalTime, c.worker.loop.Now())
+	request.PinWaitDuration = max(0, c.worker.loop.Now()-s.arrivalTime)
 	switch {
 	case request.Revision != 0 || refusalCode != failure.None:
 	case !slices.Contains(c.pinningServices, s.route.Service):

@@ -77,7 +77,7 @@ func (f *fixture) advanceClock(duration time.Duration) {
 func (f *fixture) submitRequests(count int) (requests []*fakeRequest) {
 	for range count {
 		request := &fakeRequest{fixture: f}
-		f.scheduler.Submit(&request.Request, "app", request)
+		f.scheduler.Submit(&request.Request, "app", request, f.now)
 		requests = append(requests, request)
 	}
 	return requests
@@ -243,7 +243,7 @@ func TestWarmRequestAllocatesNothing(t *testing.T) {
 	for _, f := range []*fixture{newFixture(), newFixture("h3", "h4", "h5")} {
 		request := &fakeRequest{fixture: f}
 		require.Zero(t, testing.AllocsPerRun(100, func() {
-			f.scheduler.Submit(&request.Request, "app", request)
+			f.scheduler.Submit(&request.Request, "app", request, f.now)
 			request.HandleLease(&session.Leased{}, false)
 			request.HandleResponse()
 		}))

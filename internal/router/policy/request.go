@@ -64,21 +64,21 @@ type Request struct {
 	wasQueued   bool
 }
 
-// Submit sends, queues or refuses a request for serviceKey that has just arrived.
-func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler) {
-	s.addRequest(request, serviceKey, handler)
+// Submit sends, queues or refuses a request for serviceKey that reached the router at arrivalTime.
+func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
+	s.addRequest(request, serviceKey, handler, arrivalTime)
 	request.dispatchOrQueue()
 }
 
 // SubmitToHost is Submit with a given first host, whatever its window. It lets a simulation stand in for any stale routing table.
 func (s *Scheduler) SubmitToHost(request *Request, serviceKey string, handler Handler, host *routing.Host) {
-	s.addRequest(request, serviceKey, handler)
+	s.addRequest(request, serviceKey, handler, s.environment.Now())
 	request.sendAcquire(request.service.ensureWindow(host), false)
 }
 
-func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler) {
+func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
 	s.sequenceNumber++
-	request.handler, request.sequenceNumber, request.arrivalTime = handler, s.sequenceNumber, s.environment.Now()
+	request.handler, request.sequenceNumber, request.arrivalTime = handler, s.sequenceNumber, arrivalTime
 	s.joinService(request, serviceKey)
 	request.deadline = request.arrivalTime + request.service.waitTimeout
 }
