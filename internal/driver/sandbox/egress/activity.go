@@ -93,8 +93,9 @@ func (t *trackedTransfer) recordEnd() {
 	t.tracker.recordEvent(func() { delete(t.tracker.transfers, t) })
 }
 
-func (t *trackedTransfer) recordConnected() {
-	t.tracker.recordEvent(func() { t.isAwaitingReply, t.greetingDeadline = false, time.Now().Add(greetingTimeout) })
+// recordConnected counts the transfer as waiting for the server during timeout.
+func (t *trackedTransfer) recordConnected(timeout time.Duration) {
+	t.tracker.recordEvent(func() { t.isAwaitingReply, t.greetingDeadline = false, time.Now().Add(timeout) })
 }
 
 // recordData must precede the write of the data, because the receiver's reply

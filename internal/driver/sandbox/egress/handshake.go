@@ -129,7 +129,7 @@ func (e *Endpoint) receiveSYN() {
 		return // a retransmission
 	}
 	pending := &handshake{endpoint: e, syn: syn, accepted: accepted}
-	if !e.startTransfer(func(owner *assignment) { e.serveConnection(owner, pending) }) {
+	if !e.resumeConnection(pending) && !e.startTransfer(func(owner *assignment) { e.serveConnection(owner, pending) }) {
 		pending.refuse()
 	}
 }

@@ -34,7 +34,8 @@ var ErrUnsupported = errors.New("the kernel lacks nftables tproxy (CONFIG_NFT_TP
 const EndpointSocketCount = 3
 
 const (
-	errorRetryDelay = 50 * time.Millisecond
+	errorRetryDelay        = 50 * time.Millisecond
+	descriptorsPerTransfer = 2
 	// transfersPerSecond bounds the host CPU that one sandbox can consume by
 	// opening connections, and separately by sending DNS queries.
 	transfersPerSecond = 2000
@@ -88,6 +89,8 @@ type Tenant struct {
 	Project string
 	// WriteNotice, if not nil, tells the app's owner why the platform failed a connection.
 	WriteNotice func(message string)
+	// Kept, if not nil, answers the connect calls with which a restore recreates a suspended app's sockets.
+	Kept *KeptConnections
 }
 
 // assignment is the use of an Endpoint by one sandbox.
@@ -112,6 +115,7 @@ type Endpoint struct {
 	rawSocket     net.PacketConn
 	assignment    atomic.Pointer[assignment] // nil while no app runs
 	handshakes    handshakeTable
+	relays        sync.Map // flow -> *relay
 	transferCount atomic.Int64
 	receiverCount atomic.Int32 // goroutines that are handling a packet
 	activity      activityTracker
@@ -203,22 +207,26 @@ func (e *Endpoint) startTransfer(transfer func(owner *assignment)) bool {
 		return false
 	}
 	instanceLimit := int64(e.proxy.config.MaxConnections)
-	const descriptorCount = 2
 	switch {
 	case e.transferCount.Add(1) > instanceLimit:
 		owner.writeNotice("the instance has reached its limit of %d outbound connections and DNS queries", instanceLimit)
-	case !e.proxy.config.Descriptors.TryAcquire(owner.Project, descriptorCount):
+	case !e.proxy.config.Descriptors.TryAcquire(owner.Project, descriptorsPerTransfer):
 		owner.writeNotice("an outbound connection or DNS query failed: the project has reached its share of the host's descriptors")
 	default:
-		e.goroutines.Go(func() {
-			defer e.transferCount.Add(-1)
-			defer e.proxy.config.Descriptors.Release(owner.Project, descriptorCount)
-			transfer(owner)
-		})
+		e.runTransfer(owner, transfer)
 		return true
 	}
 	e.transferCount.Add(-1)
 	return false
+}
+
+// runTransfer starts a transfer that transferCount and Config.Descriptors already include.
+func (e *Endpoint) runTransfer(owner *assignment, transfer func(owner *assignment)) {
+	e.goroutines.Go(func() {
+		defer e.transferCount.Add(-1)
+		defer e.proxy.config.Descriptors.Release(owner.Project, descriptorsPerTransfer)
+		transfer(owner)
+	})
 }
 
 // IsIdle reports whether no connection or DNS query is in progress.

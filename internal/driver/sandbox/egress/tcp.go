@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vishvananda/netlink"
@@ -47,11 +48,23 @@ func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 		pending.refuse()
 		return
 	}
-	defer remote.Close()
-	if app := pending.accept(); app != nil {
-		defer app.Close()
-		transfer.recordConnected()
-		(&relay{endpoint: e, owner: owner, transfer: transfer, app: app, remote: remote}).copyStreams()
+	(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}).serveHandshake(pending, greetingTimeout)
+}
+
+// serveHandshake accepts pending and relays its data. greetingTimeout is as for recordConnected.
+func (r *relay) serveHandshake(pending *handshake, greetingTimeout time.Duration) {
+	r.done = make(chan struct{})
+	defer close(r.done)
+	r.app = pending.accept()
+	if r.app != nil {
+		defer r.app.Close()
+		r.endpoint.relays.Store(pending.syn.flow, r)
+		defer r.endpoint.relays.CompareAndDelete(pending.syn.flow, r)
+		r.transfer.recordConnected(greetingTimeout)
+		r.copyStreams()
+	}
+	if !r.isDetached.Load() {
+		r.remote.Close()
 	}
 }
 
@@ -81,6 +94,12 @@ type relay struct {
 	owner       *assignment
 	transfer    *trackedTransfer
 	app, remote *net.TCPConn
+	done        chan struct{} // closed when serveHandshake returns
+
+	// pauseMutex is held for reading from each read until the end of its write, and for writing by a Pause.
+	pauseMutex sync.RWMutex
+	hasEnded   atomic.Bool // a read has returned an error or the end of its stream
+	isDetached atomic.Bool // remote belongs to KeptConnections
 }
 
 // copyStreams passes a half-close on as one, and an error as a reset, so that a
@@ -88,13 +107,14 @@ type relay struct {
 func (r *relay) copyStreams() {
 	resetBoth := func() {
 		resetConnection(r.app)
-		resetConnection(r.remote)
+		if !r.isDetached.Load() {
+			resetConnection(r.remote)
+		}
 	}
 	defer context.AfterFunc(r.endpoint.context, resetBoth)()
 	copyStream := func(destination, source *net.TCPConn) {
 		writer := writerFunc(func(data []byte) (int, error) { return r.writeData(destination, source, data) })
-		// The wrappers disable splice, which holds two descriptors per direction.
-		_, err := io.CopyBuffer(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), struct{ io.Reader }{source}, make([]byte, relayBufferBytes))
+		err := r.copyUntilEOF(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), source)
 		if err != nil || destination.CloseWrite() != nil {
 			resetBoth()
 		}
@@ -103,6 +123,42 @@ func (r *relay) copyStreams() {
 	upload.Go(func() { copyStream(r.remote, r.app) })
 	copyStream(r.app, r.remote)
 	upload.Wait()
+}
+
+// copyUntilEOF waits for data without pauseMutex, so all bytes of a paused relay are in its sockets.
+// It does not use splice, which holds two descriptors per direction.
+func (r *relay) copyUntilEOF(destination io.Writer, source *net.TCPConn) error {
+	socket, err := source.SyscallConn()
+	buffer, length := make([]byte, relayBufferBytes), 0
+	lockAndRead := func(descriptor uintptr) (isLocked bool) {
+		r.pauseMutex.RLock()
+		if r.isDetached.Load() {
+			err = net.ErrClosed
+			return true
+		}
+		length, err = unix.Read(int(descriptor), buffer)
+		if errors.Is(err, unix.EAGAIN) {
+			r.pauseMutex.RUnlock()
+			return false
+		}
+		return true
+	}
+	for err == nil {
+		if err := socket.Read(lockAndRead); err != nil {
+			return err
+		}
+		if err == nil && length > 0 {
+			_, err = destination.Write(buffer[:length])
+		}
+		if err != nil || length == 0 {
+			r.hasEnded.Store(true)
+		}
+		r.pauseMutex.RUnlock()
+		if length == 0 {
+			break
+		}
+	}
+	return err
 }
 
 // writeData writes to destination. A receiver that stops reading fills the send buffer

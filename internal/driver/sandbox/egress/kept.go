@@ -1,0 +1,99 @@
+//go:build linux
+
+package egress
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/util/quota"
+)
+
+// KeptConnections holds the remote sockets of a suspended app. Nothing reads them, so what
+// a peer sends stays in the kernel until a resumed relay delivers it. Each socket stays
+// charged as a whole transfer, so that its resume cannot exceed the project's share.
+type KeptConnections struct {
+	descriptors *quota.Pool
+	project     string
+	watchers    sync.WaitGroup
+
+	mutex       sync.Mutex
+	connections map[flow]*net.TCPConn // those that have not been resumed or closed
+}
+
+// ListDestinations returns the sorted remote addresses.
+func (k *KeptConnections) ListDestinations() (destinations []netip.AddrPort) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for key := range k.connections {
+		destinations = append(destinations, key.destination)
+	}
+	slices.SortFunc(destinations, netip.AddrPort.Compare)
+	return destinations
+}
+
+// WatchPeers calls onEvent, on a new goroutine, for each peer that sends data, closes or fails.
+func (k *KeptConnections) WatchPeers(onEvent func(destination netip.AddrPort)) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for key, connection := range k.connections {
+		k.watchers.Go(func() {
+			if socket, err := connection.SyscallConn(); err == nil && socket.Read(isReadable) == nil {
+				go onEvent(key.destination)
+			}
+		})
+	}
+}
+
+// StopWatching must precede the use of k in a Tenant.
+func (k *KeptConnections) StopWatching() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, connection := range k.connections {
+		interruptRead(connection)
+	}
+	k.watchers.Wait()
+	for _, connection := range k.connections {
+		_ = connection.SetDeadline(time.Time{}) // the next read reports a closed socket
+	}
+}
+
+// Close closes the connections that no relay has resumed.
+func (k *KeptConnections) Close() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, connection := range k.connections {
+		connection.Close()
+		k.descriptors.Release(k.project, descriptorsPerTransfer)
+	}
+	k.connections = nil
+}
+
+func (k *KeptConnections) takeConnection(key flow) *net.TCPConn {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	defer delete(k.connections, key)
+	return k.connections[key]
+}
+
+// resumeConnection reports whether pending has the addresses of a kept connection, and if so relays it there.
+func (e *Endpoint) resumeConnection(pending *handshake) bool {
+	owner := e.assignment.Load()
+	if owner == nil || owner.Kept == nil {
+		return false
+	}
+	remote := owner.Kept.takeConnection(pending.syn.flow)
+	if remote == nil {
+		return false
+	}
+	e.transferCount.Add(1)
+	e.runTransfer(owner, func(*assignment) {
+		transfer := e.activity.addTransfer(pending.syn.destination)
+		defer transfer.recordEnd()
+		(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}).serveHandshake(pending, 0)
+	})
+	return true
+}
