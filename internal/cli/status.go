@@ -69,10 +69,26 @@ func newStatusCommand() *cobra.Command {
 		for _, domain := range result.GetDomains() {
 			rows = append(rows, row{"Domain", domain})
 		}
+		rows = append(rows, listSuspensionRows(result.GetSuspension())...)
 		for _, instance := range result.GetInstances() {
 			rows = append(rows, row{"Instance", fmt.Sprintf("%s: %s on %s, %s, age %s, leases %d",
 				instance.GetId(), instance.GetRevision(), instance.GetHost(), instance.GetState(), formatAge(instance.GetStartTime()), instance.GetLeaseCount())})
 		}
 		return call.printTable(result, rows...)
 	})
+}
+
+func listSuspensionRows(suspension *cirrusv1.Suspension) []row {
+	if suspension == nil {
+		return nil
+	}
+	state := "no"
+	if suspension.IsSuspended {
+		state = "yes, " + humanize.IBytes(uint64(suspension.ImageBytes))
+	}
+	rows := []row{{"Suspended", fmt.Sprintf("%s (%s)", state, suspension.Reason)}}
+	for _, address := range suspension.Connections {
+		rows = append(rows, row{"Kept connection", address})
+	}
+	return rows
 }

@@ -348,6 +348,9 @@ type Settings struct {
 	// Lets the project's services with equal files and settings use one snapshot,
 	// and so the same values generated during boot.
 	ShareSnapshot *bool `protobuf:"varint,21,opt,name=share_snapshot,json=shareSnapshot,proto3,oneof" json:"share_snapshot,omitempty"`
+	// Whether the last idle instance is saved and later resumed: "always", "never", or
+	// "auto", which does so if start_mode is "auto" and that shortens the next wake.
+	Suspend       *string `protobuf:"bytes,22,opt,name=suspend,proto3,oneof" json:"suspend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +488,13 @@ func (x *Settings) GetShareSnapshot() bool {
 		return *x.ShareSnapshot
 	}
 	return false
+}
+
+func (x *Settings) GetSuspend() string {
+	if x != nil && x.Suspend != nil {
+		return *x.Suspend
+	}
+	return ""
 }
 
 type Warmup struct {
@@ -1662,8 +1672,10 @@ type GetServiceResponse struct {
 	Replicas         []string    `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Domains          []string    `protobuf:"bytes,6,rep,name=domains,proto3" json:"domains,omitempty"`
 	UnreachableHosts []string    `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent if no replica answered.
+	Suspension    *Suspension `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetServiceResponse) Reset() {
@@ -1745,6 +1757,83 @@ func (x *GetServiceResponse) GetUnreachableHosts() []string {
 	return nil
 }
 
+func (x *GetServiceResponse) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+// Suspension tells whether a service has a suspended instance.
+type Suspension struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsSuspended bool                   `protobuf:"varint,1,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	Reason      string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The remote address of each outbound connection that the host keeps open.
+	Connections   []string `protobuf:"bytes,3,rep,name=connections,proto3" json:"connections,omitempty"`
+	ImageBytes    int64    `protobuf:"varint,4,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Suspension) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *Suspension) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Suspension) GetConnections() []string {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
+func (x *Suspension) GetImageBytes() int64 {
+	if x != nil {
+		return x.ImageBytes
+	}
+	return 0
+}
+
 type Instance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1759,7 +1848,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1860,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1873,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Instance) GetId() string {
@@ -1850,7 +1939,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1951,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1964,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Revision) GetRevision() string {
@@ -1965,7 +2054,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2066,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2079,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListRevisionsRequest) GetProject() string {
@@ -2017,7 +2106,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2118,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2131,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() []*Revision {
@@ -2068,7 +2157,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2169,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2182,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Lease) GetId() string {
@@ -2155,7 +2244,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2256,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2269,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListLeasesRequest) GetProject() string {
@@ -2209,7 +2298,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2310,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2323,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -2272,7 +2361,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2373,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2386,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -2347,7 +2436,7 @@ type GetLogsRequest struct {
 
 func (x *GetLogsRequest) Reset() {
 	*x = GetLogsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2448,7 @@ func (x *GetLogsRequest) String() string {
 func (*GetLogsRequest) ProtoMessage() {}
 
 func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2461,7 @@ func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetLogsRequest) GetProject() string {
@@ -2407,7 +2496,7 @@ type GetLogsResponse struct {
 
 func (x *GetLogsResponse) Reset() {
 	*x = GetLogsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2508,7 @@ func (x *GetLogsResponse) String() string {
 func (*GetLogsResponse) ProtoMessage() {}
 
 func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2521,7 @@ func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetLogsResponse) GetEntries() []*LogEntry {
@@ -2462,7 +2551,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2563,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2576,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetUsageRequest) GetProject() string {
@@ -2524,7 +2613,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2625,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2638,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetUsageResponse) GetRequestCount() int64 {
@@ -2590,7 +2679,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2691,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2704,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WakeSample) GetTime() *timestamppb.Timestamp {
@@ -2644,7 +2733,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2745,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2758,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Domain) GetName() string {
@@ -2707,7 +2796,7 @@ type SetDomainRequest struct {
 
 func (x *SetDomainRequest) Reset() {
 	*x = SetDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2808,7 @@ func (x *SetDomainRequest) String() string {
 func (*SetDomainRequest) ProtoMessage() {}
 
 func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2821,7 @@ func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDomainRequest.ProtoReflect.Descriptor instead.
 func (*SetDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetDomainRequest) GetProject() string {
@@ -2780,7 +2869,7 @@ type DeleteDomainRequest struct {
 
 func (x *DeleteDomainRequest) Reset() {
 	*x = DeleteDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2881,7 @@ func (x *DeleteDomainRequest) String() string {
 func (*DeleteDomainRequest) ProtoMessage() {}
 
 func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2894,7 @@ func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeleteDomainRequest) GetProject() string {
@@ -2830,7 +2919,7 @@ type DeleteDomainResponse struct {
 
 func (x *DeleteDomainResponse) Reset() {
 	*x = DeleteDomainResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2931,7 @@ func (x *DeleteDomainResponse) String() string {
 func (*DeleteDomainResponse) ProtoMessage() {}
 
 func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2944,7 @@ func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDomainResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
 }
 
 type ListDomainsRequest struct {
@@ -2869,7 +2958,7 @@ type ListDomainsRequest struct {
 
 func (x *ListDomainsRequest) Reset() {
 	*x = ListDomainsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2970,7 @@ func (x *ListDomainsRequest) String() string {
 func (*ListDomainsRequest) ProtoMessage() {}
 
 func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2983,7 @@ func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListDomainsRequest) GetProject() string {
@@ -2920,7 +3009,7 @@ type ListDomainsResponse struct {
 
 func (x *ListDomainsResponse) Reset() {
 	*x = ListDomainsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3021,7 @@ func (x *ListDomainsResponse) String() string {
 func (*ListDomainsResponse) ProtoMessage() {}
 
 func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3034,7 @@ func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListDomainsResponse) GetDomains() []*Domain {
@@ -2974,7 +3063,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x14\n" +
-	"\x12UploadBlobResponse\"\xa2\a\n" +
+	"\x12UploadBlobResponse\"\xcd\a\n" +
 	"\bSettings\x12<\n" +
 	"\fidle_timeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\vidleTimeout\x12,\n" +
 	"\x0fmax_concurrency\x18\x02 \x01(\x05H\x00R\x0emaxConcurrency\x88\x01\x01\x126\n" +
@@ -2992,7 +3081,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x10shutdown_timeout\x18( \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\x12\"\n" +
 	"\n" +
 	"start_mode\x18\x14 \x01(\tH\aR\tstartMode\x88\x01\x01\x12*\n" +
-	"\x0eshare_snapshot\x18\x15 \x01(\bH\bR\rshareSnapshot\x88\x01\x01B\x12\n" +
+	"\x0eshare_snapshot\x18\x15 \x01(\bH\bR\rshareSnapshot\x88\x01\x01\x12\x1d\n" +
+	"\asuspend\x18\x16 \x01(\tH\tR\asuspend\x88\x01\x01B\x12\n" +
 	"\x10_max_concurrencyB\x17\n" +
 	"\x15_instance_concurrencyB\x0f\n" +
 	"\r_memory_bytesB\x11\n" +
@@ -3001,7 +3091,9 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\t_protocolB\x11\n" +
 	"\x0f_cpu_millicoresB\r\n" +
 	"\v_start_modeB\x11\n" +
-	"\x0f_share_snapshot\">\n" +
+	"\x0f_share_snapshotB\n" +
+	"\n" +
+	"\b_suspend\">\n" +
 	"\x06Warmup\x124\n" +
 	"\brequests\x18\x01 \x03(\v2\x18.cirrus.v1.WarmupRequestR\brequests\"9\n" +
 	"\rWarmupRequest\x12\x12\n" +
@@ -3099,7 +3191,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"totalCount\"G\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"\x9d\x02\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\xd4\x02\n" +
 	"\x12GetServiceResponse\x12,\n" +
 	"\aservice\x18\x01 \x01(\v2\x12.cirrus.v1.ServiceR\aservice\x12/\n" +
 	"\brevision\x18\x02 \x01(\v2\x13.cirrus.v1.RevisionR\brevision\x121\n" +
@@ -3107,7 +3199,17 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12\x18\n" +
 	"\adomains\x18\x06 \x03(\tR\adomains\x12+\n" +
-	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\"\xbc\x01\n" +
+	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x125\n" +
+	"\n" +
+	"suspension\x18\x14 \x01(\v2\x15.cirrus.v1.SuspensionR\n" +
+	"suspension\"\x8a\x01\n" +
+	"\n" +
+	"Suspension\x12!\n" +
+	"\fis_suspended\x18\x01 \x01(\bR\visSuspended\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
+	"\vconnections\x18\x03 \x03(\tR\vconnections\x12\x1f\n" +
+	"\vimage_bytes\x18\x04 \x01(\x03R\n" +
+	"imageBytes\"\xbc\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x12\n" +
@@ -3243,7 +3345,7 @@ func file_cirrus_v1_cirrus_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_cirrus_proto_rawDescData
 }
 
-var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),       // 0: cirrus.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),      // 1: cirrus.v1.GetIdentityResponse
@@ -3270,109 +3372,111 @@ var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*ListServicesResponse)(nil),     // 22: cirrus.v1.ListServicesResponse
 	(*GetServiceRequest)(nil),        // 23: cirrus.v1.GetServiceRequest
 	(*GetServiceResponse)(nil),       // 24: cirrus.v1.GetServiceResponse
-	(*Instance)(nil),                 // 25: cirrus.v1.Instance
-	(*Revision)(nil),                 // 26: cirrus.v1.Revision
-	(*ListRevisionsRequest)(nil),     // 27: cirrus.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),    // 28: cirrus.v1.ListRevisionsResponse
-	(*Lease)(nil),                    // 29: cirrus.v1.Lease
-	(*ListLeasesRequest)(nil),        // 30: cirrus.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),       // 31: cirrus.v1.ListLeasesResponse
-	(*LogEntry)(nil),                 // 32: cirrus.v1.LogEntry
-	(*GetLogsRequest)(nil),           // 33: cirrus.v1.GetLogsRequest
-	(*GetLogsResponse)(nil),          // 34: cirrus.v1.GetLogsResponse
-	(*GetUsageRequest)(nil),          // 35: cirrus.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),         // 36: cirrus.v1.GetUsageResponse
-	(*WakeSample)(nil),               // 37: cirrus.v1.WakeSample
-	(*Domain)(nil),                   // 38: cirrus.v1.Domain
-	(*SetDomainRequest)(nil),         // 39: cirrus.v1.SetDomainRequest
-	(*DeleteDomainRequest)(nil),      // 40: cirrus.v1.DeleteDomainRequest
-	(*DeleteDomainResponse)(nil),     // 41: cirrus.v1.DeleteDomainResponse
-	(*ListDomainsRequest)(nil),       // 42: cirrus.v1.ListDomainsRequest
-	(*ListDomainsResponse)(nil),      // 43: cirrus.v1.ListDomainsResponse
-	nil,                              // 44: cirrus.v1.DeployRequest.EnvEntry
-	nil,                              // 45: cirrus.v1.DeployRequest.SecretsEntry
-	nil,                              // 46: cirrus.v1.Revision.EnvEntry
-	(*durationpb.Duration)(nil),      // 47: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 48: google.protobuf.Timestamp
+	(*Suspension)(nil),               // 25: cirrus.v1.Suspension
+	(*Instance)(nil),                 // 26: cirrus.v1.Instance
+	(*Revision)(nil),                 // 27: cirrus.v1.Revision
+	(*ListRevisionsRequest)(nil),     // 28: cirrus.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),    // 29: cirrus.v1.ListRevisionsResponse
+	(*Lease)(nil),                    // 30: cirrus.v1.Lease
+	(*ListLeasesRequest)(nil),        // 31: cirrus.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),       // 32: cirrus.v1.ListLeasesResponse
+	(*LogEntry)(nil),                 // 33: cirrus.v1.LogEntry
+	(*GetLogsRequest)(nil),           // 34: cirrus.v1.GetLogsRequest
+	(*GetLogsResponse)(nil),          // 35: cirrus.v1.GetLogsResponse
+	(*GetUsageRequest)(nil),          // 36: cirrus.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),         // 37: cirrus.v1.GetUsageResponse
+	(*WakeSample)(nil),               // 38: cirrus.v1.WakeSample
+	(*Domain)(nil),                   // 39: cirrus.v1.Domain
+	(*SetDomainRequest)(nil),         // 40: cirrus.v1.SetDomainRequest
+	(*DeleteDomainRequest)(nil),      // 41: cirrus.v1.DeleteDomainRequest
+	(*DeleteDomainResponse)(nil),     // 42: cirrus.v1.DeleteDomainResponse
+	(*ListDomainsRequest)(nil),       // 43: cirrus.v1.ListDomainsRequest
+	(*ListDomainsResponse)(nil),      // 44: cirrus.v1.ListDomainsResponse
+	nil,                              // 45: cirrus.v1.DeployRequest.EnvEntry
+	nil,                              // 46: cirrus.v1.DeployRequest.SecretsEntry
+	nil,                              // 47: cirrus.v1.Revision.EnvEntry
+	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 49: google.protobuf.Timestamp
 }
 var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
-	47, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
-	47, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
-	47, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
+	48, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
+	48, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
+	48, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
 	7,  // 3: cirrus.v1.Settings.warmup:type_name -> cirrus.v1.Warmup
-	47, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
-	47, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
+	48, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
+	48, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
 	8,  // 6: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
 	6,  // 7: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
-	44, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
-	45, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
+	45, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
+	46, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
 	10, // 10: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
 	11, // 11: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
 	14, // 12: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
 	14, // 13: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
 	14, // 14: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
-	48, // 15: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
+	49, // 15: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
 	20, // 16: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
 	20, // 17: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
-	26, // 18: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
-	25, // 19: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
-	48, // 20: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	48, // 21: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
-	6,  // 22: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
-	46, // 23: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
-	26, // 24: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
-	48, // 25: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	48, // 26: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	29, // 27: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
-	48, // 28: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	32, // 29: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	37, // 30: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	48, // 31: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	48, // 32: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	38, // 33: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 34: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 35: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 36: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 37: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 38: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 39: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 40: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 41: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 42: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 43: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 44: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	27, // 45: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	30, // 46: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	33, // 47: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	33, // 48: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	35, // 49: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	39, // 50: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	40, // 51: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	42, // 52: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 53: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 54: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 55: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	11, // 56: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 57: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 58: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 59: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	26, // 60: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 61: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 62: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 63: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	28, // 64: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	31, // 65: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	34, // 66: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	34, // 67: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	36, // 68: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	38, // 69: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	41, // 70: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	43, // 71: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	53, // [53:72] is the sub-list for method output_type
-	34, // [34:53] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	27, // 18: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
+	26, // 19: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
+	25, // 20: cirrus.v1.GetServiceResponse.suspension:type_name -> cirrus.v1.Suspension
+	49, // 21: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	49, // 22: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
+	6,  // 23: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
+	47, // 24: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
+	27, // 25: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
+	49, // 26: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	49, // 27: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	30, // 28: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
+	49, // 29: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	33, // 30: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
+	38, // 31: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	49, // 32: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	49, // 33: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	39, // 34: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 35: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 36: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 37: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	9,  // 38: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 39: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 40: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 41: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 42: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 43: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 44: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 45: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	28, // 46: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	31, // 47: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	34, // 48: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	34, // 49: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	36, // 50: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	40, // 51: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	41, // 52: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	43, // 53: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 54: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 55: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 56: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	11, // 57: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 58: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 59: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 60: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	27, // 61: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 62: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 63: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 64: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	29, // 65: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	32, // 66: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	35, // 67: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	35, // 68: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	37, // 69: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	39, // 70: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	42, // 71: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	44, // 72: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	54, // [54:73] is the sub-list for method output_type
+	35, // [35:54] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }
@@ -3387,7 +3491,7 @@ func file_cirrus_v1_cirrus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_cirrus_proto_rawDesc), len(file_cirrus_v1_cirrus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -67,6 +67,57 @@ func (AppProtocol) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_v1_service_proto_rawDescGZIP(), []int{0}
 }
 
+// SuspendMode selects which idle instances are suspended.
+type SuspendMode int32
+
+const (
+	// Those that resume faster than they start.
+	SuspendMode_SUSPEND_MODE_AUTO   SuspendMode = 0
+	SuspendMode_SUSPEND_MODE_ALWAYS SuspendMode = 1
+	SuspendMode_SUSPEND_MODE_NEVER  SuspendMode = 2
+)
+
+// Enum value maps for SuspendMode.
+var (
+	SuspendMode_name = map[int32]string{
+		0: "SUSPEND_MODE_AUTO",
+		1: "SUSPEND_MODE_ALWAYS",
+		2: "SUSPEND_MODE_NEVER",
+	}
+	SuspendMode_value = map[string]int32{
+		"SUSPEND_MODE_AUTO":   0,
+		"SUSPEND_MODE_ALWAYS": 1,
+		"SUSPEND_MODE_NEVER":  2,
+	}
+)
+
+func (x SuspendMode) Enum() *SuspendMode {
+	p := new(SuspendMode)
+	*p = x
+	return p
+}
+
+func (x SuspendMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SuspendMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_cluster_v1_service_proto_enumTypes[1].Descriptor()
+}
+
+func (SuspendMode) Type() protoreflect.EnumType {
+	return &file_cluster_v1_service_proto_enumTypes[1]
+}
+
+func (x SuspendMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SuspendMode.Descriptor instead.
+func (SuspendMode) EnumDescriptor() ([]byte, []int) {
+	return file_cluster_v1_service_proto_rawDescGZIP(), []int{1}
+}
+
 // ServiceRecord is what a host needs to admit requests and restore instances.
 // Durations are nanoseconds, so that a dormant service's record stays small.
 type ServiceRecord struct {
@@ -325,7 +376,8 @@ type RevisionRecord struct {
 	CreateTimeUnixMillis int64  `protobuf:"varint,10,opt,name=create_time_unix_millis,json=createTimeUnixMillis,proto3" json:"create_time_unix_millis,omitempty"`
 	CpuMillicores        uint32 `protobuf:"varint,11,opt,name=cpu_millicores,json=cpuMillicores,proto3" json:"cpu_millicores,omitempty"`
 	// Zero, as in the first release, selects the default.
-	ShutdownTimeoutNanos int64 `protobuf:"varint,40,opt,name=shutdown_timeout_nanos,json=shutdownTimeoutNanos,proto3" json:"shutdown_timeout_nanos,omitempty"`
+	ShutdownTimeoutNanos int64       `protobuf:"varint,40,opt,name=shutdown_timeout_nanos,json=shutdownTimeoutNanos,proto3" json:"shutdown_timeout_nanos,omitempty"`
+	SuspendMode          SuspendMode `protobuf:"varint,41,opt,name=suspend_mode,json=suspendMode,proto3,enum=cirrus.cluster.v1.SuspendMode" json:"suspend_mode,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -442,6 +494,13 @@ func (x *RevisionRecord) GetShutdownTimeoutNanos() int64 {
 		return x.ShutdownTimeoutNanos
 	}
 	return 0
+}
+
+func (x *RevisionRecord) GetSuspendMode() SuspendMode {
+	if x != nil {
+		return x.SuspendMode
+	}
+	return SuspendMode_SUSPEND_MODE_AUTO
 }
 
 // DomainRecord maps a custom domain to a service. For routers it is a hint: ServiceRecord.domains decides.
@@ -572,7 +631,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\"\xa1\x04\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\"\xe4\x04\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -586,7 +645,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x17create_time_unix_millis\x18\n" +
 	" \x01(\x03R\x14createTimeUnixMillis\x12%\n" +
 	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\x124\n" +
-	"\x16shutdown_timeout_nanos\x18( \x01(\x03R\x14shutdownTimeoutNanos\"\x89\x02\n" +
+	"\x16shutdown_timeout_nanos\x18( \x01(\x03R\x14shutdownTimeoutNanos\x12A\n" +
+	"\fsuspend_mode\x18) \x01(\x0e2\x1e.cirrus.cluster.v1.SuspendModeR\vsuspendMode\"\x89\x02\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -598,7 +658,11 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x15previous_service_keys\x18\a \x03(\tR\x13previousServiceKeys*;\n" +
 	"\vAppProtocol\x12\x16\n" +
 	"\x12APP_PROTOCOL_HTTP1\x10\x00\x12\x14\n" +
-	"\x10APP_PROTOCOL_H2C\x10\x01B0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
+	"\x10APP_PROTOCOL_H2C\x10\x01*U\n" +
+	"\vSuspendMode\x12\x15\n" +
+	"\x11SUSPEND_MODE_AUTO\x10\x00\x12\x17\n" +
+	"\x13SUSPEND_MODE_ALWAYS\x10\x01\x12\x16\n" +
+	"\x12SUSPEND_MODE_NEVER\x10\x02B0Z.cirrus.example/cirrus/api/cluster/v1;clusterv1b\x06proto3"
 
 var (
 	file_cluster_v1_service_proto_rawDescOnce sync.Once
@@ -612,24 +676,26 @@ func file_cluster_v1_service_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_service_proto_rawDescData
 }
 
-var file_cluster_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cluster_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_cluster_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_cluster_v1_service_proto_goTypes = []any{
 	(AppProtocol)(0),       // 0: cirrus.cluster.v1.AppProtocol
-	(*ServiceRecord)(nil),  // 1: cirrus.cluster.v1.ServiceRecord
-	(*TrafficTarget)(nil),  // 2: cirrus.cluster.v1.TrafficTarget
-	(*RevisionRecord)(nil), // 3: cirrus.cluster.v1.RevisionRecord
-	(*DomainRecord)(nil),   // 4: cirrus.cluster.v1.DomainRecord
+	(SuspendMode)(0),       // 1: cirrus.cluster.v1.SuspendMode
+	(*ServiceRecord)(nil),  // 2: cirrus.cluster.v1.ServiceRecord
+	(*TrafficTarget)(nil),  // 3: cirrus.cluster.v1.TrafficTarget
+	(*RevisionRecord)(nil), // 4: cirrus.cluster.v1.RevisionRecord
+	(*DomainRecord)(nil),   // 5: cirrus.cluster.v1.DomainRecord
 }
 var file_cluster_v1_service_proto_depIdxs = []int32{
-	3, // 0: cirrus.cluster.v1.ServiceRecord.revisions:type_name -> cirrus.cluster.v1.RevisionRecord
-	2, // 1: cirrus.cluster.v1.ServiceRecord.traffic:type_name -> cirrus.cluster.v1.TrafficTarget
+	4, // 0: cirrus.cluster.v1.ServiceRecord.revisions:type_name -> cirrus.cluster.v1.RevisionRecord
+	3, // 1: cirrus.cluster.v1.ServiceRecord.traffic:type_name -> cirrus.cluster.v1.TrafficTarget
 	0, // 2: cirrus.cluster.v1.RevisionRecord.protocol:type_name -> cirrus.cluster.v1.AppProtocol
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1, // 3: cirrus.cluster.v1.RevisionRecord.suspend_mode:type_name -> cirrus.cluster.v1.SuspendMode
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_service_proto_init() }
@@ -642,7 +708,7 @@ func file_cluster_v1_service_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_service_proto_rawDesc), len(file_cluster_v1_service_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -225,8 +225,10 @@ func (x *BootSpec) GetSnapshotScope() string {
 type StartDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "clone" or "boot".
-	Mode          string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Mode   string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
+	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Set only by DescribeSnapshot.
+	Suspension    *Suspension `protobuf:"bytes,3,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,82 @@ func (x *StartDecision) GetReason() string {
 	return ""
 }
 
+func (x *StartDecision) GetSuspension() *Suspension {
+	if x != nil {
+		return x.Suspension
+	}
+	return nil
+}
+
+// Suspension has the fields of cirrus.v1.Suspension.
+type Suspension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsSuspended   bool                   `protobuf:"varint,1,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Connections   []string               `protobuf:"bytes,3,rep,name=connections,proto3" json:"connections,omitempty"`
+	ImageBytes    int64                  `protobuf:"varint,4,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspension) Reset() {
+	*x = Suspension{}
+	mi := &file_host_v1_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspension) ProtoMessage() {}
+
+func (x *Suspension) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
+func (*Suspension) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Suspension) GetIsSuspended() bool {
+	if x != nil {
+		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *Suspension) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Suspension) GetConnections() []string {
+	if x != nil {
+		return x.Connections
+	}
+	return nil
+}
+
+func (x *Suspension) GetImageBytes() int64 {
+	if x != nil {
+		return x.ImageBytes
+	}
+	return 0
+}
+
 // Peer addresses another host's cluster listener.
 type Peer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -286,7 +364,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +376,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +389,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Peer) GetName() string {
@@ -342,7 +420,7 @@ type BuildSnapshotRequest struct {
 
 func (x *BuildSnapshotRequest) Reset() {
 	*x = BuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +432,7 @@ func (x *BuildSnapshotRequest) String() string {
 func (*BuildSnapshotRequest) ProtoMessage() {}
 
 func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +445,7 @@ func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSnapshotRequest) GetServiceKey() string {
@@ -411,7 +489,7 @@ type BuildSnapshotResponse struct {
 
 func (x *BuildSnapshotResponse) Reset() {
 	*x = BuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +501,7 @@ func (x *BuildSnapshotResponse) String() string {
 func (*BuildSnapshotResponse) ProtoMessage() {}
 
 func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +514,7 @@ func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -470,13 +548,15 @@ func (x *BuildSnapshotResponse) GetStart() *StartDecision {
 type DescribeSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotKey   string                 `protobuf:"bytes,1,opt,name=snapshot_key,json=snapshotKey,proto3" json:"snapshot_key,omitempty"`
+	ServiceKey    string                 `protobuf:"bytes,2,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeSnapshotRequest) Reset() {
 	*x = DescribeSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +568,7 @@ func (x *DescribeSnapshotRequest) String() string {
 func (*DescribeSnapshotRequest) ProtoMessage() {}
 
 func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +581,7 @@ func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DescribeSnapshotRequest) GetSnapshotKey() string {
@@ -509,6 +589,20 @@ func (x *DescribeSnapshotRequest) GetSnapshotKey() string {
 		return x.SnapshotKey
 	}
 	return ""
+}
+
+func (x *DescribeSnapshotRequest) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *DescribeSnapshotRequest) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
 }
 
 type BuildFailure struct {
@@ -522,7 +616,7 @@ type BuildFailure struct {
 
 func (x *BuildFailure) Reset() {
 	*x = BuildFailure{}
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +628,7 @@ func (x *BuildFailure) String() string {
 func (*BuildFailure) ProtoMessage() {}
 
 func (x *BuildFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +641,7 @@ func (x *BuildFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
 func (*BuildFailure) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildFailure) GetMessage() string {
@@ -576,7 +670,7 @@ type ReplicateSnapshotRequest struct {
 
 func (x *ReplicateSnapshotRequest) Reset() {
 	*x = ReplicateSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +682,7 @@ func (x *ReplicateSnapshotRequest) String() string {
 func (*ReplicateSnapshotRequest) ProtoMessage() {}
 
 func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +695,7 @@ func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicateSnapshotRequest) GetServiceKey() string {
@@ -640,7 +734,7 @@ type ReplicateSnapshotResponse struct {
 
 func (x *ReplicateSnapshotResponse) Reset() {
 	*x = ReplicateSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +746,7 @@ func (x *ReplicateSnapshotResponse) String() string {
 func (*ReplicateSnapshotResponse) ProtoMessage() {}
 
 func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +759,7 @@ func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 type PrefetchArtifactRequest struct {
@@ -678,7 +772,7 @@ type PrefetchArtifactRequest struct {
 
 func (x *PrefetchArtifactRequest) Reset() {
 	*x = PrefetchArtifactRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +784,7 @@ func (x *PrefetchArtifactRequest) String() string {
 func (*PrefetchArtifactRequest) ProtoMessage() {}
 
 func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +797,7 @@ func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PrefetchArtifactRequest) GetServiceKey() string {
@@ -728,7 +822,7 @@ type PrefetchArtifactResponse struct {
 
 func (x *PrefetchArtifactResponse) Reset() {
 	*x = PrefetchArtifactResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +834,7 @@ func (x *PrefetchArtifactResponse) String() string {
 func (*PrefetchArtifactResponse) ProtoMessage() {}
 
 func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +847,7 @@ func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 type ApplyRecordRequest struct {
@@ -768,7 +862,7 @@ type ApplyRecordRequest struct {
 
 func (x *ApplyRecordRequest) Reset() {
 	*x = ApplyRecordRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +874,7 @@ func (x *ApplyRecordRequest) String() string {
 func (*ApplyRecordRequest) ProtoMessage() {}
 
 func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +887,7 @@ func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecordRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ApplyRecordRequest) GetRecord() []byte {
@@ -818,7 +912,7 @@ type ApplyRecordResponse struct {
 
 func (x *ApplyRecordResponse) Reset() {
 	*x = ApplyRecordResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +924,7 @@ func (x *ApplyRecordResponse) String() string {
 func (*ApplyRecordResponse) ProtoMessage() {}
 
 func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +937,7 @@ func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordResponse.ProtoReflect.Descriptor instead.
 func (*ApplyRecordResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 type ListLeasesRequest struct {
@@ -857,7 +951,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +963,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +976,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListLeasesRequest) GetServiceKey() string {
@@ -909,7 +1003,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1015,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1028,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -967,7 +1061,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1073,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1086,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1047,7 +1141,7 @@ type ListInstancesRequest struct {
 
 func (x *ListInstancesRequest) Reset() {
 	*x = ListInstancesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1153,7 @@ func (x *ListInstancesRequest) String() string {
 func (*ListInstancesRequest) ProtoMessage() {}
 
 func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1166,7 @@ func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesRequest.ProtoReflect.Descriptor instead.
 func (*ListInstancesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListInstancesRequest) GetServiceKeys() []string {
@@ -1091,7 +1185,7 @@ type ListInstancesResponse struct {
 
 func (x *ListInstancesResponse) Reset() {
 	*x = ListInstancesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1197,7 @@ func (x *ListInstancesResponse) String() string {
 func (*ListInstancesResponse) ProtoMessage() {}
 
 func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1210,7 @@ func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesResponse.ProtoReflect.Descriptor instead.
 func (*ListInstancesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListInstancesResponse) GetInstances() []*Instance {
@@ -1141,7 +1235,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1247,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1260,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Instance) GetId() string {
@@ -1227,7 +1321,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1333,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1346,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1299,7 +1393,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1405,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1418,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1348,7 +1442,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1454,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1467,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1414,7 +1508,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1520,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1533,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1465,7 +1559,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1571,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1584,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1513,7 +1607,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1619,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1632,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -1586,7 +1680,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1692,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1705,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -1655,10 +1749,20 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12SealedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\";\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"w\n" +
 	"\rStartDecision\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"C\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12:\n" +
+	"\n" +
+	"suspension\x18\x03 \x01(\v2\x1a.cirrus.host.v1.SuspensionR\n" +
+	"suspension\"\x8a\x01\n" +
+	"\n" +
+	"Suspension\x12!\n" +
+	"\fis_suspended\x18\x01 \x01(\bR\visSuspended\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12 \n" +
+	"\vconnections\x18\x03 \x03(\tR\vconnections\x12\x1f\n" +
+	"\vimage_bytes\x18\x04 \x01(\x03R\n" +
+	"imageBytes\"C\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0fcluster_address\x18\x02 \x01(\tR\x0eclusterAddress\"\xb1\x01\n" +
@@ -1673,9 +1777,12 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x123\n" +
-	"\x05start\x18\x04 \x01(\v2\x1d.cirrus.host.v1.StartDecisionR\x05start\"<\n" +
+	"\x05start\x18\x04 \x01(\v2\x1d.cirrus.host.v1.StartDecisionR\x05start\"y\n" +
 	"\x17DescribeSnapshotRequest\x12!\n" +
-	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\"@\n" +
+	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x1f\n" +
+	"\vservice_key\x18\x02 \x01(\tR\n" +
+	"serviceKey\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"@\n" +
 	"\fBuildFailure\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x16\n" +
 	"\x06output\x18\x02 \x01(\tR\x06output\"\xb5\x01\n" +
@@ -1783,83 +1890,85 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
-	(*Peer)(nil),                      // 2: cirrus.host.v1.Peer
-	(*BuildSnapshotRequest)(nil),      // 3: cirrus.host.v1.BuildSnapshotRequest
-	(*BuildSnapshotResponse)(nil),     // 4: cirrus.host.v1.BuildSnapshotResponse
-	(*DescribeSnapshotRequest)(nil),   // 5: cirrus.host.v1.DescribeSnapshotRequest
-	(*BuildFailure)(nil),              // 6: cirrus.host.v1.BuildFailure
-	(*ReplicateSnapshotRequest)(nil),  // 7: cirrus.host.v1.ReplicateSnapshotRequest
-	(*ReplicateSnapshotResponse)(nil), // 8: cirrus.host.v1.ReplicateSnapshotResponse
-	(*PrefetchArtifactRequest)(nil),   // 9: cirrus.host.v1.PrefetchArtifactRequest
-	(*PrefetchArtifactResponse)(nil),  // 10: cirrus.host.v1.PrefetchArtifactResponse
-	(*ApplyRecordRequest)(nil),        // 11: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),       // 12: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),         // 13: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 14: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                     // 15: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),      // 16: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),     // 17: cirrus.host.v1.ListInstancesResponse
-	(*Instance)(nil),                  // 18: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 19: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 20: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 21: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),      // 22: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 23: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 24: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 25: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 26: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 27: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 29: google.protobuf.Timestamp
+	(*Suspension)(nil),                // 2: cirrus.host.v1.Suspension
+	(*Peer)(nil),                      // 3: cirrus.host.v1.Peer
+	(*BuildSnapshotRequest)(nil),      // 4: cirrus.host.v1.BuildSnapshotRequest
+	(*BuildSnapshotResponse)(nil),     // 5: cirrus.host.v1.BuildSnapshotResponse
+	(*DescribeSnapshotRequest)(nil),   // 6: cirrus.host.v1.DescribeSnapshotRequest
+	(*BuildFailure)(nil),              // 7: cirrus.host.v1.BuildFailure
+	(*ReplicateSnapshotRequest)(nil),  // 8: cirrus.host.v1.ReplicateSnapshotRequest
+	(*ReplicateSnapshotResponse)(nil), // 9: cirrus.host.v1.ReplicateSnapshotResponse
+	(*PrefetchArtifactRequest)(nil),   // 10: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),  // 11: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),        // 12: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),       // 13: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),         // 14: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 15: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                     // 16: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),      // 17: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),     // 18: cirrus.host.v1.ListInstancesResponse
+	(*Instance)(nil),                  // 19: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 20: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 21: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 22: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),      // 23: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 24: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 25: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 26: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 27: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 28: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 29: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	26, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	27, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	28, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	0,  // 3: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	2,  // 4: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	6,  // 5: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	1,  // 6: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
-	0,  // 7: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	2,  // 8: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	15, // 9: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	29, // 10: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	29, // 11: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	18, // 12: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	29, // 13: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	29, // 14: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	21, // 15: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	29, // 16: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	6,  // 17: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	3,  // 18: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	7,  // 19: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	9,  // 20: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	5,  // 21: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	11, // 22: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	13, // 23: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	16, // 24: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	19, // 25: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	22, // 26: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	24, // 27: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	4,  // 28: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	8,  // 29: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	10, // 30: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	12, // 32: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	14, // 33: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	17, // 34: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	20, // 35: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	23, // 36: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	25, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	28, // [28:38] is the sub-list for method output_type
-	18, // [18:28] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	27, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	28, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	29, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	2,  // 3: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
+	0,  // 4: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	3,  // 5: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	7,  // 6: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	1,  // 7: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	0,  // 8: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	3,  // 9: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	16, // 10: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	30, // 11: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	30, // 12: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	19, // 13: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	30, // 14: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	30, // 15: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	22, // 16: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	30, // 17: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	7,  // 18: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	4,  // 19: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	8,  // 20: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	10, // 21: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	6,  // 22: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	12, // 23: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	14, // 24: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	17, // 25: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	20, // 26: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	23, // 27: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	25, // 28: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	5,  // 29: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	9,  // 30: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	11, // 31: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	13, // 33: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	15, // 34: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	18, // 35: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	21, // 36: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	24, // 37: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	26, // 38: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	29, // [29:39] is the sub-list for method output_type
+	19, // [19:29] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }
@@ -1873,7 +1982,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -60,6 +60,7 @@ func appendRevision(record *clusterv1.ServiceRecord, spec *controllerv1.Revision
 		InstanceConcurrency:  uint32(spec.Settings.GetInstanceConcurrency()),
 		DeadlineNanos:        int64(spec.Settings.Deadline.AsDuration()),
 		ShutdownTimeoutNanos: int64(spec.Settings.ShutdownTimeout.AsDuration()),
+		SuspendMode:          resolveSuspendMode(spec.Settings),
 		MemoryBytes:          spec.Settings.GetMemoryBytes(),
 		CpuMillicores:        uint32(spec.Settings.GetCpuMillicores()),
 		Protocol:             protocols[spec.Settings.GetProtocol()],

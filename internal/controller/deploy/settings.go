@@ -47,6 +47,7 @@ func newDefaultSettings() *cirrusv1.Settings {
 		BootTimeout:         durationpb.New(30 * time.Second),
 		ShutdownTimeout:     durationpb.New(10 * time.Second),
 		StartMode:           new(startModeAuto),
+		Suspend:             new("auto"),
 		ShareSnapshot:       new(false),
 	}
 }
@@ -58,6 +59,7 @@ func overrideSettings(settings, overrides *cirrusv1.Settings) {
 		settings.ProtoReflect().Set(field, value)
 	}
 	settings.Protocol = new(strings.ToLower(settings.GetProtocol()))
+	settings.Suspend = new(strings.ToLower(settings.GetSuspend()))
 	settings.StartMode = new(strings.ToLower(settings.GetStartMode()))
 	for _, request := range settings.Warmup.Requests {
 		request.Count = cmp.Or(request.Count, 1)
@@ -93,6 +95,7 @@ func validateSettings(settings *cirrusv1.Settings) error {
 		checkPath("after_restore_path", cmp.Or(settings.GetAfterRestorePath(), "/")),
 		checkWarmup(settings.Warmup.Requests),
 		checkStartMode(settings.GetStartMode()),
+		checkSuspendMode(settings.GetSuspend()),
 		protocolError,
 	)
 }

@@ -30,6 +30,28 @@ func checkStartMode(mode string) error {
 	return nil
 }
 
+var suspendModes = map[string]clusterv1.SuspendMode{
+	"auto":   clusterv1.SuspendMode_SUSPEND_MODE_AUTO,
+	"always": clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS,
+	"never":  clusterv1.SuspendMode_SUSPEND_MODE_NEVER,
+}
+
+func checkSuspendMode(mode string) error {
+	if _, isKnown := suspendModes[mode]; !isKnown {
+		return fmt.Errorf(`suspend %.40q is not one of "auto", "always" and "never"`, mode)
+	}
+	return nil
+}
+
+// resolveSuspendMode applies an explicit start_mode to every wake, unless suspend is explicit too.
+func resolveSuspendMode(settings *cirrusv1.Settings) clusterv1.SuspendMode {
+	mode := suspendModes[settings.GetSuspend()]
+	if mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && settings.GetStartMode() != startModeAuto {
+		return clusterv1.SuspendMode_SUSPEND_MODE_NEVER
+	}
+	return mode
+}
+
 // inheritSnapshotScope returns the scope in which spec, a change of base, first looks for a snapshot.
 // A sharing service that has been restarted returns to the project's scope with its next artifact.
 func inheritSnapshotScope(base, spec *controllerv1.RevisionSpec) string {
@@ -64,7 +86,7 @@ func (d *Deployer) planBoot(record *clusterv1.ServiceRecord, spec *controllerv1.
 func (d *Deployer) QueryStartDecision(ctx context.Context, record *clusterv1.ServiceRecord, revision uint64, unreachableHosts []string) *hostv1.StartDecision {
 	ctx, cancel := context.WithTimeout(ctx, describeSnapshotTimeout)
 	defer cancel()
-	request := &hostv1.DescribeSnapshotRequest{SnapshotKey: FindRevision(record, revision).GetSnapshotKey()}
+	request := &hostv1.DescribeSnapshotRequest{SnapshotKey: FindRevision(record, revision).GetSnapshotKey(), ServiceKey: record.Key, Revision: revision}
 	for _, replica := range d.listActiveReplicas(record.Key) {
 		if slices.Contains(unreachableHosts, replica.Name) {
 			continue

@@ -72,13 +72,18 @@ func (s *Server) GetService(ctx context.Context, request *cirrusv1.GetServiceReq
 		return nil, err
 	}
 	state, shard := s.collectLiveStates(ctx, []string{record.Key})[record.Key], s.Store.FindShard(record.Key)
+	var suspension *cirrusv1.Suspension
 	if start := s.Deployer.QueryStartDecision(ctx, record, primary, state.unreachableHosts); start != nil {
 		revision.StartMode, revision.StartModeReason = start.Mode, start.Reason
+		if found := start.Suspension; found != nil {
+			suspension = &cirrusv1.Suspension{IsSuspended: found.IsSuspended, Reason: found.Reason, Connections: found.Connections, ImageBytes: found.ImageBytes}
+		}
 	}
 	response := &cirrusv1.GetServiceResponse{
 		Service:          s.describeService(record, state),
 		Revision:         revision,
 		Instances:        state.instances,
+		Suspension:       suspension,
 		Home:             shard.GetHome(),
 		Replicas:         shard.GetReplicas(),
 		UnreachableHosts: state.unreachableHosts,

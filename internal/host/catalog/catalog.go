@@ -30,6 +30,7 @@ type Settings struct {
 	Protocol         clusterv1.AppProtocol
 	AfterRestorePath string
 	ShutdownTimeout  time.Duration // zero selects the default
+	SuspendMode      clusterv1.SuspendMode
 }
 
 // Revision is one retained revision of a service, in a compact form.
@@ -131,6 +132,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 				settings: Settings{
 					MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol,
 					AfterRestorePath: revision.AfterRestorePath, ShutdownTimeout: time.Duration(revision.ShutdownTimeoutNanos),
+					SuspendMode: revision.SuspendMode,
 				},
 				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
 					return target.Revision == revision.Revision
