@@ -2,6 +2,7 @@ package controllers_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,12 +37,12 @@ func startSeaweedFS(t *testing.T) *minio.Client {
 	command := exec.Command("weed", "server", "-ip", ip, "-ip.bind", ip, "-dir", directory, "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=16", "-volume.max=100", "-s3", "-s3.config", "s3.json", "-filer.localSocket", "filer.sock", "-s3.localSocket", "s3.sock")
 	command.Dir, command.Env = directory, append(os.Environ(), "TMPDIR="+directory)
-	t.Cleanup(func() {
-		// No flag moves these sockets.
-		for _, name := range []string{"filer-grpc-18888", "master-grpc-19333", "s3-grpc-18333", "volume-grpc-18080"} {
-			_ = os.Remove("/tmp/seaweedfs-" + name + ".sock")
-		}
-	})
+	// The services call each other on sockets in /tmp that are named by port, so concurrent runs need different ports.
+	firstPort := 20_000 + rand.IntN(10_000)
+	for index, service := range []string{"master", "volume", "filer", "s3"} {
+		command.Args = append(command.Args, fmt.Sprintf("-%s.port.grpc=%d", service, firstPort+index))
+		t.Cleanup(func() { _ = os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, firstPort+index)) })
+	}
 	startLogged(t, command, filepath.Join(directory, "weed.log"))
 	server, err := minio.New(ip+":8333", &minio.Options{Creds: credentials.NewStaticV4(bucketAccessKey, bucketSecretKey, "")})
 	require.NoError(t, err)
