@@ -4,13 +4,19 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"syscall"
 
 	"cirrus.example/cirrus/bench/payload"
 )
 
-// serveAfterRestore hangs or exits if the file RESTORE_FAULT_FILE contains "hang" or "exit".
+// serveAfterRestore hangs or exits if the extended attribute user.fault of RESTORE_FAULT_FILE is "hang" or "exit".
 func serveAfterRestore(_ http.ResponseWriter, r *http.Request) {
-	switch fault, _ := os.ReadFile(os.Getenv("RESTORE_FAULT_FILE")); string(fault) {
+	var fault [16]byte
+	length := 0
+	if path := os.Getenv("RESTORE_FAULT_FILE"); path != "" {
+		length, _ = syscall.Getxattr(path, "user.fault", fault[:])
+	}
+	switch string(fault[:max(0, length)]) {
 	case "hang":
 		<-r.Context().Done()
 	case "exit":

@@ -9,8 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,9 +98,10 @@ func requirePlatformError(t *testing.T, response harness.Response, status int, d
 
 // deployWithRestoreFault returns a function that makes every later restore of
 // service "hang" or "exit", or succeed again with "". A deploy verifies a restore,
-// so the fault arrives afterwards, as a file in each host's copy of the artifact.
+// so the fault arrives afterwards, as an extended attribute in each host's copy of the
+// artifact. The host would repair a changed or added file.
 func deployWithRestoreFault(t *testing.T, cluster *harness.Cluster, service string, flags ...string) (setFault func(string)) {
-	cluster.DeployTestApp(t, service, append(flags, "--idle-timeout=10ms", "--after-restore-path=/after-restore", "--env=RESTORE_FAULT_FILE=fault")...)
+	cluster.DeployTestApp(t, service, append(flags, "--idle-timeout=10ms", "--after-restore-path=/after-restore", "--env=RESTORE_FAULT_FILE=testapp")...)
 	var directories []string
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
 		harness.WaitUntil(t, host.Name+" has the artifact", func() bool {
@@ -111,7 +112,7 @@ func deployWithRestoreFault(t *testing.T, cluster *harness.Cluster, service stri
 	}
 	return func(fault string) {
 		for _, directory := range directories {
-			require.NoError(t, os.WriteFile(filepath.Join(directory, "fault"), []byte(fault), 0o644))
+			require.NoError(t, syscall.Setxattr(filepath.Join(directory, "testapp"), "user.fault", []byte(fault), 0))
 		}
 		if fault != "" {
 			cluster.WaitUntilAsleep(t, service)
