@@ -101,7 +101,10 @@ func (s *controlService) ApplyRecord(ctx context.Context, request *connect.Reque
 	if err := proto.Unmarshal(request.Msg.Record, record); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("decode record: %w", err))
 	}
-	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), s.follower.ApplyService(ctx, request.Msg.ClusterId, record)
+	if err := s.follower.ApplyService(ctx, request.Msg.ClusterId, record); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&hostv1.ApplyRecordResponse{}), s.shell.WaitForRollout(ctx, record.Key)
 }
 
 func (s *controlService) ListLeases(_ context.Context, request *connect.Request[hostv1.ListLeasesRequest]) (*connect.Response[hostv1.ListLeasesResponse], error) {

@@ -32,10 +32,13 @@ func (u *holderUpdater) enqueue(ctx context.Context, update escrow.HolderUpdate)
 		u.isSending, u.pending = true, map[uint32]*clusterv1.HolderChange{}
 		go u.sendPending(ctx)
 	}
-	u.pending[update.Shard] = &clusterv1.HolderChange{
+	change := &clusterv1.HolderChange{
 		Shard: update.Shard, ExpectedStoreRevision: update.ShardVersion, Incarnation: update.Incarnation, Add: update.Add, Remove: update.Remove,
-		SpreadingService: update.SpreadingService,
 	}
+	for _, spread := range update.Spreads {
+		change.Spreads = append(change.Spreads, &clusterv1.Spread{ServiceKey: spread.Service, Holders: spread.Holders, ReadyHosts: spread.ReadyHosts})
+	}
+	u.pending[update.Shard] = change
 }
 
 func (u *holderUpdater) sendPending(ctx context.Context) {

@@ -166,7 +166,7 @@ func (c *controller) updatePlacement() {
 				return !next.hasMember(name) && s.current.findNode(name) != view.findNode(name)
 			})
 			if !hasDroppedHostChanged {
-				s.swapShard(shard, previous.revision)
+				s.swapShard(shard, previous.spreads, previous.revision)
 			}
 		})
 	}
@@ -183,12 +183,12 @@ func (s *store) updateHolders(caller string, update escrow.HolderUpdate) {
 	}
 	record.Holders = append(removeNames(record.Holders, update.Remove...), removeNames(update.Add, record.listMembers()...)...)
 	s.cluster.statistics[HolderUpdateCount]++
-	s.swapShard(record.Shard, update.ShardVersion)
+	s.swapShard(record.Shard, update.Spreads, update.ShardVersion)
 }
 
 func (s *store) confirmReplica(name string, shardIndex uint32) {
 	if record := s.current.shards[shardIndex]; slices.Contains(record.Joining, name) {
 		record.Joining = removeNames(record.Joining, name)
-		s.swapShard(record.Shard, record.revision)
+		s.swapShard(record.Shard, record.spreads, record.revision)
 	}
 }

@@ -63,7 +63,7 @@ func (c *cluster) deployService(service *serviceHistory, settings settings) {
 		c.logf("store %d: deploy %s r%d cap_version=%d %+v", next.revision, service.key, record.LastRevision, record.CapVersion, settings)
 	})
 	c.statistics[DeployCount]++
-	members := c.store.current.findShard(service.key).listMembers()
+	members := c.store.current.findShard(service.key).listServiceHosts(service.key)
 	(&push{cluster: c, service: service, recordCount: len(service.records), pendingHosts: members}).sendRecord()
 }
 

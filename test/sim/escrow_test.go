@@ -92,7 +92,7 @@ func TestRestartedHolderIgnoresOldGrants(t *testing.T) {
 
 func TestOldHomeCannotGrantAfterTakeover(t *testing.T) {
 	s := startScript(t, newSettings(8))
-	for range 5 {
+	for range 50 {
 		s.cycleStandingGrant() // The old home's sequence numbers must be above the new home's.
 	}
 	replay := s.recordMessages()

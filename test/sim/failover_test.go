@@ -31,6 +31,33 @@ func TestSilentHome(t *testing.T) {
 	}
 }
 
+func TestRequestsStartOrAreRefusedWithinOneSecondWithoutTheHome(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Second, 3 * time.Second, 5 * time.Second, 8 * time.Second, 12 * time.Second} {
+		s := startScript(t, newSettings(8))
+		s.sendRequest()
+		s.cutPower(s.home.machine, s.home.crash, s.home.start)
+		s.runFor(delay)
+		start := s.now
+		require.GreaterOrEqual(t, len(s.openStreams(16)), 3, "%v after the failure", delay)
+		t.Logf("%v after the failure, the last result took %v", delay, s.now-start)
+		require.Less(t, s.now-start, time.Second)
+	}
+}
+
+func TestReplicasServeIfTheHomeIsPausedAtTheEndOfAFirstDeploy(t *testing.T) {
+	for seed := range uint64(10) {
+		s := startScriptWithOptions(t, newSettings(8), func(o *options) { o.seed = seed })
+		s.standby.feedStalledUntil, s.replica.feedStalledUntil = s.now+time.Second, s.now+time.Second
+		s.service = s.createService("new", newSettings(8))
+		for !s.service.isAcknowledged() && s.violation == nil {
+			s.runFor(10 * time.Microsecond)
+		}
+		s.home.pausedUntil = s.now + 20*time.Second
+		require.Less(t, s.measureOutage(), 500*time.Millisecond, "seed %d", seed)
+		s.runFor(20 * time.Second)
+	}
+}
+
 func TestLastReplicaServesWithoutHomeStandbyAndControllers(t *testing.T) {
 	s := startScript(t, newSettings(16))
 	s.store.hasPower = false
@@ -53,10 +80,13 @@ func TestNewHomeUsesOnlyProvablyFreeSlots(t *testing.T) {
 	s := startScript(t, newSettings(16))
 	s.cutPower(s.routers[2].machine, s.routers[2].crash, s.routers[2].start)
 	streams := s.openStreams(12)
+	s.runFor(time.Second)
+	replicaSlots := s.standby.grantedSlots[0] + s.replica.grantedSlots[0]
+	require.GreaterOrEqual(t, replicaSlots, 2, "each replica has a third of the spare slots")
 	s.isolateHost(s.home, s.listMachines(true, false, true))
 	s.waitForState(s.home, membership.Fenced)
 	s.runFor(time.Second)
-	require.Len(t, s.openStreams(16, s.replica), 4)
+	require.Len(t, s.openStreams(16, s.replica), replicaSlots)
 	s.requireOpen(streams)
 
 	s.service = s.createService("created-after-the-fence", newSettings(2))

@@ -270,7 +270,7 @@ func (c *cluster) moveHome(service *serviceHistory, name string) {
 		record.Standby = record.Home
 	}
 	record.Home = name
-	c.store.swapShard(record.Shard, record.revision)
+	c.store.swapShard(record.Shard, record.spreads, record.revision)
 }
 
 func (c *cluster) moveRandomHome() {

@@ -24,6 +24,15 @@ func (s *script) spillToHolder() *host {
 	return s.findRegisteredHost(name)
 }
 
+func (s *script) getSpread() escrow.Spread {
+	for _, spread := range s.store.current.shards[0].spreads {
+		if spread.Service == s.service.key {
+			return spread
+		}
+	}
+	return escrow.Spread{}
+}
+
 func (s *script) waitForHolderRemoval() {
 	s.waitUntil(30*time.Second, func() bool { return len(s.store.current.shards[0].Holders) == 0 })
 	s.runFor(time.Second)
@@ -77,11 +86,26 @@ func TestHolderGetsNoSlotsWhileItsRemovalMayCommit(t *testing.T) {
 	s := startScript(t, newSettings(1))
 	holder := s.spillToHolder()
 	s.setReplicasFull(false)
-	s.controllers[0].pausedUntil = s.now + time.Minute
-	s.runFor(30 * time.Second)
-	require.Len(t, s.openStreams(1, holder), 1)
-	s.waitForHolderRemoval()
-	require.Empty(t, s.openStreams(1))
+	s.runFor(s.escrow.ShrinkDelay - time.Second)
+	streams := s.openStreams(1)
+	s.waitUntil(15*time.Second, func() bool { return len(s.getSpread().ReadyHosts) == 0 && s.home.view == s.store.current })
+	s.controllers[0].pausedUntil = s.now + 20*time.Second
+	s.closeStreams(streams)
+	s.runFor(2 * time.Second) // The removal is now in flight.
+	require.Contains(t, s.getSpread().Holders, holder.name)
+
+	s.setReplicasFull(true) // The home selects the same host again.
+	s.sendRequest()
+	s.runFor(time.Second)
+	s.openStreams(1, holder)
+	s.store.updateHolders(s.home.name, escrow.HolderUpdate{ // The removal commits before any later update.
+		ShardVersion: s.store.current.shards[0].revision, Incarnation: s.home.incarnation, Remove: []string{holder.name},
+	})
+	s.waitUntil(30*time.Second, func() bool { return !s.controllers[0].isPaused() })
+	s.setReplicasFull(false)
+	s.runFor(time.Second)
+	s.openStreams(2)
+	require.Equal(t, 1, s.countOpenRequests(s.service))
 }
 
 func TestRejoinedHolderIgnoresOldGrants(t *testing.T) {
@@ -91,10 +115,34 @@ func TestRejoinedHolderIgnoresOldGrants(t *testing.T) {
 	s.setReplicasFull(false)
 	s.waitForHolderRemoval()
 	require.Len(t, s.openStreams(8), 8)
+	s.home.feedStalledUntil = s.now + time.Second // It would remove the unused holder at once.
 	s.store.updateHolders(s.home.name, escrow.HolderUpdate{
 		ShardVersion: s.store.current.shards[0].revision, Incarnation: s.home.incarnation, Add: []string{holder.name},
 	})
-	s.waitUntilHealthy()
+	s.runFor(100 * time.Millisecond)
 	replay()
 	require.Empty(t, s.openStreams(1, holder))
+}
+
+func TestDeployDoesNotWaitForTheHolderOfAnotherService(t *testing.T) {
+	s := startScript(t, newSettings(8))
+	holder := s.spillToHolder()
+	s.setReplicasFull(false)
+	s.cutPower(holder.machine, holder.crash, holder.start)
+	s.deployService(s.service, newSettings(8))
+	neighbor := s.createService("neighbor", newSettings(8))
+	s.waitUntil(time.Second, neighbor.isAcknowledged)
+	require.False(t, s.service.isAcknowledged())
+}
+
+func TestHolderThatMissedADeployOfAnotherServiceServesNoOldRevision(t *testing.T) {
+	s := startScriptWithOptions(t, newSettings(8), func(o *options) { o.hostCount = 4 })
+	neighbor := s.createService("neighbor", newSettings(8))
+	holder := s.spillToHolder()
+	s.runFor(100 * time.Millisecond)
+	holder.feedStalledUntil, s.service = s.now+5*time.Second, neighbor
+	s.deployAndWait(newSettings(8))
+	s.measureOutage()
+	require.EqualValues(t, 2, s.requests[len(s.requests)-1].revision)
+	s.setReplicasFull(false)
 }

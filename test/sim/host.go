@@ -74,6 +74,7 @@ func (h *host) start() {
 	config.Escrow, config.Gate.MaxParallelRestores = h.cluster.escrow, 4
 	if h.cluster.coreCount > 0 {
 		config.Gate.ScaleToMachine(h.cluster.coreCount)
+		config.Escrow.ScaleToMachine(h.cluster.coreCount)
 	}
 	core, err := core.New(config)
 	if err != nil {
@@ -159,7 +160,7 @@ func (h *host) applyView(previous *storeState) {
 		if (isInScope || wasInScope) && shard.revision > previous.revision {
 			update.Shards = append(update.Shards, escrow.Shard{
 				Index: shard.Index, Version: shard.revision, Epoch: shard.epoch,
-				Home: shard.Home, Standby: shard.Standby, Replicas: shard.Replicas, Holders: shard.Holders,
+				Home: shard.Home, Standby: shard.Standby, Replicas: shard.Replicas, Holders: shard.Holders, Spreads: shard.spreads,
 			})
 		}
 		if !isInScope {
@@ -200,7 +201,7 @@ func (h *host) applyPush(service *serviceHistory, record *clusterv1.ServiceRecor
 	h.heldGenerations[shard.Index] = max(h.heldGenerations[shard.Index], record.Generation)
 	h.core.Apply(core.Update{Services: []gate.Record{core.ConvertService(record)}}, h.readClock())
 	h.executeOutput()
-	return true
+	return h.core.IsRolloutComplete(service.key, h.readClock())
 }
 
 // executeOutput follows every call to the core.

@@ -64,11 +64,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "grant in flight is not charged", expected: OverAdmission, file: "host/core/escrow/account.go",
-		original: "return max(a.offeredSlots, a.grant.Slots)", replacement: "return a.offeredSlots",
+		original: "charge = max(charge, a.grant.Slots)", replacement: "",
 	},
 	{
-		name: "duplicate grant is applied again", expected: OverAdmission, file: "host/core/escrow/holder.go",
-		original: "grant.Sequence > service.appliedSequence", replacement: "grant.Sequence >= service.appliedSequence",
+		name: "superseded grant is applied again", expected: OverAdmission, file: "host/core/escrow/holder.go",
+		original: "grant.Sequence > service.appliedSequence", replacement: "grant.Sequence != service.appliedSequence",
 	},
 	{
 		name: "holder accepts grants of an old ballot", expected: OverAdmission, file: "host/core/escrow/holder.go",
@@ -84,11 +84,11 @@ var mutations = []mutation{
 	},
 	{
 		name: "holder with open requests is removed", expected: OverAdmission, file: "host/core/escrow/holder_list.go",
-		original: "if !isCharged {", replacement: "if !isCharged || !link.host.isAvailable() {",
+		original: "account.computeCharge(key) > 0", replacement: "account.computeCharge(key) > 0 && l.host.isAvailable()",
 	},
 	{
-		name: "home refuses after one recall without proof of saturation", expected: FalseRefusal, file: "host/core/escrow/saturation.go",
-		original: "demand > max(s.Record.Cap, scaler.roundCap)", replacement: "demand+s.shard.escrow.gate.ProbeDemand(&s.Service) >= 0",
+		name: "home refuses after one round without proof of saturation", expected: FalseRefusal, file: "host/core/escrow/round.go",
+		original: "demand > max(s.Record.Cap, rounds.startCap)", replacement: "demand+s.shard.escrow.gate.ProbeDemand(&s.Service) >= 0",
 		script: "TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused",
 	},
 	{
@@ -102,11 +102,15 @@ var mutations = []mutation{
 	},
 	{
 		name: "holder accepts slots before it has loaded the shard record", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/holder.go",
-		original: "s.record.Version < message.ShardVersion || ", replacement: "", script: "TestHolderThatMissedItsRemovalServesNoOldRevision",
+		original: "s.record.Version < message.ShardVersion", replacement: "false", script: "TestHolderThatMissedItsRemovalServesNoOldRevision",
 	},
 	{
 		name: "holder gets slots while its removal is in flight", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/link.go",
-		original: "l.isCollected && l.removalVersion == 0", replacement: "l.isCollected", script: "TestHolderGetsNoSlotsWhileItsRemovalMayCommit",
+		original: "l.isCollected && l.scope.contains(key)", replacement: "l.isCollected", script: "TestHolderGetsNoSlotsWhileItsRemovalMayCommit",
+	},
+	{
+		name: "holder gets slots of a further service under an old shard record", expected: StaleRevision, file: "host/core/escrow/link.go",
+		original: "= listed, record.Version", replacement: "= listed, 0", script: "TestHolderThatMissedADeployOfAnotherServiceServesNoOldRevision",
 	},
 	{
 		name: "holder that rejoins applies an old grant", expected: OverAdmission, file: "host/core/escrow/escrow.go",
@@ -114,7 +118,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "holder reports that a service does not exist", expected: StaleRevision, file: "host/core/escrow/service.go",
-		original: "return s.shard.isHome", replacement: "return true", script: "TestHolderThatMissedItsRemovalDeniesNoService",
+		original: "return s.shard.isHome }", replacement: "return true }", script: "TestHolderThatMissedItsRemovalDeniesNoService",
 	},
 	{
 		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",

@@ -76,8 +76,8 @@ func (c *cluster) waitUntilIdle() {
 		c.reportViolation(Leak, "hosts still run timers or send messages %v after the last request", recoveryTimeout)
 	}
 	for _, shard := range c.store.current.shards {
-		if len(shard.Holders) > 0 {
-			c.reportViolation(Leak, "idle shard %d still has the holders %v", shard.Index, shard.Holders)
+		if len(shard.Holders)+len(shard.spreads) > 0 {
+			c.reportViolation(Leak, "idle shard %d still has the holders %v and the spreads %v", shard.Index, shard.Holders, shard.spreads)
 		}
 	}
 }

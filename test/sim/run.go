@@ -58,7 +58,7 @@ func (s Statistics) String() string {
 func RunSchedule(seed uint64, trace io.Writer) (Statistics, *Violation) {
 	// The thresholds are low enough for a few dozen requests to spread a service.
 	escrow := escrow.NewDefaultConfig()
-	escrow.InstancesPerHost, escrow.BurstRequestCount, escrow.BurstDuration, escrow.ShrinkDelay = 2, 10, 200*time.Millisecond, time.Second
+	escrow.InstancesPerHost, escrow.ShrinkDelay = 2, time.Second
 	c := newCluster(options{
 		seed: seed, escrow: escrow, trace: trace,
 		hostCount: []int{1, 2, 3, 3, 4, 5, 6}[seed%7], routerCount: 1 + int(seed%3),

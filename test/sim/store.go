@@ -39,6 +39,18 @@ func (s *shardRecord) hasMember(name string) bool {
 	return slices.Contains(s.Replicas, name) || slices.Contains(s.Holders, name)
 }
 
+// listServiceHosts models store.ListServiceHosts.
+func (s *shardRecord) listServiceHosts(key string) []string {
+	names, ownNames := s.listMembers(), []string(nil)
+	for _, spread := range s.spreads {
+		names = removeNames(names, spread.Holders...)
+		if spread.Service == key {
+			ownNames = spread.Holders
+		}
+	}
+	return append(names, ownNames...)
+}
+
 func newStore(c *cluster) *store {
 	s := &store{machine: c.addMachine("store"), current: newEmptyState(c.shardCount)}
 	s.startProcess()
@@ -106,13 +118,18 @@ func (s *store) swapNode(record membership.Record) {
 }
 
 // swapShard writes shard if the stored record is still at revision.
-func (s *store) swapShard(shard placement.Shard, revision int64) {
+func (s *store) swapShard(shard placement.Shard, spreads []escrow.Spread, revision int64) {
 	previous := s.current.shards[shard.Index]
 	if previous.revision != revision {
 		return
 	}
 	s.commit(func(next *storeState) {
 		record := shardRecord{Shard: shard, revision: next.revision, epoch: previous.epoch}
+		for _, spread := range spreads { // As in store.SetSpreads.
+			spread.Holders = slices.DeleteFunc(slices.Clone(spread.Holders), func(name string) bool { return !slices.Contains(shard.Holders, name) })
+			spread.ReadyHosts = slices.DeleteFunc(slices.Clone(spread.ReadyHosts), func(name string) bool { return !record.hasMember(name) })
+			record.spreads = append(record.spreads, spread)
+		}
 		if shard.Home != previous.Home {
 			record.epoch = next.revision
 			if previous.Home != "" {

@@ -553,10 +553,10 @@ type HolderChange struct {
 	Add                   []string               `protobuf:"bytes,3,rep,name=add,proto3" json:"add,omitempty"`
 	Remove                []string               `protobuf:"bytes,4,rep,name=remove,proto3" json:"remove,omitempty"`
 	Incarnation           int64                  `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The new value of ShardRecord.spreading_service.
-	SpreadingService string `protobuf:"bytes,6,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The new value of ShardRecord.spreads.
+	Spreads       []*Spread `protobuf:"bytes,7,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HolderChange) Reset() {
@@ -624,11 +624,11 @@ func (x *HolderChange) GetIncarnation() int64 {
 	return 0
 }
 
-func (x *HolderChange) GetSpreadingService() string {
+func (x *HolderChange) GetSpreads() []*Spread {
 	if x != nil {
-		return x.SpreadingService
+		return x.Spreads
 	}
-	return ""
+	return nil
 }
 
 type UpdateHoldersResponse struct {
@@ -1623,14 +1623,14 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x18RenewCertificateResponse\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\fR\x0ecertificatePem\"Q\n" +
 	"\x14UpdateHoldersRequest\x129\n" +
-	"\achanges\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.HolderChangeR\achanges\"\xd5\x01\n" +
+	"\achanges\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.HolderChangeR\achanges\"\xe3\x01\n" +
 	"\fHolderChange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x126\n" +
 	"\x17expected_store_revision\x18\x02 \x01(\x03R\x15expectedStoreRevision\x12\x10\n" +
 	"\x03add\x18\x03 \x03(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x04 \x03(\tR\x06remove\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\x12+\n" +
-	"\x11spreading_service\x18\x06 \x01(\tR\x10spreadingService\"\x17\n" +
+	"\vincarnation\x18\x05 \x01(\x03R\vincarnation\x123\n" +
+	"\aspreads\x18\a \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreadsJ\x04\b\x06\x10\a\"\x17\n" +
 	"\x15UpdateHoldersResponse\"Q\n" +
 	"\x12GetBootSpecRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
@@ -1753,7 +1753,8 @@ var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*ServiceRecord)(nil),             // 34: cirrus.cluster.v1.ServiceRecord
 	(*DomainRecord)(nil),              // 35: cirrus.cluster.v1.DomainRecord
 	(*NodeEndpoint)(nil),              // 36: cirrus.cluster.v1.NodeEndpoint
-	(*v1.BootSpec)(nil),               // 37: cirrus.host.v1.BootSpec
+	(*Spread)(nil),                    // 37: cirrus.cluster.v1.Spread
+	(*v1.BootSpec)(nil),               // 38: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
 	31, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
@@ -1764,41 +1765,42 @@ var file_cluster_v1_cluster_proto_depIdxs = []int32{
 	2,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
 	36, // 6: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
 	10, // 7: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
-	18, // 8: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	19, // 9: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 10: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	3,  // 11: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	5,  // 12: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
-	7,  // 13: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	9,  // 14: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	12, // 15: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	13, // 16: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	15, // 17: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	17, // 18: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	21, // 19: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	23, // 20: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	25, // 21: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	27, // 22: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	29, // 23: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 24: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	4,  // 25: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	6,  // 26: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
-	8,  // 27: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	11, // 28: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	37, // 29: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	14, // 30: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	16, // 31: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	20, // 32: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	22, // 33: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	24, // 34: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	26, // 35: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	28, // 36: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	30, // 37: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	24, // [24:38] is the sub-list for method output_type
-	10, // [10:24] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	37, // 8: cirrus.cluster.v1.HolderChange.spreads:type_name -> cirrus.cluster.v1.Spread
+	18, // 9: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	19, // 10: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 11: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	3,  // 12: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	5,  // 13: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
+	7,  // 14: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	9,  // 15: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	12, // 16: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	13, // 17: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	15, // 18: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	17, // 19: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	21, // 20: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	23, // 21: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	25, // 22: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	27, // 23: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	29, // 24: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 25: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	4,  // 26: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	6,  // 27: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
+	8,  // 28: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	11, // 29: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	38, // 30: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	14, // 31: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	16, // 32: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	20, // 33: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	22, // 34: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	24, // 35: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	26, // 36: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	28, // 37: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	30, // 38: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	25, // [25:39] is the sub-list for method output_type
+	11, // [11:25] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }

@@ -554,12 +554,10 @@ type ShardRecord struct {
 	// The replicas that have not yet confirmed that they hold the shard's records and snapshots.
 	Joining []string `protobuf:"bytes,10,rep,name=joining,proto3" json:"joining,omitempty"`
 	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
-	Leaving string `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	// The key of the service that the last change of holders added hosts for, if any. They download its files at once.
-	SpreadingService string    `protobuf:"bytes,12,opt,name=spreading_service,json=spreadingService,proto3" json:"spreading_service,omitempty"`
-	Spreads          []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Leaving       string    `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Spreads       []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -651,13 +649,6 @@ func (x *ShardRecord) GetJoining() []string {
 func (x *ShardRecord) GetLeaving() string {
 	if x != nil {
 		return x.Leaving
-	}
-	return ""
-}
-
-func (x *ShardRecord) GetSpreadingService() string {
-	if x != nil {
-		return x.SpreadingService
 	}
 	return ""
 }
@@ -965,7 +956,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xda\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb3\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -976,9 +967,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\aholders\x18\a \x03(\tR\aholders\x12\x18\n" +
 	"\ajoining\x18\n" +
 	" \x03(\tR\ajoining\x12\x18\n" +
-	"\aleaving\x18\v \x01(\tR\aleaving\x12+\n" +
-	"\x11spreading_service\x18\f \x01(\tR\x10spreadingService\x123\n" +
-	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreads\"d\n" +
+	"\aleaving\x18\v \x01(\tR\aleaving\x123\n" +
+	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreadsJ\x04\b\f\x10\r\"d\n" +
 	"\x06Spread\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12\x18\n" +

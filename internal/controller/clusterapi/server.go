@@ -127,13 +127,13 @@ func (s *Server) UpdateHolders(ctx context.Context, message *connect.Request[clu
 
 func applyHolderChange(shard *clusterv1.ShardRecord, change *clusterv1.HolderChange) *clusterv1.ShardRecord {
 	shard = proto.CloneOf(shard)
-	shard.SpreadingService = change.SpreadingService
 	shard.Holders = slices.DeleteFunc(shard.Holders, func(host string) bool { return slices.Contains(change.Remove, host) })
 	for _, host := range change.Add {
 		if !slices.Contains(store.ListShardHosts(shard), host) {
 			shard.Holders = append(shard.Holders, host)
 		}
 	}
+	store.SetSpreads(shard, change.Spreads)
 	return shard
 }
 

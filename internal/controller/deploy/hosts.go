@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -40,7 +38,7 @@ type buildResult struct {
 	start   *hostv1.StartDecision
 }
 
-// prepareSnapshot builds the snapshot on one replica and copies it to the others.
+// prepareSnapshot builds the snapshot on one replica and copies it to the others and to the service's spread.
 func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) (start *hostv1.StartDecision, err error) {
 	err = d.runStep(a.progress, StepSnapshot, "booting the app and taking its snapshot", func() error {
 		ctx, cancel := context.WithTimeout(ctx, maxBootTimeoutCount*boot.BootTimeout.AsDuration()+transferTimeout)
@@ -78,20 +76,6 @@ func (d *Deployer) waitForBuild(ctx context.Context, request *hostv1.BuildSnapsh
 		if !sleepFor(ctx, hostRetryDelay+time.Since(startTime)/4) {
 			return nil, err
 		}
-	}
-}
-
-// startArtifactPrefetch lets the other replicas download while the first one builds.
-// replicateSnapshot joins those downloads, or repeats one that failed.
-func (d *Deployer) startArtifactPrefetch(ctx context.Context, request *hostv1.PrefetchArtifactRequest) {
-	replicas := d.listActiveReplicas(request.ServiceKey)
-	for _, replica := range replicas[min(1, len(replicas)):] {
-		go func() {
-			_ = d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) error {
-				_, err := client.PrefetchArtifact(ctx, connect.NewRequest(request))
-				return err
-			})
-		}()
 	}
 }
 
@@ -142,32 +126,14 @@ func convertBuildFailure(failure *hostv1.BuildFailure) error {
 	return rpcerror.NewFailedPrecondition("%s\nOutput of the app:\n%s", failure.Message, output)
 }
 
-// replicateSnapshot tolerates failures: a replica that lacks a snapshot fetches or rebuilds it.
-func (d *Deployer) replicateSnapshot(ctx context.Context, build *hostv1.BuildSnapshotRequest, builder *hostv1.Peer) {
-	request := &hostv1.ReplicateSnapshotRequest{ServiceKey: build.ServiceKey, Revision: build.Revision, Spec: build.Spec, Sources: []*hostv1.Peer{builder}}
-	var group sync.WaitGroup
-	for _, replica := range excludePeer(d.listActiveReplicas(build.ServiceKey), builder.Name) {
-		group.Go(func() {
-			err := d.config.Hosts.Call(ctx, replica.Name, func(ctx context.Context, client hostpool.Client) error {
-				_, err := client.ReplicateSnapshot(ctx, connect.NewRequest(request))
-				return err
-			})
-			if err != nil {
-				slog.Warn("cannot copy a snapshot to a replica", "service", build.ServiceKey, "error", err)
-			}
-		})
-	}
-	group.Wait()
-}
-
 // PushRecord returns nil once every host of the service has applied its record or is
 // fenced. The mirror must have reached the commit. A host that joins the shard
-// later does so at a later store revision, so its feed has the record.
+// or the spread later does so at a later store revision, so its feed has the record.
 func (d *Deployer) PushRecord(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, pushTimeout)
 	defer cancel()
 	var group errgroup.Group
-	for _, host := range store.ListShardHosts(d.config.Store.FindShard(key)) {
+	for _, host := range store.ListServiceHosts(d.config.Store.FindShard(key), key) {
 		group.Go(func() error { return d.pushToHost(ctx, host, key) })
 	}
 	if err := group.Wait(); err != nil {

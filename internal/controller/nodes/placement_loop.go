@@ -179,6 +179,7 @@ func (l *placementLoop) writeShards(ctx context.Context, shards []placement.Shar
 				Index: shard.Index, Replicas: shard.Replicas, Home: shard.Home, Standby: shard.Standby,
 				Joining: shard.Joining, Leaving: shard.Leaving, Holders: shard.Holders,
 			}
+			store.SetSpreads(record, previous.GetSpreads())
 			if shard.Home == previous.GetHome() {
 				record.Epoch = previous.GetEpoch()
 			} else {

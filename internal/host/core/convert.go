@@ -61,15 +61,19 @@ func ConvertHost(record *clusterv1.NodeRecord) escrow.Host {
 		state = escrow.Dead
 	}
 	return escrow.Host{
-		Name: record.Name, Machine: record.Machine, Version: record.StoreRevision, Incarnation: record.Incarnation, State: state,
+		Name: record.Name, Machine: record.Machine, Zone: record.Zone, Version: record.StoreRevision, Incarnation: record.Incarnation, State: state,
 		Draining: record.Draining, OpenSlotsKnown: record.OpenSlotsKnown, OpenSlots: record.OpenSlots,
 	}
 }
 
 // ConvertShard returns the escrow's view of a shard's record.
 func ConvertShard(record *clusterv1.ShardRecord) escrow.Shard {
-	return escrow.Shard{
+	converted := escrow.Shard{
 		Index: record.Index, Version: record.StoreRevision, Epoch: record.Epoch,
 		Home: record.Home, Standby: record.Standby, Replicas: record.Replicas, Holders: record.Holders,
 	}
+	for _, spread := range record.Spreads {
+		converted.Spreads = append(converted.Spreads, escrow.Spread{Service: spread.ServiceKey, Holders: spread.Holders, ReadyHosts: spread.ReadyHosts})
+	}
+	return converted
 }

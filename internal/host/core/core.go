@@ -63,9 +63,8 @@ func New(config Config) (*Core, error) {
 	if err := errors.Join(config.Gate.Validate(), config.Escrow.Validate()); err != nil {
 		return nil, err
 	}
-	// A verdict takes up to three probe rounds.
-	if config.Gate.SlotTimeout <= 3*config.Escrow.RecallTimeout {
-		return nil, fmt.Errorf("slot_timeout %v must be above 3 times recall_timeout %v", config.Gate.SlotTimeout, config.Escrow.RecallTimeout)
+	if config.Gate.SlotTimeout <= escrow.FailureTimeout {
+		return nil, fmt.Errorf("slot_timeout %v must be above the failure timeout %v of a holder", config.Gate.SlotTimeout, escrow.FailureTimeout)
 	}
 	c := &Core{announcedTick: timerheap.Never}
 	c.gate = gate.New(config.Gate, &c.timers, &c.output.Output)
@@ -73,11 +72,21 @@ func New(config Config) (*Core, error) {
 	return c, nil
 }
 
-// Apply loads records. When it returns, a deploy of those records may be acknowledged.
+// Apply loads records. A deploy of one of them may be acknowledged once IsRolloutComplete is true.
 func (c *Core) Apply(update Update, now time.Duration) {
 	c.escrow.Apply(update, now)
 	c.updateAdmission(now)
 }
+
+// IsRolloutComplete reports whether new connections to the service key follow its
+// record, and its replicas have the slots to serve it if this host fails.
+func (c *Core) IsRolloutComplete(key string, now time.Duration) bool {
+	service := c.escrow.FindService(key)
+	return service == nil || !service.IsRamping(now) && !c.escrow.HasPendingGrant(key, now)
+}
+
+// CanJoinSpread reports whether this host would accept a further service of which it is no replica.
+func (c *Core) CanJoinSpread() bool { return c.escrow.CanJoinSpread() }
 
 // SetIncarnation records a registration. A new incarnation has no grants; open leases continue.
 func (c *Core) SetIncarnation(incarnation int64, now time.Duration) {

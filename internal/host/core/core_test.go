@@ -146,5 +146,5 @@ func TestNewRejectsInconsistentTimeouts(t *testing.T) {
 	config := NewDefaultConfig("home")
 	config.Gate.SlotTimeout = 2 * time.Second
 	_, err := New(config)
-	require.EqualError(t, err, "slot_timeout 2s must be above 3 times recall_timeout 1s")
+	require.EqualError(t, err, "slot_timeout 2s must be above the failure timeout 3s of a holder")
 }

@@ -1,6 +1,8 @@
 package instances
 
 import (
+	"context"
+	"slices"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -8,17 +10,9 @@ import (
 	"cirrus.example/cirrus/internal/host/core"
 )
 
-// ApplyUpdate loads records from the feed. When it returns, the gate uses them,
-// so a deploy may be acknowledged.
+// ApplyUpdate loads records from the feed. When it returns, the gate uses them.
 func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
-	var spreadingKeys []string
-	for _, record := range update.Shards {
-		if key := record.SpreadingService; key != "" {
-			if _, known := s.config.Catalog.FindService(key); known == nil {
-				spreadingKeys = append(spreadingKeys, key)
-			}
-		}
-	}
+	joinedKeys := s.listJoinedSpreads(update.Shards)
 	// The catalog goes first, so that it has every revision that the gate can restore.
 	replicatedKeys := s.config.Catalog.Apply(update)
 	converted := core.Update{ShardCount: update.Cluster.GetShardCount(), DroppedShards: update.DroppedShards}
@@ -33,12 +27,50 @@ func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
 	for _, record := range update.Services {
 		converted.Services = append(converted.Services, core.ConvertService(record))
 	}
-	s.CallCore(func(core *core.Core, now time.Duration) { core.Apply(converted, now) })
-	for _, key := range spreadingKeys {
+	s.CallCore(func(core *core.Core, now time.Duration) {
+		core.Apply(converted, now)
+		if !core.CanJoinSpread() {
+			joinedKeys = nil
+		}
+	})
+	for _, key := range joinedKeys { // The download need not wait for the home's first grant.
 		s.config.Provisioner.PrefetchForSpread(key)
 	}
 	if len(update.Shards)+len(update.Services)+len(update.DroppedShards) > 0 {
 		s.config.Provisioner.HandleCatalogChange(replicatedKeys)
 		s.config.Driver.SetDormantServiceCount(s.config.Catalog.CountHomeServices())
+	}
+}
+
+// listJoinedSpreads returns the keys of the services whose spreads list this host in shards, and not yet in the catalog.
+func (s *Shell) listJoinedSpreads(shards []*clusterv1.ShardRecord) (keys []string) {
+	for _, shard := range shards {
+		for _, spread := range shard.Spreads {
+			listsHost := func(candidate *clusterv1.Spread) bool {
+				return candidate.ServiceKey == spread.ServiceKey && slices.Contains(candidate.Holders, s.config.Core.Name)
+			}
+			_, previous := s.config.Catalog.FindService(spread.ServiceKey)
+			if listsHost(spread) && !slices.ContainsFunc(previous.GetSpreads(), listsHost) {
+				keys = append(keys, spread.ServiceKey)
+			}
+		}
+	}
+	return keys
+}
+
+// WaitForRollout returns nil once Core.IsRolloutComplete is true for the service key.
+func (s *Shell) WaitForRollout(ctx context.Context, key string) error {
+	// The wait is one round trip for an unspread service, and seconds for a ramp.
+	for delay := time.Millisecond; ; delay += time.Millisecond {
+		var isComplete bool
+		s.CallCore(func(core *core.Core, now time.Duration) { isComplete = core.IsRolloutComplete(key, now) })
+		if isComplete {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(delay):
+		}
 	}
 }

@@ -10,38 +10,29 @@ type account struct {
 	grant          grantState
 	report         reportState
 	reportSequence uint64
-	// offeredSlots is the Slots value of the next grant. It is charged already.
-	offeredSlots int
-	// spreadReserve is the reserve that the scaler assigned.
-	spreadReserve int
-	probe         probePhase
-	hasVerdict    bool
-	// isWarming means that the holder joins the spread once it is warm, and needsWarmUp that the next grant asks for that.
-	isWarming, needsWarmUp bool
-	// needsPoll forces a grant, whose report gives the holder's load and request count.
-	needsPoll bool
+	// share is the number of slots that the holder should have.
+	share int
+	probe probePhase
+	// isSaturationProven is the IsSaturated of the next grant.
+	isSaturationProven bool
 }
 
 func (a *account) isAcknowledged() bool { return a.report.GrantSequence >= a.grant.Sequence }
 
-// isSettled reports whether no message from the holder is expected, except for the polls of a spread.
-func (a *account) isSettled() bool {
-	return a.isAcknowledged() && a.report.QueueLength == 0 &&
-		a.report.Slots <= a.grant.Reserve && (a.report.OpenCount == 0 || a.grant.Spread != nil && a.report.OpenCount <= a.report.Slots)
+// isQuiescent reports whether no message from the holder is expected.
+func (a *account) isQuiescent() bool {
+	return a.isAcknowledged() && a.getDemand() == 0 && !a.report.LacksRecord
 }
 
-// getPendingSlots returns the highest grant that the holder may reach without having reported it.
-func (a *account) getPendingSlots() int {
-	if a.isAcknowledged() {
-		return a.offeredSlots
-	}
-	return max(a.offeredSlots, a.grant.Slots)
-}
+func (a *account) getDemand() int { return a.report.OpenCount + a.report.QueueLength }
 
 // computeCharge returns an upper bound on the holder's open requests for the
-// service key, now and until the home offers more.
+// service key, now and until the home sends the next grant.
 func (a *account) computeCharge(key string) int {
-	charge := max(a.report.Slots, a.report.OpenCount, a.getPendingSlots())
+	charge := max(a.report.Slots, a.report.OpenCount)
+	if !a.isAcknowledged() {
+		charge = max(charge, a.grant.Slots)
+	}
 	if host := a.link.host; host.State == Fenced && host.OpenSlotsKnown {
 		return min(charge, int(host.OpenSlots[key]))
 	}
@@ -49,70 +40,57 @@ func (a *account) computeCharge(key string) int {
 }
 
 func (s *service) acceptReport(account *account, report Report, sequence uint64, now time.Duration) {
-	if report.HasOverflowed {
-		s.recordOverflow(&account.link.load.fullUntil, now)
+	if report.HasDeclined {
+		s.excludeHost(account.link.host, now)
 	}
 	if sequence <= account.reportSequence || report.GrantSequence < account.grant.Sequence {
 		return
 	}
-	if scaler := s.ledger.scaler; scaler != nil && account.reportSequence != 0 && report.ArrivalCount > account.report.ArrivalCount {
-		scaler.remoteArrivals += report.ArrivalCount - account.report.ArrivalCount
+	account.report, account.reportSequence = report.reportState, sequence
+	if account.probe == probeSent {
+		account.probe = probeAnswered
 	}
-	account.report, account.reportSequence, account.offeredSlots = report.reportState, sequence, 0
-	if account.isWarming && report.IsWarm {
-		account.link.load.isBusy, account.link.load.warmUpUntil = false, now+cpuSampleDelay
-		s.extendSpread(now)
+	if report.Load != (Load{}) {
+		s.recordLoad(account.link.host, report.Load, now)
 	}
-	s.NoteUsage()
+	s.MarkDirty()
 }
 
-// offerSlots raises the account towards target with at most freeSlots, and returns the slots that it used.
-func (s *service) offerSlots(account *account, target, freeSlots int, now time.Duration) int {
-	if freeSlots < 0 || !account.link.canReceiveSlots(now) || account.report.CapVersion > s.Record.CapVersion {
+// sendGrant moves the holder towards its share, with at most freeSlots beyond its charge.
+// It returns the increase of the charge. Lowering a share frees slots only with the holder's report.
+func (s *service) sendGrant(account *account, freeSlots int, signals signals, now time.Duration) (usedSlots int) {
+	link, escrow, key := account.link, s.shard.escrow, s.Record.Key
+	// A silent holder keeps its slots, because the silence may be the home's own.
+	isWaiting := !link.isCollected || !account.isAcknowledged() || link.isSilent(now) && link.host.State < Fenced
+	if isWaiting || account.report.CapVersion > s.Record.CapVersion {
 		return 0
 	}
-	currentSlots := account.getPendingSlots()
-	if account.report.CapVersion == s.Record.CapVersion {
-		currentSlots = max(currentSlots, account.report.Slots)
+	charge, slots := account.computeCharge(key), 0
+	if link.canReceiveSlots(key, now) {
+		slots = max(0, min(account.share, charge+freeSlots))
+		if member := s.findMember(link.host); member != nil {
+			signals.IsSpread, signals.IsWarmUp = true, member.state < memberReady
+		}
 	}
-	charge := account.computeCharge(s.Record.Key)
-	target = min(target, charge+freeSlots)
-	if target <= currentSlots {
+	if account.report.LacksRecord {
+		slots = min(slots, account.report.Slots)
+	}
+	// A report that precedes the first grant may be a delayed one, of an account that was deleted since.
+	isReportCurrent := account.grant.Sequence != 0 && (account.report.LacksRecord || account.report.CapVersion == s.Record.CapVersion)
+	hasSlots := slots == account.report.Slots && (slots == 0 || isReportCurrent)
+	if hasSlots && signals == account.grant.signals && account.probe != probeRequested && !account.isSaturationProven {
 		return 0
 	}
-	account.offeredSlots = target
-	return max(0, target-charge)
-}
-
-// sendGrant sends the account's next grant, if it needs one and the previous one is acknowledged.
-func (s *service) sendGrant(account *account, reserve int, now time.Duration) {
-	link, escrow := account.link, s.shard.escrow
-	if !link.isCollected {
-		return
+	escrow.lastSequence++
+	account.grant = grantState{
+		Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion, Slots: slots,
+		IsSaturated: account.isSaturationProven, IsProbe: account.probe == probeRequested, signals: signals,
 	}
-	spread := s.selectKnownSpread(account)
-	// Before the first grant of this ballot, the holder has the reserve that an earlier home set.
-	isReserveStale := reserve != account.grant.Reserve || account.grant.Sequence == 0 && account.report.Slots > 0
-	needsGrant := isReserveStale || account.offeredSlots > 0 || account.probe == probeRequested || account.hasVerdict ||
-		account.needsWarmUp || account.needsPoll || isUrgentChange(account.grant.Spread, spread)
-	if needsGrant && account.isAcknowledged() {
-		escrow.lastSequence++
-		account.grant = grantState{
-			Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion,
-			Slots: account.offeredSlots, Reserve: reserve, Spread: spread,
-			IsSaturated: account.hasVerdict, IsProbe: account.probe == probeRequested, IsWarmUp: account.needsWarmUp,
-		}
-		account.offeredSlots, account.hasVerdict, account.needsWarmUp, account.needsPoll = 0, false, false, false
-		if account.grant.IsProbe {
-			account.probe = probeSent
-		}
-		link.retransmitInterval = minimumRetransmitInterval
-		if (spread != nil || account.isWarming) && account.report.QueueLength == 0 && !s.ledger.isRecalling() {
-			link.retransmitInterval = pollRetransmitInterval
-		}
-		link.queueGrant(Grant{s.Record.Key, account.grant})
+	account.isSaturationProven = false
+	if account.grant.IsProbe {
+		account.probe = probeSent
 	}
-	if !account.isSettled() {
-		link.scheduleRetransmit(now)
-	}
+	link.retransmitInterval = roundInterval
+	link.queueGrant(Grant{key, account.grant})
+	return max(0, slots-charge)
 }

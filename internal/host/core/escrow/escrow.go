@@ -51,7 +51,8 @@ type Escrow struct {
 
 	// lastSequence numbers both grants and reports.
 	lastSequence uint64
-	load         loadState
+	// joinedServices has every service whose spread this host has joined without being its replica, and some that it has left since.
+	joinedServices []*service
 
 	// The work that Flush does, in this order.
 	dirtyServices []*service
@@ -112,7 +113,8 @@ func (e *Escrow) Apply(update Update, now time.Duration) {
 		service := e.getOrCreateService(record.Key)
 		e.gate.SetRecord(&service.Service, record, now)
 		if service.ledger != nil || service.appliedSequence != 0 {
-			service.NoteUsage()
+			service.lacksRecord, service.isReportDue = false, true
+			service.MarkDirty()
 		}
 	}
 	for _, index := range update.DroppedShards {
@@ -165,14 +167,14 @@ func (e *Escrow) Flush(now time.Duration) {
 		case service.ledger != nil:
 			service.balanceLedger(now)
 		default:
-			service.shard.queueReport(service, now)
+			service.queueReport(now)
 		}
 	}
 	for _, link := range e.sendingLinks {
 		link.sendGrants(now)
 	}
 	for _, shard := range e.sendingShards {
-		shard.sendReports(KindReport, shard.pendingReports, nil)
+		shard.sendReports(KindReport, shard.pendingReports)
 		shard.pendingReports = nil
 	}
 	e.dirtyServices, e.sendingLinks, e.sendingShards = e.dirtyServices[:0], e.sendingLinks[:0], e.sendingShards[:0]
@@ -199,6 +201,17 @@ func (e *Escrow) FindHome(key string) (name string, isThisHost bool) {
 	return shard.homeName, shard.isHome
 }
 
+// HasPendingGrant reports whether this host is the home of the service key and a responsive
+// replica has yet to confirm its first slots. Until then, the service depends on the home alone.
+func (e *Escrow) HasPendingGrant(key string, now time.Duration) bool {
+	service := e.services[key]
+	return service != nil && service.ledger != nil && slices.ContainsFunc(service.ledger.accounts, func(a *account) bool {
+		hasRecord := a.report.CapVersion >= service.Record.CapVersion
+		isPending := a.report.LacksRecord && !hasRecord || !a.isAcknowledged() && a.grant.Slots > 0 && (a.report.Slots == 0 || !hasRecord)
+		return isPending && service.shard.isReplica(a.link.host.Name) && !a.link.hasFailed(now)
+	})
+}
+
 // CountServices returns the number of rows in the service table.
 func (e *Escrow) CountServices() int { return len(e.services) }
 
@@ -223,7 +236,7 @@ func (e *Escrow) getOrCreateHost(name string) *Host {
 func (e *Escrow) getOrCreateShard(index uint32) *shard {
 	if e.shards[index] == nil {
 		created := &shard{escrow: e, record: Shard{Index: index}}
-		created.timer.Fire = created.runTimer
+		created.timer.Fire = created.updateRecord
 		e.shards[index] = created
 		e.shardList = append(e.shardList, created)
 	}

@@ -1,18 +1,28 @@
 package escrow
 
 import (
+	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/scaler"
+	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
-// demandRepeatInterval is how often a holder repeats its report while requests
-// wait for slots. The home polls for all other lost reports.
-const demandRepeatInterval = 200 * time.Millisecond
+// maxSpreadsPerCPU bounds the spreads that a host joins beyond those of its own shards. In an
+// overloaded cluster, every service would otherwise start instances on every host.
+const maxSpreadsPerCPU = 2
 
-// reportIntervalPerHost, times the hosts of a spread, is the least time between a holder's unprompted
-// reports. Otherwise each request would cost the home a message just when slots are short.
-const reportIntervalPerHost = time.Millisecond
+// monitor is a holder's state for a service that is in a spread, is busy or has waiting requests.
+// It paces and repeats the reports, and detects the silence of the home.
+type monitor struct {
+	timer timerheap.Timer
+	// silentAt is silenceTimeout after the last grant, or after the start of the monitor.
+	silentAt time.Duration
+	// load is the reading of the previous tick.
+	load Load
+	// hasReported limits unprompted reports to one per grant or tick. A further one is deferred to the next.
+	hasReported, isReportDeferred bool
+}
 
 func (s *shard) receiveFromHome(sender string, message Message, now time.Duration) {
 	if message.HolderIncarnation != s.escrow.incarnation || s.escrow.getOrCreateHost(s.escrow.name).Incarnation != s.escrow.incarnation {
@@ -30,28 +40,48 @@ func (s *shard) receiveFromHome(sender string, message Message, now time.Duratio
 		if service == nil {
 			continue
 		}
-		isBehind := s.record.Version < message.ShardVersion || service.Record.CapVersion < grant.CapVersion
-		if grant.Slots > 0 && isBehind {
-			continue // The home repeats the grant until the records have arrived.
+		if service.monitor != nil {
+			service.monitor.silentAt = now + silenceTimeout
 		}
 		if grant.Sequence > service.appliedSequence {
-			service.applyGrant(grant, now)
+			service.applyGrant(grant, s.record.Version < message.ShardVersion, now)
 		}
 		service.isReportDue = true
-		service.NoteUsage()
+		service.MarkDirty()
 	}
 }
 
-func (s *service) applyGrant(grant Grant, now time.Duration) {
+// CanJoinSpread reports whether this host would accept a further service of which it is no replica.
+func (e *Escrow) CanJoinSpread() bool {
+	e.joinedServices = slices.DeleteFunc(e.joinedServices, func(s *service) bool { return !s.GetGrant().IsSpread })
+	return len(e.joinedServices) < maxSpreadsPerCPU*e.config.CPUCount
+}
+
+func (s *service) joinSpread() (hasJoined bool) {
+	escrow := s.shard.escrow
+	if s.GetGrant().IsSpread || s.shard.isReplica(escrow.name) {
+		return true
+	}
+	if !escrow.CanJoinSpread() {
+		return false
+	}
+	escrow.joinedServices = append(escrow.joinedServices, s)
+	return true
+}
+
+func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Duration) {
 	hostGate := s.shard.escrow.gate
 	s.appliedSequence = grant.Sequence
-	slots := s.GetGrant().Slots
-	if grant.CapVersion == s.Record.CapVersion {
-		slots = max(slots, grant.Slots)
+	if lacksShardRecord || grant.CapVersion != s.Record.CapVersion {
+		s.lacksRecord = s.lacksRecord || lacksShardRecord || grant.CapVersion > s.Record.CapVersion
+		grant.Slots = min(grant.Slots, s.GetGrant().Slots)
 	}
-	hostGate.SetGrant(&s.Service, gate.Grant{Slots: slots, Reserve: grant.Reserve, Spread: grant.Spread}, now)
-	if grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now) {
-		s.hasOverflowed = true
+	if grant.IsSpread && (!s.joinSpread() || grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now)) {
+		grant.IsSpread, s.hasDeclined = false, true
+	}
+	hostGate.SetGrant(&s.Service, grant.buildGrant(grant.Slots), now)
+	if !grant.isUnsignaled() {
+		s.startMonitor(now)
 	}
 	if grant.IsSaturated {
 		hostGate.ConfirmSaturation(&s.Service, now)
@@ -61,38 +91,80 @@ func (s *service) applyGrant(grant Grant, now time.Duration) {
 	}
 }
 
-func (s *shard) buildReport(service *service, now time.Duration) Report {
-	usage := service.GetUsage()
+func (s *service) readLoad(now time.Duration) Load {
+	return Load{Time: now, CPUCount: s.shard.escrow.config.CPUCount, IsWarm: s.IsWarm(), Counters: s.GetUsage().Counters}
+}
+
+func (s *service) buildReport(now time.Duration) Report {
+	usage := s.GetUsage()
 	if usage.QueueLength > 0 {
-		s.escrow.timers.ScheduleBy(&s.timer, now+demandRepeatInterval)
+		s.startMonitor(now)
 	}
-	report := Report{service.Record.Key, reportState{
-		GrantSequence: service.appliedSequence, CapVersion: service.Record.CapVersion,
-		Slots: service.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
-		NeedsSaturationProof: usage.NeedsSaturationProof, ArrivalCount: usage.ArrivalCount,
-		MinimumDemand: int(service.minimumDemand), HasOverflowed: service.hasOverflowed, IsWarm: service.IsWarm(),
+	report := Report{Service: s.Record.Key, HasDeclined: s.hasDeclined, reportState: reportState{
+		GrantSequence: s.appliedSequence, CapVersion: s.Record.CapVersion,
+		Slots: s.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
+		NeedsSaturationProof: usage.NeedsSaturationProof, MinimumDemand: int(s.minimumDemand),
 	}}
-	service.hasOverflowed = false
+	if s.GetGrant().IsSpread {
+		report.Load = s.readLoad(now)
+	}
+	s.hasDeclined = false
 	return report
 }
 
-func (s *shard) queueReport(service *service, now time.Duration) {
-	if !s.isLoaded || s.homeName == "" || s.homeName == s.escrow.name {
+func (s *service) queueReport(now time.Duration) {
+	shard, escrow := s.shard, s.shard.escrow
+	if !shard.isLoaded || shard.homeName == "" || shard.homeName == escrow.name {
 		return
 	}
-	if hostCount := len(service.GetGrant().Spread); hostCount > 0 {
-		if now < s.nextReportAt && !service.isReportDue {
-			service.isReportDeferred = true
-			s.escrow.timers.ScheduleBy(&s.timer, s.nextReportAt)
-			return
-		}
-		s.nextReportAt = now + time.Duration(hostCount)*reportIntervalPerHost
+	if !s.isReportDue && s.startMonitor(now).hasReported {
+		s.monitor.isReportDeferred = true
+		return
 	}
-	service.isReportDue, service.isReportDeferred = false, false
-	if len(s.pendingReports) == 0 {
-		s.escrow.sendingShards = append(s.escrow.sendingShards, s)
+	if s.monitor != nil {
+		s.monitor.hasReported, s.monitor.isReportDeferred = !s.isReportDue, false
 	}
-	s.pendingReports = append(s.pendingReports, s.buildReport(service, now))
+	s.isReportDue = false
+	if len(shard.pendingReports) == 0 {
+		escrow.sendingShards = append(escrow.sendingShards, shard)
+	}
+	shard.pendingReports = append(shard.pendingReports, s.buildReport(now))
+}
+
+func (s *service) startMonitor(now time.Duration) *monitor {
+	if s.monitor == nil {
+		s.monitor = &monitor{silentAt: now + silenceTimeout, load: s.readLoad(now)}
+		s.monitor.timer.Fire = s.runMonitor
+		s.shard.escrow.timers.ScheduleBy(&s.monitor.timer, now+roundInterval)
+	}
+	return s.monitor
+}
+
+func (s *service) stopMonitor() {
+	if s.monitor != nil {
+		s.shard.escrow.timers.Cancel(&s.monitor.timer)
+		s.monitor = nil
+	}
+}
+
+func (s *service) runMonitor(now time.Duration) {
+	monitor, escrow, grant, load := s.monitor, s.shard.escrow, s.GetGrant(), s.readLoad(now)
+	isBusy := load.computeUtilization(monitor.load) >= scaler.BusyUtilization
+	monitor.load, monitor.hasReported = load, false
+	if now >= monitor.silentAt { // Neither slots nor hosts can be added.
+		grant.IsStalled, grant.IsHomeSilent, grant.IsOverloaded = true, true, isBusy
+		escrow.gate.SetGrant(&s.Service, grant, now)
+	}
+	hasWaiters := s.GetUsage().QueueLength > 0
+	if hasWaiters || monitor.isReportDeferred {
+		s.isReportDue = true
+		s.MarkDirty()
+	}
+	if hasWaiters || isBusy || grant.IsOverloaded || grant.IsSpread && load.IsWarm {
+		escrow.timers.ScheduleBy(&monitor.timer, now+roundInterval)
+	} else {
+		s.stopMonitor()
+	}
 }
 
 func (s *shard) sendInventory(now time.Duration) {
@@ -100,35 +172,20 @@ func (s *shard) sendInventory(now time.Duration) {
 		return
 	}
 	var reports []Report
-	spreads := map[string][]string{}
 	for _, service := range s.services {
-		spread := service.GetGrant().Spread
-		if len(spread) > 0 {
-			spreads[service.Record.Key] = spread
-		}
-		if report := s.buildReport(service, now); report.Slots+report.OpenCount+report.QueueLength+len(spread) > 0 {
+		if report := service.buildReport(now); report.Slots+report.OpenCount+report.QueueLength > 0 {
 			reports = append(reports, report)
 		}
 	}
 	s.needsInventory = false
-	s.sendReports(KindInventory, reports, spreads)
+	s.sendReports(KindInventory, reports)
 }
 
-func (s *shard) sendReports(kind Kind, reports []Report, spreads map[string][]string) {
+func (s *shard) sendReports(kind Kind, reports []Report) {
 	escrow := s.escrow
 	escrow.lastSequence++
 	escrow.actions.Messages = append(escrow.actions.Messages, Envelope{To: s.homeName, Message: Message{
 		Kind: kind, Shard: s.record.Index, Ballot: s.promise, HolderIncarnation: escrow.incarnation,
-		ReportSequence: escrow.lastSequence, Reports: reports, Spreads: spreads, IsBusy: escrow.gate.GetLoad() == gate.LoadBusy,
+		ReportSequence: escrow.lastSequence, Reports: reports,
 	}})
-}
-
-// sendDueReports sends the deferred reports, and repeats those of services whose requests wait for slots.
-func (s *shard) sendDueReports() {
-	for _, service := range s.services {
-		if service.isReportDeferred || service.GetUsage().QueueLength > 0 {
-			service.isReportDue = true
-			service.NoteUsage()
-		}
-	}
 }

@@ -2,73 +2,83 @@ package escrow
 
 import (
 	"slices"
-	"strconv"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // holderUpdateInterval is the delay before a HolderUpdate without a visible result is repeated.
 const holderUpdateInterval = 500 * time.Millisecond
 
-// addHolders asks the store to list up to hostCount hosts on further machines. The
-// search starts at a hash of the service key and the shard version, so that hot
-// services choose different hosts and an evicted host is not chosen again.
-func (s *shard) addHolders(hostCount int, key string, now time.Duration) {
+// updateRecord asks the store to list the current spreads and their hosts, and to remove the unused holders.
+// A removal may commit at any time until the next record arrives, so it narrows the link's scope at once.
+func (s *shard) updateRecord(now time.Duration) {
 	escrow := s.escrow
-	hostCount = min(hostCount, 2*escrow.config.MaxSpreadHosts-len(s.links))
-	if hostCount <= 0 || now < s.nextHolderUpdateAt {
+	if now < s.nextHolderUpdateAt {
+		escrow.timers.ScheduleBy(&s.timer, s.nextHolderUpdateAt)
 		return
 	}
-	isMachineListed := map[string]bool{escrow.hosts[escrow.name].Machine: true}
-	for _, link := range s.links {
-		isMachineListed[link.host.Machine] = isMachineListed[link.host.Machine] || link.host.isAvailable()
-	}
-	var names []string
-	start := int(xxhash.Sum64String(key+"@"+strconv.FormatInt(s.record.Version, 10)) >> 33)
-	for i := 0; i < len(escrow.hostList) && len(names) < hostCount; i++ {
-		host := escrow.hostList[(start+i)%len(escrow.hostList)]
-		if host.isAvailable() && !isMachineListed[host.Machine] {
-			isMachineListed[host.Machine] = true
-			names = append(names, host.Name)
+	update := HolderUpdate{Shard: s.record.Index, ShardVersion: s.record.Version, Incarnation: escrow.incarnation}
+	isInSpread := map[string]bool{}
+	for _, service := range s.services {
+		spread := Spread{Service: service.Record.Key, Holders: service.updateSpreadHolders(), ReadyHosts: service.listReadyHosts()}
+		if len(spread.Holders)+len(spread.ReadyHosts) > 0 {
+			update.Spreads = append(update.Spreads, spread)
+		}
+		for _, name := range spread.Holders {
+			if !isInSpread[name] && !slices.Contains(s.record.Holders, name) {
+				update.Add = append(update.Add, name)
+			}
+			isInSpread[name] = true
 		}
 	}
-	s.sendHolderUpdate(HolderUpdate{Add: names, SpreadingService: key}, now)
-}
-
-// removeUnusedHolders asks the store to remove the holders that are charged no slot.
-func (s *shard) removeUnusedHolders(now time.Duration) {
-	if len(s.record.Holders) == 0 {
-		return
-	}
-	s.escrow.timers.ScheduleBy(&s.timer, now+holderUpdateInterval)
-	if now < s.nextHolderUpdateAt {
-		return
-	}
-	var names []string
 	for _, link := range s.links {
 		name := link.host.Name
-		isRetained := link.host.isAvailable() && link.removalVersion == 0 && now < link.lastUsedAt+s.escrow.config.ShrinkDelay
-		if isRetained || !link.isBounded || !slices.Contains(s.record.Holders, name) || slices.Contains(s.record.Replicas, name) {
-			continue
+		if !isInSpread[name] && !s.isReplica(name) && link.isBounded && !slices.ContainsFunc(s.services, link.isUsedBy) {
+			link.scope = scope{}
+			update.Remove = append(update.Remove, name)
 		}
-		isCharged := slices.ContainsFunc(s.services, func(service *service) bool {
-			account := service.ledger.findAccount(link)
-			return account != nil && account.computeCharge(service.Record.Key) > 0
-		})
-		if !isCharged {
-			link.removalVersion = s.record.Version
+	}
+	hasChanged := len(update.Remove) > 0 || !slices.EqualFunc(update.Spreads, s.record.Spreads, Spread.isEqual)
+	if hasChanged {
+		s.nextHolderUpdateAt = now + holderUpdateInterval
+		escrow.actions.HolderUpdates = append(escrow.actions.HolderUpdates, update)
+	}
+	if hasChanged || len(s.record.Holders) > 0 {
+		escrow.timers.ScheduleBy(&s.timer, now+holderUpdateInterval)
+	}
+}
+
+// updateSpreadHolders returns the value for Spread.Holders, and removes the service from the scope of each holder that it omits.
+func (s *service) updateSpreadHolders() (names []string) {
+	shard, key := s.shard, s.Record.Key
+	storedNames := shard.record.findSpread(key).Holders
+	for _, name := range storedNames {
+		switch link := shard.findLink(name); {
+		case link == nil:
+		case !link.isBounded || link.isUsedBy(s):
+			names = append(names, name)
+		default:
+			link.scope.keys = slices.DeleteFunc(link.scope.keys, func(listedKey string) bool { return listedKey == key })
+		}
+	}
+	if s.ledger.rounds == nil {
+		return names
+	}
+	for _, member := range s.ledger.rounds.members {
+		name := member.host.Name
+		// Listing a present or former replica would hide its slots of other services from their deploys.
+		isUnrestricted := name == shard.escrow.name || shard.findLink(name) != nil && shard.record.findScope(name).isUnrestricted
+		if !isUnrestricted && member.state != memberLeaving && !slices.Contains(storedNames, name) {
 			names = append(names, name)
 		}
 	}
-	s.sendHolderUpdate(HolderUpdate{Remove: names}, now)
+	return names
 }
 
-func (s *shard) sendHolderUpdate(update HolderUpdate, now time.Duration) {
-	if len(update.Add)+len(update.Remove) == 0 {
-		return
+// isUsedBy reports whether the holder is charged a slot of service, or can get one as a member of its spread.
+func (l *link) isUsedBy(service *service) bool {
+	key, account := service.Record.Key, service.ledger.findAccount(l)
+	if account != nil && account.computeCharge(key) > 0 {
+		return true
 	}
-	s.nextHolderUpdateAt = now + holderUpdateInterval
-	update.Shard, update.ShardVersion, update.Incarnation = s.record.Index, s.record.Version, s.escrow.incarnation
-	s.escrow.actions.HolderUpdates = append(s.escrow.actions.HolderUpdates, update)
+	return l.scope.contains(key) && service.findMember(l.host) != nil
 }

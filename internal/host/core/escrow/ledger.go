@@ -1,19 +1,18 @@
 package escrow
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/scaler"
 )
 
-// The standby keeps floor(cap/4) slots and each further replica floor(cap/8), so
-// that any one replica can serve while the others are silent.
+// While routers do not use them, the standby has floor(cap/4) spare slots and each further
+// replica floor(cap/8), so that any one replica can serve while the others are silent.
 const standbyGrantDivisor, replicaGrantDivisor = 4, 8
 
 // ledger is the home's record of one service's slots. The home's own grant is
-// the budget minus the charges of the accounts.
+// at most the budget minus the charges of the accounts.
 type ledger struct {
 	accounts []*account
 	// recoveredSlots sums the grants of capVersion recoveredVersion that hosts had
@@ -21,9 +20,9 @@ type ledger struct {
 	// they are safe to use while other holders are unknown.
 	recoveredSlots   int
 	recoveredVersion uint64
-	// offerVersion is the cap version under which the accounts' offers were computed.
-	offerVersion uint64
-	scaler       *scaler // nil unless the service is hot or short of slots
+	// homeShare is the number of slots that the home's own gate should have.
+	homeShare int
+	rounds    *rounds // nil unless the service is under load
 }
 
 func (l *ledger) recoverSlots(slots int, capVersion uint64) {
@@ -75,43 +74,6 @@ func (s *service) sumCharges() (total int) {
 	return total
 }
 
-// computeReserve returns the slots that the holder of account may retain unused.
-func (s *service) computeReserve(account *account, budget int) int {
-	switch {
-	case !account.link.host.isAvailable():
-		return 0
-	case !s.ledger.isRecalling():
-		return max(account.spreadReserve, account.link.computeStandingGrant(budget))
-	case s.ledger.scaler.isRecallTotal:
-		return 0
-	default:
-		return account.computeReducedReserve(budget)
-	}
-}
-
-// computeReducedReserve applies in a partial recall. A holder without any
-// reserve would need a round trip to the home for each request.
-func (a *account) computeReducedReserve(budget int) int {
-	if a.link.host.Name == a.link.shard.record.Standby {
-		return max(a.spreadReserve/2, a.link.computeStandingGrant(budget))
-	}
-	return a.spreadReserve / 2
-}
-
-// needsTotalRecall reports whether some request would lack a slot even after a partial recall.
-func (s *service) needsTotalRecall(budget int, now time.Duration) bool {
-	usage := s.GetUsage()
-	neededSlots := usage.OpenCount + usage.QueueLength
-	for _, account := range s.ledger.accounts {
-		if account.link.isResponsive(now) {
-			neededSlots += max(account.report.OpenCount+account.report.QueueLength, account.computeReducedReserve(budget))
-		} else {
-			neededSlots += account.computeCharge(s.Record.Key)
-		}
-	}
-	return neededSlots > budget
-}
-
 func (l *link) computeStandingGrant(budget int) int {
 	switch record := &l.shard.record; {
 	case l.host.Name == record.Standby:
@@ -123,56 +85,85 @@ func (l *link) computeStandingGrant(budget int) int {
 	}
 }
 
-// balanceLedger distributes the free slots: to holders' queued requests, then to
-// the home's, then to reserves. The home's gate gets the remainder.
+// computeShares divides budget among the home and the holders that can receive slots. The others keep their charges.
+func (s *service) computeShares(budget int, now time.Duration) {
+	ledger, escrow, key := s.ledger, s.shard.escrow, s.Record.Key
+	buildClaim := func(host *Host, demand, standingGrant int) scaler.Claim {
+		claim := scaler.Claim{MaxSpare: standingGrant}
+		if ledger.rounds != nil { // Without rounds, shares are constant and cause no messages.
+			claim.Demand = demand
+		}
+		if !host.isAvailable() && host.Name != escrow.name {
+			claim.MaxSpare = 0
+		} else if s.isServing(host) {
+			claim.MaxSpare = budget
+		}
+		return claim
+	}
+	usage, slotCount := s.GetUsage(), budget
+	claims := []scaler.Claim{buildClaim(escrow.hosts[escrow.name], usage.OpenCount+usage.QueueLength, budget/standbyGrantDivisor)}
+	for _, account := range ledger.accounts {
+		var claim scaler.Claim
+		switch link := account.link; {
+		case !link.canReceiveSlots(key, now):
+			slotCount -= account.computeCharge(key)
+		case s.findMember(link.host) == nil && !s.shard.isReplica(link.host.Name):
+			slotCount -= account.report.OpenCount
+		case account.report.LacksRecord:
+			claim = scaler.Claim{Demand: account.report.OpenCount, MaxSpare: max(0, account.report.Slots-account.report.OpenCount)}
+		default:
+			claim = buildClaim(link.host, account.getDemand(), link.computeStandingGrant(budget))
+		}
+		claims = append(claims, claim)
+	}
+	scaler.DivideSlots(slotCount, claims, ledger.countRounds())
+	ledger.homeShare = claims[0].Share
+	for index, account := range ledger.accounts {
+		account.share = claims[1+index].Share
+	}
+}
+
+// balanceLedger is the home's reaction to every change of a service: it advances the
+// rounds, sends the grants that are due and sets the grant of its own gate.
 func (s *service) balanceLedger(now time.Duration) {
 	ledger, shard := s.ledger, s.shard
 	budget, isComplete := s.computeBudget()
+	isStalled := false
 	for _, link := range shard.links {
+		isStalled = isStalled || !isComplete && !link.isBounded && link.isSilent(now)
 		if link.isCollected && link.computeStandingGrant(budget) > 0 {
 			ledger.getOrCreateAccount(link)
 		}
 	}
-	if ledger.offerVersion != s.Record.CapVersion {
-		ledger.offerVersion = s.Record.CapVersion
-		for _, account := range ledger.accounts {
-			account.offeredSlots = 0
-		}
+	needsShares := s.advanceRounds(budget, now)
+	if needsShares {
+		s.computeShares(budget, now)
+	}
+	signals := signals{IsStalled: isStalled}
+	if rounds := ledger.rounds; rounds != nil {
+		signals.IsWatched, signals.IsOverloaded, signals.UsesReplicas = rounds.isWatched, rounds.target.IsOverloaded, s.usesUnlistedReplica()
 	}
 
 	usage := s.GetUsage()
-	freeSlots := budget - s.sumCharges() - usage.OpenCount
-	isShort := false
-	for _, account := range ledger.accounts {
-		if account.report.QueueLength > 0 && account.link.canReceiveSlots(now) {
-			demand := account.report.OpenCount + account.report.QueueLength
-			freeSlots -= s.offerSlots(account, demand, freeSlots, now)
-			isShort = isShort || account.computeCharge(s.Record.Key) < demand
+	homeSlots := max(usage.OpenCount, min(ledger.homeShare, max(s.GetGrant().Slots, usage.OpenCount+usage.QueueLength)))
+	freeSlots := budget - s.sumCharges() - homeSlots
+	for offset := range ledger.accounts {
+		// The rotation keeps the same holders from always being the last to get free slots.
+		account := ledger.accounts[(ledger.countRounds()+offset)%len(ledger.accounts)]
+		isStarved := account.report.Slots <= account.getDemand() && account.report.Slots < account.share && freeSlots > 0
+		if needsShares || isStarved || account.probe == probeRequested || account.isSaturationProven {
+			freeSlots -= s.sendGrant(account, freeSlots, signals, now)
+		}
+		if !account.isQuiescent() {
+			account.link.scheduleRetransmit(now)
 		}
 	}
-	freeSlots -= usage.QueueLength
-	if isShort || usage.QueueLength > 0 && freeSlots < 0 {
-		scaler := s.startScaler(now)
-		scaler.recallUntil = now + minimumRecallDuration
-		scaler.isRecallTotal = scaler.isRecallTotal || s.needsTotalRecall(budget, now)
-	}
-	for _, account := range ledger.accounts {
-		freeSlots -= s.offerSlots(account, s.computeReserve(account, budget), freeSlots, now)
-	}
-
-	charges := s.sumCharges()
-	shard.escrow.gate.SetGrant(&s.Service, gate.Grant{
-		Slots: max(0, budget-charges), Reserve: math.MaxInt, Spread: ledger.getSpread(), OpenLimit: ledger.getOpenLimit(),
-		IsWholeCap: isComplete && charges == 0,
-		IsWatched:  freeSlots <= 0 && len(ledger.accounts) > 0,
-	}, now)
-	if isComplete && ledger.isRecalling() {
-		s.runProbeRounds(now)
-	}
+	signals.IsSpread = ledger.rounds != nil && len(ledger.rounds.members) > 1
+	grant := signals.buildGrant(max(0, min(ledger.homeShare, budget-s.sumCharges())))
+	grant.IsWholeCap = isComplete && grant.Slots == budget
+	shard.escrow.gate.SetGrant(&s.Service, grant, now)
 
 	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
-		s.sendGrant(account, s.computeReserve(account, budget), now)
-		account.link.lastUsedAt = now
-		return account.isSettled() && account.grant.Reserve == 0 && account.grant.Spread == nil && account.probe == probeNone && !account.isWarming
+		return account.isQuiescent() && account.share+account.report.Slots == 0 && account.probe == probeNone && account.grant.isUnsignaled()
 	})
 }

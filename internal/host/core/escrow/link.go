@@ -5,17 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
 const (
-	minimumRetransmitInterval = 50 * time.Millisecond
-	maximumRetransmitInterval = time.Second
-	// pollRetransmitInterval applies while no request waits for the answer. A slow home
-	// would otherwise multiply its messages to the hosts of a spread.
-	pollRetransmitInterval = 300 * time.Millisecond
-	// maxPromptedHolders is the number of holders up to which the home sends each a collect at once.
-	maxPromptedHolders = 8
+	// A message is repeated after roundInterval, and then with exponential back-off up to maxRetransmitInterval.
+	maxRetransmitInterval = time.Second
+	// silenceTimeout is how long a home or holder waits for a message before it stops counting on its peer.
+	silenceTimeout = gate.StalledSlotTimeout
+	// FailureTimeout is the silence after which all slots of a holder count as used.
+	FailureTimeout = 3 * time.Second
 )
 
 // link is the home's state for one holder of one shard.
@@ -25,23 +25,23 @@ type link struct {
 	// incarnation and hostVersion are those of the host record that the link has processed.
 	incarnation int64
 	hostVersion int64
-	// shardVersion is a version of the shard record since which the holder has been listed without a gap.
+	// shardVersion is a version of the shard record since which the holder has been listed for all of scope without a gap.
 	shardVersion int64
+	// scope omits the services from which a HolderUpdate in flight may remove the holder.
+	scope scope
 
 	// isBounded means that the accounts cover every request that the holder may have open.
 	isBounded bool
 	// isCollected means that this incarnation has promised the ballot and sent its inventory.
 	isCollected bool
-	// removalVersion is the shard version of a HolderUpdate that may still remove the holder, or zero.
-	removalVersion int64
 
 	pendingGrants      []Grant
 	timer              timerheap.Timer
 	retransmitInterval time.Duration
-	// silentAt is RecallTimeout after the oldest unanswered message, or zero.
-	silentAt   time.Duration
-	lastUsedAt time.Duration
-	load       loadState
+	// overdueSequence is the escrow's lastSequence when timer last fired. Later grants are too recent to repeat.
+	overdueSequence uint64
+	// silentAt is silenceTimeout after the oldest unanswered message, or zero.
+	silentAt time.Duration
 }
 
 func (s *shard) findLink(name string) *link {
@@ -64,15 +64,11 @@ func (s *shard) updateLinks(isTakeover bool, now time.Duration) {
 		}
 		current := s.findLink(name)
 		if current == nil {
-			current = &link{
-				shard: s, host: s.escrow.getOrCreateHost(name), shardVersion: s.record.Version,
-				isBounded: !isTakeover, lastUsedAt: now,
-			}
+			current = &link{shard: s, host: s.escrow.getOrCreateHost(name), isBounded: !isTakeover}
 			current.timer.Fire = current.retransmit
 		}
-		if current.removalVersion != 0 && current.removalVersion < s.record.Version {
-			// The removal failed, or succeeded and the host was listed again.
-			current.removalVersion, current.shardVersion = 0, s.record.Version
+		if isTakeover || s.linkedVersion != s.record.Version {
+			current.updateScope()
 		}
 		if current.hostVersion != current.host.Version {
 			current.applyHostRecord(now)
@@ -86,18 +82,25 @@ func (s *shard) updateLinks(isTakeover bool, now time.Duration) {
 		}
 	}
 	s.links = links
-	if hasChanged || s.linkedVersion != s.record.Version {
+	if hasChanged || isTakeover || s.linkedVersion != s.record.Version {
 		s.linkedVersion, s.earlySenders = s.record.Version, nil
 		s.balanceAll()
+		s.escrow.timers.ScheduleBy(&s.timer, now)
 	}
-	if len(s.record.Holders) > 0 {
-		s.escrow.timers.ScheduleBy(&s.timer, now+holderUpdateInterval)
+}
+
+// updateScope follows a new shard record, which has ended every HolderUpdate in flight.
+func (l *link) updateScope() {
+	record := &l.shard.record
+	listed := record.findScope(l.host.Name)
+	if listed.isUnrestricted != l.scope.isUnrestricted || !slices.Equal(listed.keys, l.scope.keys) {
+		l.scope, l.shardVersion = listed, record.Version
 	}
 }
 
 func (s *shard) balanceAll() {
 	for _, service := range s.services {
-		service.NoteUsage()
+		service.MarkDirty()
 	}
 }
 
@@ -123,17 +126,15 @@ func (l *link) applyHostRecord(now time.Duration) {
 	}
 }
 
-// startCollection asks for the inventory. A holder also sends it unprompted, and if both
-// hosts dial, the home has two TLS handshakes. So a home with many holders first waits for them.
+// startCollection asks for the inventory. A holder also sends it unprompted, and if both hosts
+// dial, the home has two TLS handshakes. So it first waits for the holders of a spread, which are many.
 func (l *link) startCollection(now time.Duration) {
-	shard, name := l.shard, l.host.Name
-	if len(shard.record.Holders) <= maxPromptedHolders || slices.Contains(shard.record.Replicas, name) || slices.Contains(shard.earlySenders, name) {
+	if l.scope.isUnrestricted || slices.Contains(l.shard.earlySenders, l.host.Name) {
 		l.retransmit(now)
 		return
 	}
-	recallTimeout := shard.escrow.config.RecallTimeout
-	l.retransmitInterval, l.silentAt = pollRetransmitInterval/2, now+recallTimeout
-	shard.escrow.timers.ScheduleBy(&l.timer, now+recallTimeout/2)
+	l.silentAt = now + silenceTimeout
+	l.shard.escrow.timers.ScheduleBy(&l.timer, l.silentAt)
 }
 
 // close forgets the holder's accounts.
@@ -149,13 +150,14 @@ func (l *link) isSilent(now time.Duration) bool {
 	return l.host.State >= Fenced || l.silentAt != 0 && now >= l.silentAt
 }
 
-// canReceiveSlots is false for a holder whose removal may commit, because the next home would not collect it.
-func (l *link) canReceiveSlots(now time.Duration) bool {
-	return l.isCollected && l.removalVersion == 0 && !l.isSilent(now)
+// hasFailed is false for a holder that may only have stalled. Requests then wait for its slots.
+func (l *link) hasFailed(now time.Duration) bool {
+	return l.host.State != Active || l.silentAt != 0 && now >= l.silentAt-silenceTimeout+FailureTimeout
 }
 
-func (l *link) isResponsive(now time.Duration) bool {
-	return l.host.isAvailable() && l.canReceiveSlots(now)
+// canReceiveSlots is false outside scope: deploys of the service key, and the next home, may not wait for the holder.
+func (l *link) canReceiveSlots(key string, now time.Duration) bool {
+	return l.isCollected && l.scope.contains(key) && !l.isSilent(now)
 }
 
 func (l *link) receiveReports(message Message, now time.Duration) {
@@ -166,12 +168,17 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 	if isInventory || l.silentAt != 0 && now >= l.silentAt {
 		l.shard.balanceAll()
 	}
-	l.silentAt, l.load.isBusy = 0, message.IsBusy && now >= l.load.warmUpUntil
+	l.silentAt = 0
 	// If the host record already bounds the holder, an earlier home may have reused its slots.
 	canRecover := isInventory && !l.isBounded
 	if isInventory {
 		l.close()
 		l.isCollected, l.isBounded = true, true
+		for _, service := range l.shard.services {
+			if service.findMember(l.host) != nil {
+				service.ledger.rounds.isUrgent = true
+			}
+		}
 	}
 	for _, report := range message.Reports {
 		service := l.shard.resolveService(report.Service)
@@ -181,15 +188,7 @@ func (l *link) receiveReports(message Message, now time.Duration) {
 		if canRecover {
 			service.ledger.recoverSlots(report.Slots, report.CapVersion)
 		}
-		account := service.ledger.getOrCreateAccount(l)
-		if spread := message.Spreads[report.Service]; isInventory && len(spread) > 0 {
-			account.grant.Spread, account.spreadReserve = spread, report.Slots
-			service.inheritSpread(spread, now)
-		}
-		service.acceptReport(account, report, message.ReportSequence, now)
-	}
-	if isInventory {
-		l.shard.fillSpreads(now)
+		service.acceptReport(service.ledger.getOrCreateAccount(l), report, message.ReportSequence, now)
 	}
 }
 
@@ -214,29 +213,34 @@ func (l *link) sendMessage(kind Kind, grants []Grant, now time.Duration) {
 		ShardVersion: l.shardVersion, Grants: grants,
 	}})
 	if l.silentAt == 0 {
-		l.silentAt = now + escrow.config.RecallTimeout
+		l.silentAt = now + silenceTimeout
 	}
 	l.scheduleRetransmit(now)
 }
 
 func (l *link) scheduleRetransmit(now time.Duration) {
-	l.shard.escrow.timers.ScheduleBy(&l.timer, now+max(l.retransmitInterval, minimumRetransmitInterval))
+	l.shard.escrow.timers.ScheduleBy(&l.timer, now+max(l.retransmitInterval, roundInterval))
 }
 
-// retransmit repeats the collect, or the last grant of each unsettled account,
-// which also polls for a lost report. A settled link has no timer.
+// retransmit repeats the collect, or the last grant of each account that is not quiescent,
+// which also polls for a lost report. A link without either has no timer.
 func (l *link) retransmit(now time.Duration) {
 	if l.host.State == Dead {
 		return
 	}
-	l.retransmitInterval = min(max(2*l.retransmitInterval, minimumRetransmitInterval), maximumRetransmitInterval)
+	l.retransmitInterval = min(max(2*l.retransmitInterval, roundInterval), maxRetransmitInterval)
 	if !l.isCollected {
 		l.sendMessage(KindCollect, nil, now)
 		return
 	}
 	for _, service := range l.shard.services {
-		if account := service.ledger.findAccount(l); account != nil && !account.isSettled() {
+		switch account := service.ledger.findAccount(l); {
+		case account == nil || account.isQuiescent():
+		case account.grant.Sequence <= l.overdueSequence:
 			l.queueGrant(Grant{service.Record.Key, account.grant})
+		default:
+			l.scheduleRetransmit(now)
 		}
 	}
+	l.overdueSequence = l.shard.escrow.lastSequence
 }

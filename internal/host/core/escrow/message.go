@@ -3,9 +3,12 @@ package escrow
 import (
 	"encoding/json"
 	"fmt"
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/gate"
 )
 
-const messageFormatVersion = 1
+const messageFormatVersion = 2
 
 // Envelope addresses a Message to a host.
 type Envelope struct {
@@ -53,14 +56,10 @@ type Message struct {
 	// ReportSequence orders the messages of a holder.
 	ReportSequence uint64   `json:"report_sequence,omitempty"`
 	Reports        []Report `json:"reports,omitempty"`
-	// Spreads holds, in an inventory, the spreads that an earlier home announced, by service key.
-	Spreads map[string][]string `json:"spreads,omitempty"`
-	// IsBusy means that the holder is short of CPU.
-	IsBusy bool `json:"busy,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each
-// Sequence at most once and answers every copy. A recall is a Grant with Reserve zero.
+// Sequence at most once and answers every copy.
 type Grant struct {
 	Service string `json:"service"`
 	grantState
@@ -70,16 +69,31 @@ type Grant struct {
 type grantState struct {
 	Sequence   uint64 `json:"sequence"`
 	CapVersion uint64 `json:"cap_version,omitempty"`
-	// Slots raises the holder's grant to this value.
-	Slots int `json:"slots,omitempty"`
-	// Reserve and Spread set the fields of gate.Grant.
-	Reserve int      `json:"reserve,omitempty"`
-	Spread  []string `json:"spread,omitempty"`
-	// IsSaturated is the verdict on the previous probe, and IsProbe requests the next.
+	Slots      int    `json:"slots,omitempty"`
+	// IsSaturated is the result of the previous probe, and IsProbe requests the next.
 	IsSaturated bool `json:"saturated,omitempty"`
 	IsProbe     bool `json:"probe,omitempty"`
+	signals
+}
+
+// signals holds the flags that last until the next grant. All but IsWarmUp are those of gate.Grant.
+type signals struct {
+	IsWatched    bool `json:"watched,omitempty"`
+	IsStalled    bool `json:"stalled,omitempty"`
+	IsSpread     bool `json:"spread,omitempty"`
+	IsOverloaded bool `json:"overloaded,omitempty"`
+	UsesReplicas bool `json:"uses_replicas,omitempty"`
 	// IsWarmUp asks the holder to start an instance before routers are told about it.
 	IsWarmUp bool `json:"warm_up,omitempty"`
+}
+
+func (s signals) isUnsignaled() bool { return s == signals{} }
+
+func (s signals) buildGrant(slots int) gate.Grant {
+	return gate.Grant{
+		Slots: slots, IsWatched: s.IsWatched, IsStalled: s.IsStalled,
+		IsSpread: s.IsSpread, IsOverloaded: s.IsOverloaded, UsesReplicas: s.UsesReplicas,
+	}
 }
 
 // Report is a holder's state for one service. Until it applies a later Grant,
@@ -87,6 +101,25 @@ type grantState struct {
 type Report struct {
 	Service string `json:"service"`
 	reportState
+	// HasDeclined means that the holder had no room for the service since its previous report.
+	HasDeclined bool `json:"declined,omitempty"`
+	// Load is zero unless the holder has accepted to be in the spread.
+	Load Load `json:"load,omitzero"`
+}
+
+// Load is one reading of a service's counters on a host.
+type Load struct {
+	// Time is on the host's own clock, so only its differences have a meaning.
+	Time     time.Duration `json:"time"`
+	CPUCount int           `json:"cpus"`
+	// IsWarm means that the host has a ready instance.
+	IsWarm bool `json:"warm,omitempty"`
+	gate.Counters
+}
+
+// computeUtilization returns the fraction of the host that the service has used since the earlier reading previous.
+func (l Load) computeUtilization(previous Load) float64 {
+	return min(1, float64(l.BusyTime-previous.BusyTime)/float64(l.Time-previous.Time)/float64(max(1, l.CPUCount)))
 }
 
 type reportState struct {
@@ -94,17 +127,14 @@ type reportState struct {
 	GrantSequence uint64 `json:"grant_sequence,omitempty"`
 	CapVersion    uint64 `json:"cap_version,omitempty"`
 	Slots         int    `json:"slots,omitempty"`
-	// The next four fields are those of gate.Usage.
-	OpenCount            int    `json:"open,omitempty"`
-	QueueLength          int    `json:"queued,omitempty"`
-	NeedsSaturationProof bool   `json:"needs_verdict,omitempty"`
-	ArrivalCount         uint64 `json:"arrivals,omitempty"`
+	// The next three fields are those of gate.Usage.
+	OpenCount            int  `json:"open,omitempty"`
+	QueueLength          int  `json:"queued,omitempty"`
+	NeedsSaturationProof bool `json:"needs_proof,omitempty"`
+	// LacksRecord means that the holder accepts no further slots until its next record.
+	LacksRecord bool `json:"lacks_record,omitempty"`
 	// MinimumDemand is the result of the last probe.
 	MinimumDemand int `json:"minimum_demand,omitempty"`
-	// HasOverflowed means that the holder redirected a request since its previous report.
-	HasOverflowed bool `json:"overflowed,omitempty"`
-	// IsWarm means that the holder has a ready instance.
-	IsWarm bool `json:"warm,omitempty"`
 }
 
 type messageBatch struct {

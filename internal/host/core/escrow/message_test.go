@@ -4,14 +4,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/host/core/gate"
 )
 
 func TestMessagesSurviveEncoding(t *testing.T) {
 	messages := []Message{
 		{Kind: KindGrant, Shard: 1, Ballot: Ballot{2, 3}, HolderIncarnation: 4, ShardVersion: 5, Grants: []Grant{
-			{"app.project", grantState{1<<63 + 1, 2, 3, 4, []string{"host-1"}, true, true, true}},
+			{"app.project", grantState{1<<63 + 1, 2, 3, true, true, signals{true, true, true, true, true, true}}},
 		}},
-		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{"app", reportState{1, 2, 3, 4, 5, true, 6, 7, true, true}}}},
+		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{
+			"app", reportState{1, 2, 3, 4, 5, true, true, 6}, true, Load{7, 8, true, gate.Counters{ArrivalCount: 9, AdmittedCount: 10, QueuedTime: 11, BusyTime: 12}},
+		}}},
 	}
 	data, err := MarshalMessages(messages)
 	require.NoError(t, err)
@@ -21,6 +25,6 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 
 	_, err = UnmarshalMessages(data[:len(data)-1])
 	require.Error(t, err)
-	_, err = UnmarshalMessages([]byte(`{"version":2}`))
-	require.ErrorContains(t, err, "version is 2, expected 1")
+	_, err = UnmarshalMessages([]byte(`{"version":1}`))
+	require.ErrorContains(t, err, "version is 1, expected 2")
 }

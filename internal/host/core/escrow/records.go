@@ -8,6 +8,8 @@
 // The package has no I/O, goroutine, lock or clock.
 package escrow
 
+import "slices"
+
 // HostState is the membership state of one incarnation of a host.
 type HostState uint8
 
@@ -27,6 +29,7 @@ type Host struct {
 	Name string
 	// Machine is equal for hosts that share CPUs.
 	Machine string
+	Zone    string
 	// Version is the store revision of the record's last write.
 	Version int64
 	// Incarnation increases with each registration. An earlier incarnation is
@@ -65,7 +68,7 @@ type Spread struct {
 	ReadyHosts []string
 }
 
-// HolderUpdate changes Shard.Holders, on the condition that the shard record is
+// HolderUpdate changes Shard.Holders and replaces Shard.Spreads, on the condition that the shard record is
 // still at ShardVersion and the sender's host record still has Incarnation.
 type HolderUpdate struct {
 	Shard        uint32
@@ -73,6 +76,38 @@ type HolderUpdate struct {
 	Incarnation  int64
 	Add          []string
 	Remove       []string
-	// SpreadingService is the key of the service that needs the hosts of Add.
-	SpreadingService string
+	Spreads      []Spread
+}
+
+// scope is the set of a shard's services of which a host may have slots.
+type scope struct {
+	isUnrestricted bool
+	keys           []string
+}
+
+func (s scope) contains(key string) bool { return s.isUnrestricted || slices.Contains(s.keys, key) }
+
+// findScope returns the scope of the shard's member hostName.
+func (s *Shard) findScope(hostName string) (found scope) {
+	for _, spread := range s.Spreads {
+		if slices.Contains(spread.Holders, hostName) {
+			found.keys = append(found.keys, spread.Service)
+		}
+	}
+	found.isUnrestricted = len(found.keys) == 0
+	return found
+}
+
+// findSpread returns the zero value if the service key has no spread.
+func (s *Shard) findSpread(key string) Spread {
+	for _, spread := range s.Spreads {
+		if spread.Service == key {
+			return spread
+		}
+	}
+	return Spread{}
+}
+
+func (s Spread) isEqual(other Spread) bool {
+	return s.Service == other.Service && slices.Equal(s.Holders, other.Holders) && slices.Equal(s.ReadyHosts, other.ReadyHosts)
 }

@@ -14,33 +14,41 @@ const maxRedirectHosts = 8
 // service is a row of the service table. It implements gate.Observer.
 type service struct {
 	gate.Service
-	shard  *shard
-	ledger *ledger // nil unless this host is the home
+	shard   *shard
+	ledger  *ledger  // nil unless this host is the home
+	monitor *monitor // nil unless this host is a holder that expects grants
 
 	// appliedSequence and minimumDemand are the holder's results of the last grant and the last probe.
 	appliedSequence uint64
 	minimumDemand   int32
-	hasOverflowed   bool
+	hasDeclined     bool
 	isDirty         bool
-	// A report is deferred until shard.nextReportAt, unless it is due.
-	isReportDue, isReportDeferred bool
+	// lacksRecord means that a grant has arrived before a record that it depends on.
+	lacksRecord bool
+	// isReportDue means that a grant or the monitor's timer has asked for a report.
+	isReportDue bool
 }
 
-// NoteUsage schedules the service for the next Flush.
-func (s *service) NoteUsage() {
+// MarkDirty schedules the service for the next Flush.
+func (s *service) MarkDirty() {
 	if !s.isDirty {
 		s.isDirty = true
 		s.shard.escrow.dirtyServices = append(s.shard.escrow.dirtyServices, s)
 	}
 }
 
-// NoteGrowth makes the home measure the service's load.
+// NoteGrowth starts the measurement of the service's load.
 func (s *service) NoteGrowth(now time.Duration) {
 	if s.ledger != nil {
-		s.advanceScaler(now)
-	} else if len(s.GetGrant().Spread) == 0 { // The home polls the hosts of a spread.
-		s.NoteUsage()
+		s.startRounds(now)
+	} else {
+		s.startMonitor(now)
 	}
+}
+
+// CanGetSlots is true on the hosts whose demand the home considers.
+func (s *service) CanGetSlots() bool {
+	return s.shard.isHome || !s.lacksRecord && (s.GetGrant().IsSpread || s.shard.isReplica(s.shard.escrow.name))
 }
 
 // IsAuthoritative is true only on the home. A holder whose feed lags may have
@@ -55,16 +63,16 @@ func (s *service) Redirect(code failure.Code, now time.Duration) []string {
 	switch {
 	case code == failure.RestoreFailed:
 	case s.ledger == nil:
-		if code == failure.NoCapacity || len(s.GetGrant().Spread) > 0 && !escrow.gate.CanAdmit(now) {
-			s.hasOverflowed = true
-			s.NoteUsage()
+		if code == failure.NoCapacity || s.GetGrant().IsSpread && !escrow.gate.CanAdmit(now) {
+			s.hasDeclined = true
+			s.MarkDirty()
 		}
 	case code == failure.NoCapacity:
-		s.recordOverflow(&escrow.load.fullUntil, now)
+		s.excludeHost(escrow.hosts[escrow.name], now)
 	}
 	var names []string
 	record := &shard.record
-	for _, name := range slices.Concat(s.GetGrant().Spread, []string{shard.homeName, record.Standby}, record.Replicas, record.Holders) {
+	for _, name := range slices.Concat(record.findSpread(s.Record.Key).ReadyHosts, []string{shard.homeName, record.Standby}, record.Replicas) {
 		host := escrow.hosts[name]
 		if name != escrow.name && host != nil && host.isAvailable() && len(names) < maxRedirectHosts && !slices.Contains(names, name) {
 			names = append(names, name)

@@ -26,7 +26,6 @@ type shard struct {
 	// The state of a holder.
 	needsInventory bool
 	pendingReports []Report
-	nextReportAt   time.Duration
 	// sequenceFloor is the highest grant applied to a row that has been unloaded.
 	// New rows start from it, so that a duplicate is not applied a second time.
 	sequenceFloor uint64
@@ -50,21 +49,29 @@ func (s *Shard) listMembers() []string {
 	return names
 }
 
+func (s *shard) isReplica(name string) bool { return slices.Contains(s.record.Replicas, name) }
+
 func (s *shard) setRecord(record Shard, now time.Duration) {
 	if record.Version < s.record.Version || record.Version == s.record.Version && s.isLoaded {
 		return
 	}
 	s.record = record
 	s.nextHolderUpdateAt = 0
+	for _, service := range s.services {
+		if service.lacksRecord {
+			service.lacksRecord = false
+			service.MarkDirty()
+		}
+	}
 	if !slices.Contains(record.listMembers(), s.escrow.name) {
-		s.leave(now)
+		s.leaveShard(now)
 	} else if !s.isLoaded {
 		s.isLoaded, s.needsInventory = true, true
 	}
 }
 
-// leave stops admission, because deploys no longer wait for this host.
-func (s *shard) leave(now time.Duration) {
+// leaveShard stops admission, because deploys no longer wait for this host.
+func (s *shard) leaveShard(now time.Duration) {
 	s.stepDown(now)
 	s.isLoaded = false
 	for _, service := range s.services {
@@ -73,9 +80,10 @@ func (s *shard) leave(now time.Duration) {
 }
 
 func (s *shard) unload(now time.Duration) {
-	s.leave(now)
+	s.leaveShard(now)
 	for _, service := range s.services {
 		s.sequenceFloor = max(s.sequenceFloor, service.appliedSequence)
+		service.stopMonitor()
 		s.escrow.gate.RemoveService(&service.Service, now)
 		delete(s.escrow.services, service.Record.Key)
 	}
@@ -112,7 +120,8 @@ func (s *shard) raisePromise(ballot Ballot, homeName string, now time.Duration) 
 	s.promise, s.homeName = ballot, homeName
 	s.needsInventory, s.sequenceFloor = true, 0
 	for _, service := range s.services {
-		service.appliedSequence = 0
+		service.appliedSequence, service.lacksRecord = 0, false
+		service.clearSignals(now)
 	}
 }
 
@@ -122,8 +131,9 @@ func (s *shard) takeOver(now time.Duration) {
 	for _, service := range s.services {
 		service.ledger = &ledger{}
 		service.ledger.recoverSlots(service.GetGrant().Slots, service.Record.CapVersion)
-		service.inheritSpread(service.GetGrant().Spread, now)
-		service.NoteUsage()
+		service.stopMonitor()
+		service.inheritSpread(now)
+		service.MarkDirty()
 	}
 }
 
@@ -139,19 +149,16 @@ func (s *shard) stepDown(now time.Duration) {
 	}
 	s.links = nil
 	for _, service := range s.services {
-		service.stopScaler()
+		service.stopRounds()
 		service.ledger = nil
-		grant := service.GetGrant()
-		s.escrow.gate.SetGrant(&service.Service, gate.Grant{Slots: grant.Slots, Reserve: grant.Slots, Spread: grant.Spread}, now)
+		service.clearSignals(now)
 	}
+	s.escrow.timers.Cancel(&s.timer)
 }
 
-func (s *shard) runTimer(now time.Duration) {
-	if s.isHome {
-		s.removeUnusedHolders(now)
-	} else {
-		s.sendDueReports()
-	}
+// clearSignals keeps only the slots of the grant, because the next home knows nothing else of it.
+func (s *service) clearSignals(now time.Duration) {
+	s.shard.escrow.gate.SetGrant(&s.Service, gate.Grant{Slots: s.GetGrant().Slots}, now)
 }
 
 // resolveService returns the row of a key that a peer names, or nil if the key belongs to another shard.

@@ -30,18 +30,16 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		// Either the router or this host is stale. The router retries, and resolves the domain again.
 		return g.rejectLease(lease, failure.Unavailable, now)
 	}
+	lease.applyRamp(now)
 	revision := lease.chooseRevision()
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
-	if request.RejectsSuperseded && revision.Weight == 0 {
+	if request.RejectsSuperseded && revision.Weight == 0 && !lease.isRamped {
 		decision := lease.buildDecision(Rejected, now)
 		decision.Code, decision.Superseded = failure.Unavailable, true
 		g.leases.recycle(lease)
 		return decision
-	}
-	if service.isAtOpenLimit() {
-		return g.returnLease(lease, now)
 	}
 	activity := g.activateService(service)
 	switch {
@@ -62,10 +60,12 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	case activity.slotQueue.length >= g.config.MaxQueueLength:
 		return g.rejectLease(lease, failure.QueueFull, now)
 	default:
-		g.lastTicket++
-		lease.ticket = g.lastTicket
+		if !service.GetUsage().NeedsSaturationProof { // Otherwise rounds already follow each other.
+			service.Observer.MarkDirty()
+		}
+		g.lastSequenceNumber++
+		lease.sequenceNumber = g.lastSequenceNumber
 		activity.slotQueue.pushBack(lease)
-		service.Observer.NoteUsage()
 	}
 	g.waiterCount++
 	return g.startWaiting(lease, now)
@@ -160,8 +160,7 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	return decision
 }
 
-// detachLease removes lease from its list and frees its slot. A freed slot above
-// the reserve leaves the grant, unless a queued request is about to take it.
+// detachLease removes lease from its list and frees its slot.
 func (g *Gate) detachLease(lease *lease) {
 	service, activity := lease.service, lease.service.activity
 	switch {
@@ -184,20 +183,19 @@ func (g *Gate) detachLease(lease *lease) {
 	}
 	demand := activity.openCount + activity.slotQueue.length
 	activity.probe.minimumDemand = min(activity.probe.minimumDemand, demand)
-	if service.grant.IsWatched || demand >= min(service.grant.Slots, service.grant.Reserve) {
-		service.shrinkGrant(demand)
-		service.Observer.NoteUsage()
+	if service.grant.IsWatched || lease.pool != nil && activity.openCount >= service.grant.Slots {
+		service.Observer.MarkDirty()
 	}
 }
 
 // updateSlotQueue admits queued requests in order and refuses those that timed out.
 func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 	activity := service.activity
-	if !g.CanAdmit(now) {
+	if !g.CanAdmit(now) || !service.Observer.CanGetSlots() {
 		g.rejectAll(&activity.slotQueue, failure.Unavailable, now)
 	}
 	if service.grant.IsWholeCap {
-		activity.probe.confirmedTicket = g.lastTicket
+		activity.probe.confirmedSequenceNumber = g.lastSequenceNumber
 	}
 	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
 		revision := lease.chooseRevision()
@@ -205,14 +203,13 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		switch {
 		case revision == nil:
 			g.rejectWaiter(lease, failure.ServiceNotFound, now)
-		case service.isAtOpenLimit():
-			g.returnWaiter(lease, now)
 		case activity.openCount < service.grant.Slots:
 			activity.slotQueue.remove(lease)
 			g.takeSlot(lease, revision, now)
 			g.waitForInstance(lease)
 		case g.isDue(service, deadline, now):
 			g.rejectWaiter(lease, code, now)
+			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.IsHomeSilent
 		default:
 			return
 		}
@@ -222,8 +219,11 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 // computeQueueDeadline returns when, and with which code, a request that waits for a slot is refused.
 func (g *Gate) computeQueueDeadline(lease *lease) (time.Duration, failure.Code) {
 	queueTimeout := lease.service.Record.QueueTimeout
-	if lease.ticket <= lease.service.activity.probe.confirmedTicket {
+	if lease.sequenceNumber <= lease.service.activity.probe.confirmedSequenceNumber {
 		return lease.acquiredAt + queueTimeout, failure.ConcurrencyLimit
+	}
+	if lease.service.grant.IsStalled {
+		return lease.arrivedAt + max(queueTimeout, StalledSlotTimeout), failure.Unavailable
 	}
 	return lease.acquiredAt + max(queueTimeout, g.config.SlotTimeout), failure.Unavailable
 }
@@ -266,7 +266,7 @@ func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) D
 // memory, that does not move the service away.
 func (g *Gate) returnLease(lease *lease, now time.Duration) Decision {
 	decision := lease.buildDecision(Rejected, now)
-	decision.Code, decision.IsShed, decision.Hosts = failure.NoCapacity, true, lease.service.grant.Spread
+	decision.Code, decision.IsShed = failure.NoCapacity, true
 	g.leases.recycle(lease)
 	return decision
 }
@@ -276,27 +276,13 @@ func (g *Gate) returnWaiter(lease *lease, now time.Duration) {
 	g.output.Decisions = append(g.output.Decisions, g.returnLease(lease, now))
 }
 
-// ShedWaiters rejects the newest requests that wait for an instance, at most maxCount.
-func (g *Gate) ShedWaiters(service *Service, maxCount int, now time.Duration) {
-	if service.activity == nil {
-		return
-	}
-	for _, pool := range service.activity.pools {
-		for ; maxCount > 0 && pool.waiters.tail != nil; maxCount-- {
-			g.returnWaiter(pool.waiters.tail, now)
-		}
-	}
-	g.updateService(service, now)
-}
-
 func (l *lease) buildDecision(status Status, now time.Duration) Decision {
 	decision := Decision{Status: status, Lease: l.id, Session: l.session, Stream: l.stream, Waited: now - l.acquiredAt}
 	decision.IsOverloaded, decision.UsesReplicas = l.service.grant.IsOverloaded, l.service.grant.UsesReplicas
 	if l.pool != nil {
 		decision.Revision = l.pool.revision.Number
 		decision.Deadline = l.pool.revision.Deadline
-		decision.Superseded = l.pool.revision.Weight == 0 && !l.isPreview
-		decision.Hosts = l.service.grant.Spread
+		decision.Superseded = l.pool.revision.Weight == 0 && !l.isPreview && !l.isRamped
 	}
 	return decision
 }

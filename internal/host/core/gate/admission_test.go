@@ -117,16 +117,6 @@ func TestDeleteRejectsWaitersAndKeepsStreams(t *testing.T) {
 	f.requireDormant()
 }
 
-func TestGrantAboveReserveShrinksAsRequestsEnd(t *testing.T) {
-	f := newFixture(t, 10, 10)
-	leases := []Decision{f.acquireLease(Request{}), f.acquireLease(Request{}), f.acquireLease(Request{})}
-	f.SetGrant(f.service, Grant{Slots: 10, Reserve: 1}, f.now)
-	for index, expected := range []int{2, 1, 1} {
-		f.Release(leases[index].Lease, Completed, f.now)
-		require.Equal(t, expected, f.service.GetGrant().Slots)
-	}
-}
-
 func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.SetGrant(f.service, Grant{}, f.now)

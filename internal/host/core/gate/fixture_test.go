@@ -23,8 +23,9 @@ type fixture struct {
 	otherHosts []string
 }
 
+func (*fixture) CanGetSlots() bool                               { return true }
 func (*fixture) IsAuthoritative() bool                           { return true }
-func (*fixture) NoteUsage()                                      {}
+func (*fixture) MarkDirty()                                      {}
 func (*fixture) NoteGrowth(time.Duration)                        {}
 func (f *fixture) Redirect(failure.Code, time.Duration) []string { return f.otherHosts }
 
@@ -42,7 +43,7 @@ func (f *fixture) addService(key string, serviceCap int, instanceConcurrency uin
 	f.SetRecord(f.service, Record{Key: key, Generation: 1, Cap: serviceCap, Revisions: []Revision{
 		{Number: 1, Weight: 100, InstanceConcurrency: instanceConcurrency, IdleTimeout: idleTimeout, Deadline: time.Hour},
 	}}, f.now)
-	f.SetGrant(f.service, Grant{Slots: serviceCap, Reserve: math.MaxInt, IsWholeCap: true}, f.now)
+	f.SetGrant(f.service, Grant{Slots: serviceCap, IsWholeCap: true}, f.now)
 }
 
 // setWeights deploys consecutive revisions from first, with the weights given.

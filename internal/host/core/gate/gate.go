@@ -77,10 +77,10 @@ type Gate struct {
 	load              Load
 	isDraining        bool
 
-	leases      leaseTable
-	lastTicket  uint64
-	leaseCount  int
-	waiterCount int
+	leases             leaseTable
+	lastSequenceNumber uint64
+	leaseCount         int
+	waiterCount        int
 
 	instances    map[InstanceID]*instance
 	lastInstance InstanceID

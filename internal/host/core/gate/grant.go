@@ -2,25 +2,28 @@ package gate
 
 import "time"
 
+// StalledSlotTimeout replaces Config.SlotTimeout while Grant.IsStalled.
+const StalledSlotTimeout = 500 * time.Millisecond
+
 // Grant is this host's share of a service's cap.
 type Grant struct {
 	// Slots is the bound on open requests. A request gets a slot only below it.
 	Slots int
-	// Reserve is the number of slots that the gate retains while they are unused.
-	// Above it, Slots shrinks to the number of open requests.
-	Reserve int
-	// OpenLimit, unless zero, is the number of open requests at which further ones are shed.
-	OpenLimit int
 	// IsWholeCap means that Slots is the cap, so that its exhaustion proves saturation.
 	IsWholeCap bool
-	// IsWatched makes every release call Observer.NoteUsage.
+	// IsWatched makes every release call Observer.MarkDirty.
 	IsWatched bool
 	// IsOverloaded means that the service needs more hosts and can get none.
 	IsOverloaded bool
 	// UsesReplicas tells routers to use all replicas, although the shard record does not list them as ready.
 	UsesReplicas bool
-	// Spread is the value of Decision.Hosts in a lease.
-	Spread []string
+	// IsSpread means that this host is a member of the service's spread.
+	IsSpread bool
+	// IsStalled means that neither slots nor a proof of saturation can be expected,
+	// because the home is silent or cannot collect an earlier holder.
+	IsStalled bool
+	// IsHomeSilent makes the resulting refusal final, since the request would wait as long on every other host.
+	IsHomeSilent bool
 }
 
 // Usage describes how a service uses its grant.
@@ -47,10 +50,10 @@ type Counters struct {
 // number of requests that hold a slot or wait for one.
 type probeState struct {
 	minimumDemand int
-	// The last tickets issued before the latest probe and before the one that preceded it.
-	latestTicket, previousTicket uint64
-	// Requests up to confirmedTicket are known to have found the service at its cap.
-	confirmedTicket uint64
+	// The last sequence numbers issued before the latest probe and before the one that preceded it.
+	latestSequenceNumber, previousSequenceNumber uint64
+	// Requests up to confirmedSequenceNumber are known to have found the service at its cap.
+	confirmedSequenceNumber uint64
 }
 
 // GetGrant returns the current grant, whose Slots may have shrunk since SetGrant.
@@ -62,36 +65,23 @@ func (s *Service) GetUsage() Usage {
 	if activity := s.activity; activity != nil {
 		usage.OpenCount = activity.openCount
 		usage.QueueLength = activity.slotQueue.length
-		usage.NeedsSaturationProof = usage.QueueLength > 0 && activity.slotQueue.tail.ticket > activity.probe.confirmedTicket
+		usage.NeedsSaturationProof = usage.QueueLength > 0 && activity.slotQueue.tail.sequenceNumber > activity.probe.confirmedSequenceNumber
 	}
 	return usage
-}
-
-// CountArrivalsSinceWake returns the requests since the service was last dormant on this host.
-func (s *Service) CountArrivalsSinceWake() int {
-	if s.activity == nil {
-		return 0
-	}
-	return int(s.counters.ArrivalCount - s.activity.arrivalsAtWake)
 }
 
 // SetGrant replaces the grant of service and admits the requests that fit.
 func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
 	service.grant = grant
-	if service.isAtOpenLimit() {
-		g.ShedWaiters(service, service.activity.openCount-grant.OpenLimit, now)
-	} else if service.activity != nil && service.activity.slotQueue.length > 0 {
+	if service.activity == nil {
+		return
+	}
+	if !service.mayRamp() {
+		service.activity.ramp = ramp{}
+	}
+	if service.activity.slotQueue.length > 0 {
 		g.updateService(service, now)
 	}
-	service.shrinkGrant(service.GetUsage().OpenCount)
-}
-
-func (s *Service) isAtOpenLimit() bool {
-	return s.grant.OpenLimit > 0 && s.activity != nil && s.activity.openCount >= s.grant.OpenLimit
-}
-
-func (s *Service) shrinkGrant(openCount int) {
-	s.grant.Slots = min(s.grant.Slots, max(s.grant.Reserve, openCount))
 }
 
 // ProbeDemand returns the lowest number of requests that held or awaited a slot
@@ -105,7 +95,7 @@ func (g *Gate) ProbeDemand(service *Service) int {
 	probe := &activity.probe
 	minimumDemand := probe.minimumDemand
 	probe.minimumDemand = activity.openCount + activity.slotQueue.length
-	probe.previousTicket, probe.latestTicket = probe.latestTicket, g.lastTicket
+	probe.previousSequenceNumber, probe.latestSequenceNumber = probe.latestSequenceNumber, g.lastSequenceNumber
 	return minimumDemand
 }
 
@@ -113,7 +103,7 @@ func (g *Gate) ProbeDemand(service *Service) int {
 // probes. Requests that waited throughout are refused at their queue timeout.
 func (g *Gate) ConfirmSaturation(service *Service, now time.Duration) {
 	if activity := service.activity; activity != nil {
-		activity.probe.confirmedTicket = max(activity.probe.confirmedTicket, activity.probe.previousTicket)
+		activity.probe.confirmedSequenceNumber = max(activity.probe.confirmedSequenceNumber, activity.probe.previousSequenceNumber)
 		g.updateService(service, now)
 	}
 }

@@ -19,9 +19,10 @@ type lease struct {
 	session           SessionID
 	stream            uint64
 	requestedRevision naming.Revision
+	isRamped          bool // applyRamp chose requestedRevision, which therefore does not count as superseded
 	isPreview         bool
 	isAnswered        bool
-	ticket            uint64        // orders the requests that wait for a slot
+	sequenceNumber    uint64        // orders the requests that wait for a slot
 	arrivedAt         time.Duration // at the router
 	acquiredAt        time.Duration
 	admittedAt        time.Duration

@@ -12,5 +12,5 @@ func (s *Service) releaseOrphanedSlots() {
 			s.activity.openCount += pool.openCount
 		}
 	}
-	s.Observer.NoteUsage()
+	s.Observer.MarkDirty()
 }

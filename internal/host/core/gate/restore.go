@@ -73,7 +73,7 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 			pool.failureCount = 0 // Its waiters may be gone, so that no request will verify it.
 		}
 		if pool.waiters.length == 0 {
-			pool.service.Observer.NoteUsage()
+			pool.service.Observer.MarkDirty()
 		}
 		g.assignWaiters(pool, true, now)
 	} else {

@@ -11,10 +11,12 @@ import (
 
 // Observer connects a service to the cap escrow. Its methods must not change the gate.
 type Observer interface {
-	// NoteUsage reports that a request waits for a slot, that a slot can be returned or that a warm-up has ended.
-	NoteUsage()
+	// MarkDirty reports that a request waits for a slot, that a slot can be returned or that a warm-up has ended.
+	MarkDirty()
 	// NoteGrowth reports that the service has had many requests or needs a further instance.
 	NoteGrowth(now time.Duration)
+	// CanGetSlots reports whether the home would move slots to this host for waiting requests.
+	CanGetSlots() bool
 	// IsAuthoritative reports whether a revision that the record lacks is certain not to exist.
 	IsAuthoritative() bool
 	// Redirect reports a rejection that is specific to this host, and returns the hosts to try instead.
@@ -43,8 +45,7 @@ type activity struct {
 	// slotQueue is empty unless openCount has reached the grant.
 	slotQueue leaseList
 	probe     probeState
-	// arrivalsAtWake is the service's arrivalCount when the activity began.
-	arrivalsAtWake uint64
+	ramp      ramp
 }
 
 // SetRecord replaces the record of service, unless it already has a newer one.
@@ -61,6 +62,7 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 	if isRecreated && service.activity != nil {
 		service.releaseOrphanedSlots()
 	}
+	g.startRamp(service, now)
 	g.updateService(service, now)
 }
 
@@ -80,7 +82,7 @@ func (g *Gate) RemoveService(service *Service, now time.Duration) {
 
 func (g *Gate) activateService(service *Service) *activity {
 	if service.activity == nil {
-		service.activity = &activity{arrivalsAtWake: service.counters.ArrivalCount}
+		service.activity = &activity{}
 		service.activity.timer.Fire = func(now time.Duration) { g.updateService(service, now) }
 	}
 	return service.activity

@@ -1,7 +1,6 @@
 package gate
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,7 +23,7 @@ func TestRecreatedServiceHasItsOwnCap(t *testing.T) {
 	record := f.service.Record
 	record.Generation, record.FirstRevision, record.Revisions = 2, 2, []Revision{{Number: 2, Weight: 100}}
 	f.SetRecord(f.service, record, f.now)
-	f.SetGrant(f.service, Grant{Slots: 1, Reserve: math.MaxInt, IsWholeCap: true}, f.now)
+	f.SetGrant(f.service, Grant{Slots: 1, IsWholeCap: true}, f.now)
 	require.Empty(t, f.ListLeases("app"))
 	require.Empty(t, f.ListInstances("app"))
 

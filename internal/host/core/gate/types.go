@@ -126,9 +126,7 @@ type Decision struct {
 	WaitTimeout time.Duration
 	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
 	Deadline time.Duration
-	// Hosts lists, for Leased, all hosts to spread the service's requests over
-	// (empty: the home alone), and for Rejected, the hosts to try next. The slice
-	// is never modified, by the gate or by the caller.
+	// Hosts lists, for Rejected, the hosts to try next.
 	Hosts []string
 }
 

@@ -1,0 +1,178 @@
+package escrow
+
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/timerheap"
+)
+
+// A round is one grant to each holder that is in use, and its report. The home recomputes the
+// shares at the start of a round only, so its work does not depend on the request rate.
+//
+// A request is refused only with proof that demand exceeded the cap while it
+// waited. Adding up the holders' open counts is no proof: a client that finishes
+// on one host and continues on another is counted twice. So a round asks each
+// host for its lowest demand since the previous round. The start of the round
+// lies in all those intervals, and the sum is a lower bound at that instant.
+
+const (
+	roundInterval = 100 * time.Millisecond
+	// urgentIntervalPerHost, times the hosts, is the interval while a request waits for a slot.
+	urgentIntervalPerHost = time.Millisecond
+)
+
+// probePhase is the part that an account has in the current round.
+type probePhase uint8
+
+const (
+	probeNone probePhase = iota
+	probeRequested
+	probeSent
+	probeAnswered
+)
+
+// rounds is the home's state for a service that is busy, is spread or uses much of its cap.
+type rounds struct {
+	timer timerheap.Timer
+	// count, startedAt and startCap describe the latest round. isOpen means that it awaits reports.
+	count     int
+	startedAt time.Duration
+	startCap  int
+	isOpen    bool
+	// isUrgent means that the spread has changed, so that the next round must not wait for roundInterval.
+	isUrgent bool
+	// isWatched means that requests are queued at the cap, so that the home must learn of each free slot.
+	isWatched bool
+	spread
+}
+
+func (l *ledger) countRounds() int {
+	if l.rounds == nil {
+		return 0
+	}
+	return l.rounds.count
+}
+
+func (s *service) startRounds(now time.Duration) *rounds {
+	if s.ledger.rounds == nil {
+		s.ledger.rounds = &rounds{spread: s.newSpread(now)}
+		s.ledger.rounds.timer.Fire = func(time.Duration) { s.MarkDirty() }
+		s.MarkDirty()
+	}
+	return s.ledger.rounds
+}
+
+func (s *service) stopRounds() {
+	if s.ledger.rounds != nil {
+		s.shard.escrow.timers.Cancel(&s.ledger.rounds.timer)
+		s.ledger.rounds = nil
+	}
+}
+
+// totalUsage sums the usage of the home and of the holders that can receive slots.
+type totalUsage struct {
+	openCount, queueLength int
+	needsSaturationProof   bool
+	// blockedSlots is the charge of the other holders.
+	blockedSlots int
+}
+
+func (s *service) sumUsage(now time.Duration) totalUsage {
+	usage := s.GetUsage()
+	total := totalUsage{openCount: usage.OpenCount, queueLength: usage.QueueLength, needsSaturationProof: usage.NeedsSaturationProof}
+	for _, account := range s.ledger.accounts {
+		if !account.link.canReceiveSlots(s.Record.Key, now) {
+			total.blockedSlots += account.computeCharge(s.Record.Key)
+			continue
+		}
+		total.openCount += account.report.OpenCount
+		total.queueLength += account.report.QueueLength
+		total.needsSaturationProof = total.needsSaturationProof || account.report.NeedsSaturationProof
+	}
+	return total
+}
+
+// advanceRounds finishes the open round if it can, and starts the next if it is due.
+// It reports whether the shares must be computed: in a new round, or without rounds.
+func (s *service) advanceRounds(budget int, now time.Duration) (needsShares bool) {
+	usage := s.sumUsage(now)
+	fitsStandingGrants := usage.queueLength == 0 && usage.openCount <= budget/replicaGrantDivisor
+	if s.ledger.rounds == nil && fitsStandingGrants {
+		return true
+	}
+	rounds, timers := s.startRounds(now), s.shard.escrow.timers
+	if rounds.isOpen {
+		if !s.finishRound(now) {
+			timers.ScheduleBy(&rounds.timer, rounds.startedAt+silenceTimeout)
+			return false
+		}
+		s.resizeSpread(usage.openCount+usage.queueLength, now)
+		if fitsStandingGrants && s.isSpreadIdle() {
+			s.stopRounds()
+			return true
+		}
+	}
+	interval := urgentIntervalPerHost * time.Duration(1+len(s.ledger.accounts))
+	canMoveSlot := usage.queueLength > 0 && usage.openCount+usage.blockedSlots < budget
+	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
+		interval = max(interval, rounds.getSampleInterval())
+	}
+	if rounds.count > 0 && now < rounds.startedAt+interval {
+		timers.ScheduleBy(&rounds.timer, rounds.startedAt+interval)
+		return false
+	}
+	s.startRound(usage.queueLength > 0, now)
+	return true
+}
+
+// startRound probes the members of the spread, and all other holders too if requests wait for slots.
+func (s *service) startRound(hasWaiters bool, now time.Duration) {
+	rounds := s.ledger.rounds
+	rounds.count++
+	rounds.startedAt, rounds.startCap, rounds.isOpen, rounds.isUrgent = now, s.Record.Cap, true, false
+	rounds.isWatched = hasWaiters && s.Record.QueueTimeout > 0
+	s.minimumDemand = int32(s.shard.escrow.gate.ProbeDemand(&s.Service))
+	for _, link := range s.shard.links {
+		if s.findMember(link.host) != nil && link.canReceiveSlots(s.Record.Key, now) {
+			s.ledger.getOrCreateAccount(link)
+		}
+	}
+	for _, account := range s.ledger.accounts {
+		// A probe that is still in flight may be applied after this instant, which the next interval would then omit.
+		isProbeInFlight := account.grant.IsProbe && !account.isAcknowledged()
+		if !isProbeInFlight && (hasWaiters || s.findMember(account.link.host) != nil) {
+			account.probe = probeRequested
+		}
+	}
+	s.MarkDirty() // The next call of advanceRounds sets the timer.
+}
+
+// finishRound returns false while a report is still expected. A holder that
+// has failed is assumed to use all of its slots.
+func (s *service) finishRound(now time.Duration) bool {
+	rounds := s.ledger.rounds
+	demand, isCapKnown := int(s.minimumDemand), true
+	for _, account := range s.ledger.accounts {
+		isCapKnown = isCapKnown && account.report.CapVersion <= s.Record.CapVersion
+		switch {
+		case account.probe == probeAnswered:
+			demand += account.report.MinimumDemand
+		case account.probe != probeNone && !account.link.isSilent(now) && now < rounds.startedAt+silenceTimeout:
+			return false
+		case account.link.isSilent(now) && account.link.hasFailed(now):
+			demand += account.computeCharge(s.Record.Key)
+		}
+	}
+	rounds.isOpen = false
+	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap)
+	for _, account := range s.ledger.accounts {
+		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
+			account.isSaturationProven = true
+		}
+		account.probe = probeNone
+	}
+	if isSaturated {
+		s.shard.escrow.gate.ConfirmSaturation(&s.Service, now)
+	}
+	return true
+}

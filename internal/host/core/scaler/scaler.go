@@ -1,0 +1,131 @@
+// Package scaler is the policy of a service's home: how many hosts the service needs, which
+// ones, and each one's share of the cap. It has no I/O or clock, and the safety of the cap
+// does not depend on it.
+package scaler
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// BusyUtilization is the utilization from which a host has no capacity left for a service.
+	BusyUtilization = 0.9
+	// targetUtilization leaves room for random arrivals and for the traffic of a lost zone.
+	targetUtilization = 0.5
+	// backlogDrainTime is the time in which the added hosts should empty the routers' queues.
+	backlogDrainTime = 500 * time.Millisecond
+	// A spread grows beyond its replicas to the minimum of growthSampleCount samples, so
+	// that a short burst starts no downloads, and by at most maxGrowthFactor at once.
+	growthSampleCount = 3
+	maxGrowthFactor   = 16
+	// maxHostCount bounds the home's messages and the size of the shard record.
+	maxHostCount = 256
+	// maxQueueDelay is the mean wait in routers from which a saturated service is overloaded.
+	// Below it, bursts and closed-loop clients are served late instead of refused.
+	maxQueueDelay = 500 * time.Millisecond
+	// overloadDuration is how long the overload flag outlasts its cause, and the time constant of the mean wait.
+	overloadDuration = time.Second
+)
+
+// Sample is the load of a service since the previous sample, summed over its hosts.
+type Sample struct {
+	Duration time.Duration
+	// BusyHosts is the sum of the hosts' utilizations by the service, each at most 1.
+	BusyHosts float64
+	// ArrivalRate counts requests per second at routers, and AdmissionRate at instances.
+	ArrivalRate, AdmissionRate float64
+	// Backlog is the mean number of requests in routers' queues. Demand is the current number on hosts.
+	Backlog float64
+	Demand  int
+	// ReadyCount counts the hosts that serve, and AcceptedCount also those that prepare to.
+	ReadyCount, AcceptedCount int
+	// CanGrow means that further hosts are expected to accept.
+	CanGrow bool
+}
+
+// Limits describes the service.
+type Limits struct {
+	Cap, ReplicaCount int
+	// SlotsPerHost is the number of open requests whose instances one host should hold in memory.
+	SlotsPerHost int
+}
+
+// Target is the range for the number of hosts. Both bounds are at least 1.
+type Target struct {
+	MinCount, MaxCount int
+	// IsOverloaded means that the hosts are saturated and no further one accepts.
+	IsOverloaded bool
+}
+
+type peak struct {
+	hostCount int
+	expiresAt time.Duration
+}
+
+// Scaler sizes one service by target tracking on the runnable time of its instances.
+type Scaler struct {
+	// ShrinkDelay is the window over which Target.MaxCount is the maximum of Target.MinCount.
+	ShrinkDelay time.Duration
+
+	// needs holds the fully used hosts that the latest samples call for, newest first.
+	needs       [growthSampleCount]float64
+	sampleCount int
+	// peaks is a monotonic queue for the sliding maximum: hostCount decreases along it.
+	peaks []peak
+	// The ratio of these exponentially decayed sums is the mean wait, by Little's law.
+	backlogSum, admissionRateSum float64
+	overloadedUntil              time.Duration
+}
+
+// RetainHosts keeps Target.MaxCount at hostCount or above for ShrinkDelay.
+func (s *Scaler) RetainHosts(hostCount int, now time.Duration) {
+	s.peaks = slices.DeleteFunc(s.peaks, func(p peak) bool { return p.hostCount <= hostCount || p.expiresAt <= now })
+	s.peaks = append(s.peaks, peak{hostCount, now + s.ShrinkDelay})
+}
+
+// NeedsSamples reports whether there are too few samples to grow beyond the replicas.
+func (s *Scaler) NeedsSamples() bool { return s.sampleCount < growthSampleCount }
+
+// IsIdle reports whether one host was enough in the latest sample and during ShrinkDelay.
+func (s *Scaler) IsIdle() bool {
+	return s.needs[0] <= targetUtilization && !s.NeedsSamples() && s.peaks[0].hostCount == 1
+}
+
+// AddSample returns the target that follows from sample and the earlier ones.
+func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Target {
+	s.sampleCount++
+	copy(s.needs[1:], s.needs[:])
+	s.needs[0] = sample.computeNeed()
+	sustainedNeed := slices.Min(s.needs[:])
+
+	size := sustainedNeed / targetUtilization
+	if s.needs[0] > float64(sample.ReadyCount) { // Replicas have the files, so one sample justifies them.
+		size = max(size, min(s.needs[0]/targetUtilization, float64(limits.ReplicaCount)))
+	}
+	requestCount := float64(sample.Demand) + sample.Backlog + sample.ArrivalRate*sample.Duration.Seconds()
+	size = max(min(size, requestCount), float64(sample.Demand)/float64(limits.SlotsPerHost))
+	desiredCount := max(1, min(int(math.Ceil(size)), limits.Cap, maxGrowthFactor*max(1, sample.ReadyCount)))
+	minCount := min(desiredCount, maxHostCount)
+	s.RetainHosts(minCount, now)
+
+	decay := math.Exp(-sample.Duration.Seconds() / overloadDuration.Seconds())
+	s.backlogSum = decay*s.backlogSum + sample.Backlog
+	s.admissionRateSum = decay*s.admissionRateSum + sample.AdmissionRate
+	// Refusals keep the wait short, so it only decides the start of an overload.
+	isDelayed := now < s.overloadedUntil || s.backlogSum > maxQueueDelay.Seconds()*s.admissionRateSum
+	isSaturated := sample.AcceptedCount < desiredCount && sustainedNeed >= BusyUtilization*float64(sample.AcceptedCount)
+	if isDelayed && isSaturated && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
+		s.overloadedUntil = now + overloadDuration
+	}
+	return Target{MinCount: minCount, MaxCount: s.peaks[0].hostCount, IsOverloaded: now < s.overloadedUntil}
+}
+
+// computeNeed returns the hosts that the offered load would use fully. It is at most one per
+// request present, because an instance with a background thread is runnable without any.
+func (s Sample) computeNeed() float64 {
+	offeredRate := s.ArrivalRate + s.Backlog/backlogDrainTime.Seconds()
+	admissionRate := max(s.AdmissionRate, 1/s.Duration.Seconds())
+	return min(s.BusyHosts*max(1, offeredRate/admissionRate), float64(s.Demand)+s.Backlog)
+}

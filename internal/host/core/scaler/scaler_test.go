@@ -1,0 +1,122 @@
+package scaler
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const sampleInterval = 100 * time.Millisecond
+
+type fixture struct {
+	Scaler
+	now time.Duration
+}
+
+func newFixture() *fixture { return &fixture{Scaler: Scaler{ShrinkDelay: 10 * time.Second}} }
+
+func (f *fixture) addSamples(count int, sample Sample) (target Target) {
+	sample.Duration, sample.AcceptedCount = sampleInterval, sample.ReadyCount
+	for range count {
+		f.now += sampleInterval
+		target = f.AddSample(sample, Limits{Cap: 1000, ReplicaCount: 3, SlotsPerHost: 160}, f.now)
+	}
+	return target
+}
+
+func TestHostCountOfSteadyLoad(t *testing.T) {
+	for name, test := range map[string]struct {
+		sample   Sample
+		expected int
+	}{
+		"idle":                   {Sample{ReadyCount: 1}, 1},
+		"at the target":          {Sample{ReadyCount: 8, BusyHosts: 4, ArrivalRate: 900, AdmissionRate: 900, Demand: 50}, 8},
+		"three times capacity":   {Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 3000, AdmissionRate: 1000, Demand: 50}, 12},
+		"backlog":                {Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 1000, AdmissionRate: 1000, Backlog: 500}, 8},
+		"growth factor":          {Sample{ReadyCount: 1, BusyHosts: 1, ArrivalRate: 1e5, AdmissionRate: 100, Backlog: 1e4}, 16},
+		"one CPU-bound request":  {Sample{ReadyCount: 1, BusyHosts: 1, Demand: 1}, 1},
+		"idle background thread": {Sample{ReadyCount: 4, BusyHosts: 4}, 1},
+		"idle streams":           {Sample{ReadyCount: 1, Demand: 700}, 5},
+	} {
+		require.Equal(t, test.expected, newFixture().addSamples(3, test.sample).MinCount, name)
+	}
+}
+
+func TestGrowsAfterThreeSamplesAndShrinksAfterTheDelay(t *testing.T) {
+	f, flood := newFixture(), Sample{ReadyCount: 1, BusyHosts: 1, ArrivalRate: 5000, AdmissionRate: 1000, Demand: 50}
+	require.Equal(t, 3, f.addSamples(2, flood).MinCount)
+	require.Equal(t, 10, f.addSamples(1, flood).MinCount)
+	require.Equal(t, Target{MinCount: 1, MaxCount: 10}, f.addSamples(99, Sample{ReadyCount: 10}))
+	require.False(t, f.IsIdle())
+	require.Equal(t, 1, f.addSamples(1, Sample{ReadyCount: 10}).MaxCount)
+	require.True(t, f.IsIdle())
+}
+
+func TestOverloadNeedsSaturationDelayAndNoFurtherHost(t *testing.T) {
+	closedLoop := Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 1000, AdmissionRate: 1000, Backlog: 300, Demand: 50}
+	flood, shedFlood := closedLoop, closedLoop
+	flood.ArrivalRate, flood.Backlog, flood.CanGrow = 3000, 2000, true
+	shedFlood.ArrivalRate, shedFlood.Backlog = 3000, 150
+
+	f := newFixture()
+	require.False(t, f.addSamples(100, closedLoop).IsOverloaded)
+	require.False(t, f.addSamples(10, flood).IsOverloaded)
+	flood.CanGrow = false
+	require.True(t, f.addSamples(1, flood).IsOverloaded)
+	require.True(t, f.addSamples(100, shedFlood).IsOverloaded)
+	require.True(t, f.addSamples(9, Sample{ReadyCount: 2}).IsOverloaded)
+	require.False(t, f.addSamples(1, Sample{ReadyCount: 2}).IsOverloaded)
+}
+
+func TestDivideSlotsIsExhaustiveAndMaxMinFair(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for rotation := range 2000 {
+		slotCount, claims := random.IntN(300), make([]Claim, 1+random.IntN(9))
+		totalDemand, totalShare := 0, 0
+		for index := range claims {
+			claims[index] = Claim{Demand: random.IntN(60), MaxSpare: slotCount}
+			totalDemand += claims[index].Demand
+		}
+		DivideSlots(slotCount, claims, rotation)
+		for _, claim := range claims {
+			totalShare += claim.Share
+			for _, other := range claims {
+				if totalDemand <= slotCount {
+					require.InDelta(t, claim.Share-claim.Demand, other.Share-other.Demand, 1, claims)
+				} else if claim.Share < claim.Demand {
+					require.LessOrEqual(t, other.Share, min(other.Demand, claim.Share+1), claims)
+				}
+			}
+		}
+		require.Equal(t, slotCount, totalShare)
+	}
+}
+
+func TestDivideSlotsRotatesAScarceSlot(t *testing.T) {
+	for rotation := range 4 {
+		claims := []Claim{{Demand: 5}, {Demand: 1}}
+		DivideSlots(1, claims, rotation)
+		require.Equal(t, 1, claims[rotation%2].Share)
+	}
+}
+
+func TestCandidatesAlternateBetweenZones(t *testing.T) {
+	var candidates []Candidate
+	for index := range 60 {
+		candidates = append(candidates, Candidate{Name: fmt.Sprint("host-", index), Zone: fmt.Sprint(min(index/10, 2))})
+	}
+	firstNames := map[string]bool{}
+	for index := range 20 {
+		SortCandidates(fmt.Sprint("service-", index), candidates)
+		countByZone := map[string]int{}
+		for _, candidate := range candidates[:12] {
+			countByZone[candidate.Zone]++
+		}
+		require.Equal(t, map[string]int{"0": 4, "1": 4, "2": 4}, countByZone)
+		firstNames[candidates[0].Name] = true
+	}
+	require.Greater(t, len(firstNames), 10, "services must prefer different hosts")
+}
