@@ -4,11 +4,11 @@ package payload
 
 import (
 	"bytes"
+	"crypto/sha3"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"math/rand/v2"
 )
 
 // patternLength is prime, so a body shifted by any buffer size does not match.
@@ -18,10 +18,9 @@ var pattern = generatePattern()
 
 // generatePattern uses only letters, so that a body is also valid inside a server-sent event.
 func generatePattern() []byte {
-	random := rand.New(rand.NewPCG(1, 1))
-	letters := make([]byte, patternLength)
-	for index := range letters {
-		letters[index] = byte('a' + random.IntN(26))
+	letters := sha3.SumSHAKE128(nil, patternLength) // A generator of math/rand would select boot mode for the test app.
+	for index, value := range letters {
+		letters[index] = 'a' + value%26
 	}
 	return letters
 }

@@ -133,9 +133,10 @@ func checkStatus(response *http.Response) error {
 
 // probeListener reports whether the app's port is open. If so, it sends
 // end-of-file and waits, until ctx ends, for the app to close the connection: a
-// pre-fork server listens long before its workers have started.
-func (c appClient) probeListener(ctx context.Context) (isListening bool) {
-	_ = c.useConnection(ctx, func(connection *os.File) error {
+// pre-fork server listens long before its workers have started. Only an orderly close proves
+// that the app has accepted the connection: a listener that closes resets those in its queue.
+func (c appClient) probeListener(ctx context.Context) (isListening, isAccepted bool) {
+	err := c.useConnection(ctx, func(connection *os.File) error {
 		raw, err := connection.SyscallConn()
 		if err != nil {
 			return err
@@ -149,5 +150,5 @@ func (c appClient) probeListener(ctx context.Context) (isListening bool) {
 		}
 		return err
 	})
-	return isListening
+	return isListening, isListening && errors.Is(err, io.EOF)
 }

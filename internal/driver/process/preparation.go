@@ -45,7 +45,7 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	if b.hazard == nil {
 		b.recordUnfinishedWork(waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount))
 	}
-	return nil
+	return b.plan.waitUntilAccepting(ctx, app) // One worker may have failed after another accepted the probe.
 }
 
 func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {

@@ -33,13 +33,14 @@ func (p *bootPlan) applyBootTimeout(ctx context.Context) (context.Context, conte
 	return context.WithTimeoutCause(ctx, p.BootTimeout, errBootTimeout)
 }
 
-// waitUntilReady waits until a booting app listens and its readiness path succeeds. It sets app.address.
+// waitUntilReady waits until a booting app accepts a connection and its readiness path succeeds. It sets app.address.
 func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
-	isListening := pollUntil(ctx, func() bool {
+	var isAccepted bool
+	isListening := pollUntil(ctx, func() (isListening bool) {
 		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, p.BootTimeout/2))
 		defer cancel()
 		for _, app.address = range loopbackAddresses {
-			if app.newClient().probeListener(ctx) {
+			if isListening, isAccepted = app.newClient().probeListener(ctx); isListening {
 				return true
 			}
 		}
@@ -47,6 +48,11 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 	})
 	if !isListening {
 		return fmt.Errorf("the app did not listen on $PORT (%d) within %s", appPort, p.BootTimeout)
+	}
+	if !isAccepted {
+		if err := p.waitUntilAccepting(ctx, app); err != nil {
+			return err
+		}
 	}
 	if p.ReadinessPath == "" {
 		return nil
@@ -56,6 +62,19 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		return fmt.Errorf("the app was not ready within %s: %w", p.BootTimeout, err)
 	}
 	return err
+}
+
+// waitUntilAccepting waits until the app has a listener whose accept queue is empty. The
+// supervisor of workers that crash closes its listener some time before it exits, or respawns them forever.
+func (p *bootPlan) waitUntilAccepting(ctx context.Context, app *instance) error {
+	isAccepting := pollUntil(ctx, func() bool {
+		counts, err := app.CountConnections()
+		return err == nil && counts.ListenerCount > 0 && counts.QueuedCount == 0
+	})
+	if !isAccepting {
+		return fmt.Errorf("the app opened $PORT (%d), but was not accepting connections after %s", appPort, p.BootTimeout)
+	}
+	return nil
 }
 
 // repeatRequest sends GET path while shouldRepeat is true of its result, until ctx ends.

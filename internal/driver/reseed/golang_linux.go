@@ -3,6 +3,7 @@ package reseed
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -18,10 +19,13 @@ const (
 	chachaSize          = 304
 )
 
+// threadAlignment divides the allocator's size classes for a runtime.m, which are 1,792 and 2,048 bytes.
+const threadAlignment = 256
+
 // patchGo randomizes the ChaCha8 states of the runtime of Go 1.22 and later: one
 // for each thread, which math/rand and math/rand/v2 use, and the global one that
 // seeds new threads. It needs no symbols. A rand.ChaCha8 that the app created has
-// the same layout, and keeps its state.
+// the same layout. Its seed may be a constant, so it keeps its state and is a hazard.
 //
 // crypto/rand needs no patch. Its state is in wipe-on-fork memory, which a restore zeroes.
 func patchGo(space *memory.Space) error {
@@ -31,7 +35,8 @@ func patchGo(space *memory.Space) error {
 	}
 	type threadState struct{ address, offset uint64 }
 	var candidates []threadState
-	var hasGlobalState, hasThreadState bool
+	var otherStates, threadStates []uint64
+	var hasGlobalState bool
 	isStateOffset := map[uint64]bool{}
 	for address := range space.FindWords(hasIndexAndLength) {
 		state := address - chachaIndexOffset
@@ -49,26 +54,42 @@ func patchGo(space *memory.Space) error {
 		} else if isConsistent && isGlobalState(space, state) {
 			space.RandomizeBytes(state, chachaIndexOffset)
 			hasGlobalState = true
+		} else if isConsistent {
+			otherStates = memory.AppendResult(space, otherStates, state)
 		}
 	}
 	// A thread that stopped during a refill has an inconsistent state, at the same offset as the others.
 	for _, candidate := range candidates {
 		if isStateOffset[candidate.offset] {
 			space.RandomizeBytes(candidate.address, chachaIndexOffset)
-			hasThreadState = true
+			threadStates = append(threadStates, candidate.address)
 		}
 	}
-	if hasGlobalState && hasThreadState {
+	if hasGlobalState && len(threadStates) > 0 {
 		inspectGoProgram(space)
 	}
+	if slices.ContainsFunc(otherStates, func(state uint64) bool { return !isInExitedThread(space, state, threadStates) }) {
+		space.ReportHazard("the app created a ChaCha8 generator of math/rand/v2 during boot")
+	}
 	return nil
+}
+
+// isInExitedThread recognizes the state in a freed runtime.m. It is aligned like that of a live
+// thread, and is followed by m.cheaprand where a rand.ChaCha8 has a buffer that is usually zero.
+func isInExitedThread(space *memory.Space, state uint64, threadStates []uint64) bool {
+	return space.ReadWord(state+chachaSize) != 0 &&
+		slices.ContainsFunc(threadStates, func(live uint64) bool { return live%threadAlignment == state%threadAlignment })
 }
 
 // inspectGoProgram marks the runtime as known if the executable, and not only a
 // library, is written in Go. Its build information lists the modules that it contains.
 func inspectGoProgram(space *memory.Space) {
 	for _, area := range space.Areas {
-		if area.Path != space.Executable || area.Protection&unix.PROT_WRITE == 0 {
+		if area.Path != space.Executable {
+			continue
+		}
+		if area.Protection&unix.PROT_WRITE == 0 {
+			findPCG(space, space.ReadArea(area))
 			continue
 		}
 		if _, buildInfo, found := bytes.Cut(space.ReadArea(area), []byte("\xff Go buildinf:")); found {
@@ -81,6 +102,14 @@ func inspectGoProgram(space *memory.Space) {
 		}
 	}
 	findGoSources(space)
+}
+
+// findPCG reports a program that can draw from a rand.PCG, whose state is 16 arbitrary bytes and cannot
+// be found. The table of function names omits unused functions, and includes inlined ones even if stripped.
+func findPCG(space *memory.Space, content []byte) {
+	if bytes.Contains(content, []byte("\x00math/rand/v2.(*PCG).next\x00")) {
+		space.ReportHazard("the app uses a PCG generator of math/rand/v2")
+	}
 }
 
 // findGoSources reports a source from math/rand.NewSource, whose seed is often the time.

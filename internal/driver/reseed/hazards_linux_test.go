@@ -12,11 +12,15 @@ import (
 func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 	d, base := startDriver(t), prepareApp(t, app{directory: "hazards"})
 	build := exec.Command("sh", "-ec", `npm ci --no-audit --no-fund --prefer-offline; javac Server.java
-		CGO_ENABLED=0 go build -o server gosource/main.go; cp /usr/lib/x86_64-linux-gnu/libz.so.1 libcrypto.so.99`)
+		CGO_ENABLED=0 go build -o server gosource/main.go
+		CGO_ENABLED=0 go build -ldflags=-s -o pcg-server gosource/main.go gosource/pcg.go
+		g++ -shared -fPIC -o native.so native.cc; g++ -shared -fPIC -DREENTRANT -o reentrant.so native.cc
+		cp /usr/lib/x86_64-linux-gnu/libz.so.1 libcrypto.so.99`)
 	build.Dir = base.ArtifactDirectory
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
+	const loadNative = `import ctypes; native = ctypes.CDLL("./native.so"); `
 	runPython := func(boot, value string) string { return "BOOT='" + boot + "' VALUE='" + value + "' python3 server.py" }
 	for name, test := range map[string]struct {
 		command string
@@ -38,12 +42,20 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python bson":               {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},
 		"Node bson": {`node -e 'const { ObjectId } = require("bson"); new ObjectId();
 			http.createServer((_, response) => response.end(new ObjectId().toString().slice(8))).listen(8080)'`, "bson", ""},
-		"Go source":               {"./server", "a source of math/rand", ""},
-		"Java Random":             {"java Server unseeded", "java/util/Random", ""},
-		"Java seeded Random":      {"java Server seeded", "java/util/Random", "-1170105035"},
-		"Java seeded SHA1PRNG":    {"java Server sha1", "SHA1PRNG", "-720715128"},
-		"Java unreachable Random": {"java Server garbage", "", ""},
-		"Java fixed-rate Timer":   {"java Server timer", "missed ticks", ""},
+		"Go source":                {"./server source", "a source of math/rand", ""},
+		"Go ChaCha8":               {"./server chacha8", "a ChaCha8 generator", ""},
+		"Go PCG":                   {"./pcg-server pcg", "a PCG generator", ""},
+		"Go exited threads":        {"./server threads", "", ""},
+		"unused native generators": {runPython(loadNative, "os.urandom(8)"), "", ""},
+		"libc rand":                {runPython(loadNative+"native.seed_rand()", "native.rand()"), "rand or random of the C library", ""},
+		"libc drand48":             {runPython(loadNative+"native.seed_rand48()", "native.lrand48()"), "drand48 of the C library", ""},
+		"std::mt19937":             {runPython(loadNative+"native.seed_twister()", "native.read_twister()"), "std::mt19937", ""},
+		"import of rand_r":         {runPython(`import ctypes; native = ctypes.CDLL("./reentrant.so")`, "native.draw_value()"), "imports rand_r", ""},
+		"Java Random":              {"java Server unseeded", "java/util/Random", ""},
+		"Java seeded Random":       {"java Server seeded", "java/util/Random", "-1170105035"},
+		"Java seeded SHA1PRNG":     {"java Server sha1", "SHA1PRNG", "-720715128"},
+		"Java unreachable Random":  {"java Server garbage", "", ""},
+		"Java fixed-rate Timer":    {"java Server timer", "missed ticks", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -24,7 +24,6 @@ func (g pythonGenerator) readType(space *memory.Space) uint64 {
 
 // readState rejects an object that was freed, or whose state contains pointers, small integers or text.
 func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isValid bool) {
-	const minHighBitCount, maxHighBitCount = 230, 394 // 312, and 6.5 standard deviations
 	if space.ReadWord(g.address) == 0 || space.ReadInteger(g.address+g.headerSize, 4) > twisterWordCount {
 		return state, false
 	}
@@ -36,7 +35,7 @@ func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isV
 			smallWordCount++
 		}
 	}
-	return state, highBitCount >= minHighBitCount && highBitCount <= maxHighBitCount && smallWordCount <= 4
+	return state, isPlausibleHighBitCount(highBitCount) && smallWordCount <= 4
 }
 
 // patchPython randomizes each Mersenne Twister of CPython's random module that the

@@ -1,16 +1,36 @@
-// Command gosource answers with a value of a source that it seeded with the time of its boot.
+// Command gosource answers with a value of the generator that its argument names, which it creates during its boot.
 package main
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log"
-	"math/rand"
+	oldrand "math/rand"
+	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
+	"sync"
 	"time"
 )
 
+var constructors = map[string]func() func() uint64{
+	"source":  func() func() uint64 { return oldrand.New(oldrand.NewSource(time.Now().UnixNano())).Uint64 },
+	"chacha8": func() func() uint64 { return rand.NewChaCha8(sha256.Sum256([]byte(time.Now().String()))).Uint64 },
+	"threads": func() func() uint64 {
+		for range 4 {
+			var threads sync.WaitGroup
+			for range 16 {
+				threads.Go(runtime.LockOSThread) // The thread exits with its goroutine.
+			}
+			threads.Wait()
+			runtime.GC()
+		}
+		return rand.Uint64
+	},
+}
+
 func main() {
-	source := rand.NewSource(time.Now().UnixNano())
-	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, source.Int63()) })))
+	drawValue := constructors[os.Args[1]]()
+	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, drawValue()) })))
 }
