@@ -3,14 +3,19 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
+
+// cpuIdleTimeout bounds the wait for the code that follows listen() in an app that is never quiescent.
+const cpuIdleTimeout = 250 * time.Millisecond
 
 // startFromBootPlan returns a booted instance that is ready for requests.
 func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
@@ -99,8 +104,12 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 		_, _ = app.newClient().requestUntilAvailable(ctx, p.LoadingPath)
 		return nil
 	}
-	ctx, cancel = context.WithTimeout(ctx, p.QuiescenceTimeout)
+	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, cpuIdleTimeout))
 	defer cancel()
-	_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
+	if p.QuiescenceTimeout == 0 {
+		pollUntil(ctx, func() bool { return !app.IsBusy() })
+	} else {
+		_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
+	}
 	return nil
 }
