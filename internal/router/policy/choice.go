@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -76,39 +77,35 @@ func (s *service) chooseFirstUsable(hosts []*routing.Host, avoided *routing.Host
 	return chosen
 }
 
-// chooseBetterOfTwo is the power of two random choices, among open windows. One of hosts must be usable.
+// chooseBetterOfTwo is the power of two choices: the first two open windows from a random index on.
+// Neighbors in a spread are in different zones, so one bad zone never supplies both. The window
+// of avoided or of a degraded host is only a fallback. One of hosts must be usable.
 func (s *service) chooseBetterOfTwo(hosts []*routing.Host, avoided *routing.Host, now time.Duration) *window {
 	if len(hosts) == 1 {
 		return s.findOpenWindow(hosts[0], now)
 	}
-	first, fallback := s.drawWindow(hosts, avoided, nil, now)
-	if first == nil {
-		return fallback
-	}
-	second, _ := s.drawWindow(hosts, avoided, first, now)
-	if second != nil && s.scheduler.isBetter(second, first, now) {
-		return second
-	}
-	return first
-}
-
-// drawWindow returns the first open window other than excluded from a random index on.
-// That of avoided or of a degraded host is only a fallback.
-func (s *service) drawWindow(hosts []*routing.Host, avoided *routing.Host, excluded *window, now time.Duration) (drawn, fallback *window) {
+	var first, fallback *window
 	offset := s.scheduler.random.IntN(len(hosts))
 	for index := range hosts {
 		candidate := s.findOpenWindow(hosts[(offset+index)%len(hosts)], now)
-		if candidate == nil || candidate == excluded {
+		if candidate == nil {
 			continue
 		}
 		switch state := s.scheduler.environment.CheckHost(candidate.host); {
-		case state == HostReady && candidate.host != avoided:
-			return candidate, nil
-		case state != HostUnusable && (fallback == nil || fallback.host == avoided):
-			fallback = candidate
+		case state == HostUnusable:
+		case state == HostDegraded || candidate.host == avoided:
+			if fallback == nil || fallback.host == avoided {
+				fallback = candidate
+			}
+		case first == nil:
+			first = candidate
+		case s.scheduler.isBetter(candidate, first, now):
+			return candidate
+		default:
+			return first
 		}
 	}
-	return nil, fallback
+	return cmp.Or(first, fallback)
 }
 
 func (s *Scheduler) isBetter(a, b *window, now time.Duration) bool {

@@ -125,7 +125,7 @@ func TestReturnedRequestsHalveTheWindowOnceAndKeepTheirOrder(t *testing.T) {
 		request.rejectStream(failure.NoCapacity, session.RetryLater)
 	}
 	require.Equal(t, requests[:2], selectSent(requests))
-	require.Equal(t, session.Acquire{Service: "app", ArrivalCount: 6, QueuedTime: 300 * time.Millisecond, Age: 50 * time.Millisecond}, requests[0].acquire)
+	require.Equal(t, session.Acquire{Service: "app", ArrivalCount: 6, QueuedTime: (6 + 3) * 50 * time.Millisecond, Age: 50 * time.Millisecond}, requests[0].acquire)
 }
 
 func TestOverloadFlagShortensTheWaitUntilItExpires(t *testing.T) {

@@ -52,7 +52,8 @@ type Acquire struct {
 	// ArrivalCount is the number of requests for Service that have reached the router's event
 	// loop since its previous Acquire for Service, to any host. It includes refused requests.
 	ArrivalCount uint32
-	// QueuedTime is the integral of the length of the router's queue over the same period.
+	// QueuedTime is the integral of the length of the router's queue over the same
+	// period, plus the duration of the attempts that ended in RetryLater.
 	QueuedTime time.Duration
 	// Age is the time since the request reached the router. It counts against Leased.WaitTimeout.
 	Age time.Duration
