@@ -14,7 +14,7 @@ const maxHostMachines = 12
 
 // gracefulChanges may happen in a run without faults.
 var gracefulChanges = []func(*cluster){
-	(*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).moveRandomHome, (*cluster).joinHost, (*cluster).loadRandomHosts,
+	(*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).moveRandomHome, (*cluster).joinHost,
 }
 
 var faults = slices.Concat(gracefulChanges, []func(*cluster){
@@ -194,17 +194,9 @@ func (h *host) setFull(isFull bool) {
 	load := gate.LoadNormal
 	if isFull {
 		// The load monitor may not have noticed yet, and then the restore fails.
-		load = drawElement(h.cluster, gate.LoadFull, gate.LoadBusy)
+		load = drawElement(h.cluster, gate.LoadFull, gate.LoadNormal)
 	}
 	h.core.SetLoad(load, h.readClock())
-}
-
-func (c *cluster) loadRandomHosts() {
-	for _, h := range c.hosts {
-		if !h.isFull {
-			h.core.SetLoad(drawElement(c, gate.LoadNormal, gate.LoadBusy), h.readClock())
-		}
-	}
 }
 
 func (c *cluster) fillRandomHost() {

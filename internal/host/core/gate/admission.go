@@ -7,8 +7,8 @@ import (
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
-// The numbers of requests between calls of Observer.NoteGrowth, normally and on a busy host.
-const growthNoticeInterval, busyGrowthNoticeInterval = 256, 8
+// growthNoticeInterval is the number of requests between calls of Observer.NoteGrowth.
+const growthNoticeInterval = 256
 
 // relayCPUTime estimates the CPU time that one request costs outside its instance.
 const relayCPUTime = 100 * time.Microsecond
@@ -84,7 +84,7 @@ func (g *Gate) countArrivals(service *Service, request *Request, now time.Durati
 	count := uint64(request.ArrivalCount)
 	service.counters.QueuedTime += request.QueuedTime
 	service.counters.ArrivalCount += count
-	if service.counters.ArrivalCount%growthNoticeInterval < count || g.load == LoadBusy && service.counters.ArrivalCount%busyGrowthNoticeInterval < count {
+	if service.counters.ArrivalCount%growthNoticeInterval < count {
 		service.Observer.NoteGrowth(now)
 	}
 }

@@ -153,8 +153,6 @@ type Load uint8
 // The load levels.
 const (
 	LoadNormal Load = iota
-	// LoadBusy means that CPU is scarce, so heavy services spread to other machines.
-	LoadBusy
 	// LoadFull means that no further instance fits in memory.
 	LoadFull
 )
