@@ -3,7 +3,7 @@
 // Environment: PORT; VERSION, reported by /info and the App-Version header;
 // HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
 // "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
-// HASH_ROUNDS of SHA-256 for each /work request, to make it CPU-bound;
+// CPU_TIME that each /work request uses, such as 20ms;
 // EVENT_SOCKET or DELIVERY_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go).
 // It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1, h2c and gRPC (see grpc.go).
 package main

@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"encoding/json"
 	"hash/crc32"
 	"io"
@@ -15,8 +14,6 @@ import (
 
 	"cirrus.example/cirrus/bench/payload"
 )
-
-var hashRoundCount, _ = strconv.Atoi(os.Getenv("HASH_ROUNDS"))
 
 func (a *app) buildRoutes() http.Handler {
 	mux := http.NewServeMux()
@@ -67,10 +64,6 @@ func serveWork(w http.ResponseWriter, r *http.Request) {
 			panic(http.ErrAbortHandler)
 		}
 		w.Header().Set("App-Delay", strconv.FormatInt(int64(time.Since(start)), 10))
-	}
-	var digest [sha256.Size]byte
-	for range hashRoundCount {
-		digest = sha256.Sum256(digest[:])
 	}
 	consumeCPUTime(cpuTimePerRequest)
 	size := getInteger(r, "size")

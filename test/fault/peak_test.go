@@ -1,10 +1,8 @@
 package fault
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"regexp"
@@ -39,22 +37,6 @@ func startPeakCluster(t *testing.T, options testbed.Options) *testbed.Cluster {
 	return testbed.Start(t, options)
 }
 
-// runCPUBoundLoad takes dormant services, whose requests need about 1 ms of CPU, to rate on hosts with one CPU each.
-func runCPUBoundLoad(t *testing.T, hostCount, serviceCount, maxConnections int, rate float64, duration time.Duration) (records []*history.Record, start time.Time) {
-	group := newGroup("hot", serviceCount, "20000", "2s")
-	group.Settings["env"] = "HASH_ROUNDS=12000"
-	cluster := startPeakCluster(t, testbed.Options{HostCount: hostCount, RouterCount: 6, HostsPerCPU: 1, Workload: &workload.Workload{Groups: []workload.Group{group}}})
-	time.Sleep(loadPeriod)
-	traffic := newPoissonTraffic(workload.KindRequest, group.Name, rate)
-	traffic.NewConnectionFraction, traffic.AppDelayMillis = 0, workload.Distribution{Median: 20, Max: 20}
-	traffic.Popularity = workload.Popularity{Type: "zipf", Exponent: 1}
-	traffic.MaxConnections = maxConnections
-	start = time.Now()
-	stop := cluster.StartTraffic(cluster.Routers, traffic)
-	time.Sleep(duration)
-	return stop(), start
-}
-
 // logLatency logs and returns the requests that were scheduled in a period. A failure counts as infinite.
 func logLatency(t *testing.T, label string, records []*history.Record, start time.Time, duration time.Duration) []*history.Record {
 	isInPeriod := func(nanoseconds int64) bool {
@@ -86,39 +68,6 @@ func computeQuantile(values []float64, quantile float64) float64 {
 		return 0
 	}
 	return values[int(quantile*float64(len(values)))]
-}
-
-func logFirstAnswers(t *testing.T, records []*history.Record, start time.Time) {
-	firstAnswers := map[string]time.Duration{}
-	for _, r := range selectRecords(records, func(r *history.Record) bool { return !r.HasFailed() }) {
-		host, delay := hostNamePattern.FindString(r.Instance), time.Unix(0, r.FirstByteTime).Sub(start).Round(time.Millisecond)
-		firstAnswers[host] = min(cmp.Or(firstAnswers[host], delay), delay)
-	}
-	t.Logf("figure: first answer of each host after %v", slices.Sorted(maps.Values(firstAnswers)))
-}
-
-func TestPeakSuddenLoad(t *testing.T) {
-	const seconds = 5
-	records, start := runCPUBoundLoad(t, 12, 1, 0, 3600, seconds*time.Second)
-	logFirstAnswers(t, records, start)
-	for second := range seconds {
-		logLatency(t, fmt.Sprint("second ", second+1), records, start.Add(time.Duration(second)*time.Second), time.Second)
-	}
-	require.Zero(t, len(selectRecords(records, (*history.Record).HasFailed)), "failed requests")
-}
-
-func TestPeakOverload(t *testing.T) {
-	for name, load := range map[string]struct {
-		maxConnections int
-		rate           float64
-	}{"closed-loop-capacity": {120, 2000}, "near-capacity": {0, 1800}, "threefold": {0, 5400}} {
-		t.Run(name, func(t *testing.T) {
-			records, start := runCPUBoundLoad(t, 3, 4, load.maxConnections, load.rate, 15*time.Second)
-			for _, record := range logLatency(t, "after 8 s", records, start.Add(8*time.Second), 6*time.Second) {
-				require.True(t, !record.HasFailed() || record.Delivery == "none", "%+v", record)
-			}
-		})
-	}
 }
 
 // listZone returns all machines in the zone of host.
@@ -167,7 +116,7 @@ func TestPeakSharedCPUsCutNoStream(t *testing.T) {
 func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate float64, periodCount int) {
 	const period = 10 * time.Second
 	group := newGroup("hot", 4, "5000", "2s")
-	group.Settings["env"] = "HASH_ROUNDS=12000"
+	group.Settings["env"] = "CPU_TIME=1ms"
 	options.HostCPUs, options.Workload = &unix.CPUSet{}, &workload.Workload{Groups: []workload.Group{group}}
 	usableCPUs := testbed.ListUsableCPUs(t)
 	for index := range cpuCount {

@@ -49,9 +49,6 @@ type Options struct {
 	LosesUnsyncedWrites bool
 	// HostCPUs, if set, confines hosts and their instances.
 	HostCPUs *unix.CPUSet
-	// HostsPerCPU, unless zero, gives each host and its instances that fraction of one CPU, and never more.
-	// The other nodes and the clients use the remaining CPUs.
-	HostsPerCPU int
 	// ZoneCount, unless zero, puts node N of each role in zone N modulo ZoneCount.
 	ZoneCount int
 }
@@ -93,9 +90,6 @@ func Start(t *testing.T, options Options) *Cluster {
 	}
 	c.createDirectory()
 	c.createMachines()
-	if options.HostsPerCPU > 0 {
-		c.createVirtualCPUs()
-	}
 	c.startObservers()
 	t.Cleanup(func() {
 		c.recoveries.Wait()

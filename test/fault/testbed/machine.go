@@ -31,7 +31,7 @@ type Machine struct {
 	stack          *stack // nil while the power is off
 	blockedSources []net.IP
 	process        *process
-	virtualCPU     *virtualCPU // nil unless Options.HostsPerCPU applies
+
 	// clonedDataDir, which only a clone has, is the directory that its node sees at DataDir.
 	clonedDataDir string
 }
@@ -87,11 +87,6 @@ func (m *Machine) prepareHostThread() error {
 	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
 		return fmt.Errorf("create a mount namespace: %w", err)
 	}
-	if m.virtualCPU != nil {
-		if err := m.virtualCPU.attachHostThread(); err != nil {
-			return err
-		}
-	}
 	return os.NewSyscallError("mount "+eventDirectory, unix.Mount(m.getSocketDirectory(), eventDirectory, "", unix.MS_BIND, ""))
 }
 
@@ -114,7 +109,7 @@ func (m *Machine) startNode() {
 			}
 			// Otherwise each of a hundred nodes would size its threads for the whole machine.
 			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
-			if m.Role == pki.RoleHost && m.virtualCPU == nil {
+			if m.Role == pki.RoleHost {
 				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
 			}
 			if m.Role == pki.RoleRouter {
