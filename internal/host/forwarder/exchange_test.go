@@ -253,3 +253,12 @@ func TestWakeDurationIncludesARestoreWhoseReportIsLate(t *testing.T) {
 	leases := f.performCall(getHead).leases
 	require.GreaterOrEqual(t, leases[len(leases)-1].WakeDuration, 11*time.Millisecond)
 }
+
+func TestHeadOfAnOpenResponseIsReportedAsItsAnswer(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n", true))
+	started := f.startCall("web", getHead)
+	require.Eventually(t, func() bool { return f.answerCount.Load() == 1 }, time.Minute, time.Millisecond)
+	require.EqualValues(t, 1, f.leaseCount.Load())
+	f.routerLoop.Call(func() { started.stream.Reset(failure.None) })
+}
