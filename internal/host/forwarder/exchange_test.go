@@ -260,5 +260,5 @@ func TestHeadOfAnOpenResponseIsReportedAsItsAnswer(t *testing.T) {
 	started := f.startCall("web", getHead)
 	require.Eventually(t, func() bool { return f.answerCount.Load() == 1 }, time.Minute, time.Millisecond)
 	require.EqualValues(t, 1, f.leaseCount.Load())
-	f.routerLoop.Call(func() { started.stream.Reset(failure.None) })
+	f.routerLoop.Call(func() { started.stream.Reset() })
 }
