@@ -249,3 +249,13 @@ func TestWarmRequestAllocatesNothing(t *testing.T) {
 		}))
 	}
 }
+
+func BenchmarkWarmRequest(b *testing.B) {
+	f := newFixture()
+	request := &fakeRequest{fixture: f}
+	for b.Loop() {
+		f.scheduler.Submit(&request.Request, "app", request, f.now)
+		request.HandleLease(&session.Leased{}, false)
+		request.HandleResponse()
+	}
+}

@@ -115,7 +115,7 @@ func (c *Client) Open(acquire *Acquire, handler ClientStreamHandler) *ClientStre
 	}
 	c.addStream(opened, c.lastStreamID, handler)
 	opened.writeFrame(frameAcquire, acquire.encode(c.scratch), nil)
-	c.silence.watch(opened)
+	c.silence.watch(opened, acquire.MayDeferLeased)
 	return (*ClientStream)(opened)
 }
 

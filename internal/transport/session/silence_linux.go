@@ -21,16 +21,24 @@ type silenceMonitor struct {
 	timer        reactor.Timer
 	watchedCount int
 	state        silenceState
+	// isPostponed means that the timer allows for a deferred Leased, so that a slow response costs no ping.
+	isPostponed bool
 }
 
 func (m *silenceMonitor) getInterval() time.Duration { return m.client.liveness.timeouts.Silence / 2 }
 
-func (m *silenceMonitor) watch(opened *stream) {
+func (m *silenceMonitor) watch(opened *stream, mayDeferLeased bool) {
 	opened.isAwaitingLease = true
-	if m.watchedCount++; m.watchedCount == 1 && m.state != silenceReported {
-		m.state = silenceNone
-		m.client.loop.StartTimer(&m.timer, m.getInterval(), m)
+	m.watchedCount++
+	if m.state == silenceReported || m.watchedCount > 1 && (mayDeferLeased || !m.isPostponed) {
+		return
 	}
+	delay := m.getInterval()
+	if mayDeferLeased {
+		delay += MaxLeasedDelay
+	}
+	m.state, m.isPostponed = silenceNone, mayDeferLeased
+	m.client.loop.StartTimer(&m.timer, delay, m)
 }
 
 func (m *silenceMonitor) unwatch(watched *stream) {
@@ -55,6 +63,7 @@ func (m *silenceMonitor) recordInput() {
 
 func (m *silenceMonitor) OnTimer() {
 	client := m.client
+	m.isPostponed = false
 	remaining := client.lastInputTime + m.getInterval() - client.loop.Now()
 	switch {
 	case client.isClosed:
