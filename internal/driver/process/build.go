@@ -183,6 +183,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 			return found.Patches, cmp.Or(err, b.reportHazard(found.Hazard))
 		},
 		WriteAttachment: func(output io.Writer) error {
+			manifest.IsLayerConfidential = len(b.spec.Secrets) > 0 && !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
 			manifest.Start = b.describeCloneDecision()
 			return writeAttachment(output, manifest, b.spec.Secrets, upper)
 		},

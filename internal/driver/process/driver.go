@@ -30,7 +30,7 @@ import (
 const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
 	// change to the sandbox, the attachment or reseeding invalidates snapshots.
-	sandboxVersion = 3
+	sandboxVersion = 4
 	// reservePercent of a host's dormant services can wake at once without
 	// waiting for a sandbox: the share that wakes in the largest expected burst.
 	reservePercent = 7

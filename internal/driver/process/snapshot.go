@@ -30,6 +30,8 @@ type manifest struct {
 	Start driver.StartDecision `json:"start"`
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
+	// IsLayerConfidential means that the boot layer may contain secrets.
+	IsLayerConfidential bool `json:"is_layer_confidential,omitempty"`
 }
 
 // storedManifest adds what snapshots cannot share.
@@ -85,7 +87,7 @@ func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot,
 		opened.manifest, opened.secrets = intern.ShareValue(decoded.manifest), secretList(decoded.Secrets)
 		switch {
 		case archive == nil:
-		case opened.secrets == "":
+		case !decoded.IsLayerConfidential:
 			opened.layer, err = d.layers.extractToDisk(archive)
 		default:
 			opened.layer, err = d.layers.newConfidentialLayer()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
 )
@@ -20,7 +21,9 @@ const (
 	// recordingTimeout bounds the requests whose page accesses are recorded.
 	recordingTimeout = 2 * time.Second
 	// recordedRequestCount is above one because the pages differ from one request to the next (journal 151).
-	recordedRequestCount   = 3
+	recordedRequestCount = 3
+	// maxRecordedPathCount bounds the instances that a build starts to record them.
+	maxRecordedPathCount   = 8
 	trialQuiescenceTimeout = 3 * time.Second
 )
 
@@ -29,14 +32,10 @@ var errTrialExited = errors.New("the app exited right after a restore")
 // writeOutput writes the snapshot with the working set of a first request, and
 // verifies that the result restores.
 func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
-	paths := b.spec.WarmupPaths
-	if len(paths) == 0 {
-		paths = slices.Repeat([]string{cmp.Or(b.spec.ReadinessPath, defaultProbePath)}, recordedRequestCount)
-	}
-	err := b.recordWorkingSet(ctx, checkpointPath, paths)
+	err := b.recordWorkingSet(ctx, checkpointPath, listRecordedRequests(&b.spec))
 	if errors.Is(err, errTrialExited) {
 		// An app that a request ends is still deployable.
-		err = b.recordWorkingSet(ctx, checkpointPath, nil)
+		err = b.recordWorkingSet(ctx, checkpointPath, [][]string{nil})
 	}
 	if err != nil {
 		return err
@@ -56,23 +55,59 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	return b.checkLongSleep(ctx)
 }
 
-func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, paths []string) error {
-	return b.runTrial(ctx, checkpointPath, restoreOptions{mode: plan.Recording}, func(trial *instance) error {
-		ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
+// listRecordedRequests returns the paths to request from each recorded instance. A wake waits only for
+// its first request, and one instance that served all warm-up requests would have used most of its heap.
+func listRecordedRequests(spec *driver.BuildSpec) (requests [][]string) {
+	if len(spec.WarmupPaths) == 0 {
+		return [][]string{slices.Repeat([]string{cmp.Or(spec.ReadinessPath, defaultProbePath)}, recordedRequestCount)}
+	}
+	isListed := map[string]bool{}
+	for _, path := range spec.WarmupPaths {
+		if len(requests) < maxRecordedPathCount && !isListed[path] {
+			requests, isListed[path] = append(requests, []string{path}), true
+		}
+	}
+	return requests
+}
+
+func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, requests [][]string) error {
+	source, err := image.OpenUnverified(checkpointPath, b.spec.EncryptionKey)
+	if err != nil {
+		return err
+	}
+	recorder, err := workingset.NewRecorder(source)
+	if err != nil {
+		return err
+	}
+	for _, paths := range requests {
+		if err := b.recordInstance(ctx, checkpointPath, paths, recorder); err != nil {
+			return err
+		}
+	}
+	return recorder.WriteImage(b.spec.OutputPath)
+}
+
+func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths []string, recorder *workingset.Recorder) error {
+	// As in a wake, the first request is sent during the restore, so it reaches the same worker.
+	return b.startTrial(ctx, checkpointPath, restoreOptions{mode: plan.Recording}, func(trial *instance) error {
+		requestContext, cancel := context.WithTimeout(ctx, recordingTimeout)
 		defer cancel()
 		if !hasConfiguredRequest(&b.spec) {
 			// The user did not ask for this request, so it must have no effect outside the trial.
 			trial.sandbox.DisableEgress()
 		}
 		for _, path := range paths {
-			err := trial.newClient().sendRequest(ctx, http.MethodGet, path) // a failed request touches pages too
+			err := trial.newClient().sendRequest(requestContext, http.MethodGet, path) // a failed request touches pages too
 			if errors.Is(err, errUnavailable) && !hasConfiguredRequest(&b.spec) {
 				b.isTrialUnavailable = true
 			}
 		}
+		if err := waitUntilResumed(ctx, trial); err != nil {
+			return err
+		}
 		initPID, err := trial.sandbox.ReadInitPID()
 		if err == nil {
-			err = workingset.Optimize(trial.snapshot.getImage(b.newTrialSpec(checkpointPath)), initPID, b.spec.OutputPath)
+			err = recorder.AddInstance(initPID)
 		}
 		if err != nil && trial.IsCrashing() {
 			return describeTrialExit(trial)
@@ -97,8 +132,29 @@ func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
 	}
 }
 
+func waitUntilResumed(ctx context.Context, trial *instance) error {
+	err := trial.waitRestored(ctx)
+	select {
+	case <-trial.restored: // A request may have ended the app since.
+		<-trial.sandbox.Resumed()
+		return nil
+	default:
+		return attributeToApp(err)
+	}
+}
+
 // runTrial restores the snapshot at path, calls inspect and kills the instance.
 func (b *build) runTrial(ctx context.Context, path string, options restoreOptions, inspect func(*instance) error) error {
+	return b.startTrial(ctx, path, options, func(trial *instance) error {
+		if err := waitUntilResumed(ctx, trial); err != nil {
+			return err
+		}
+		return inspect(trial)
+	})
+}
+
+// startTrial is runTrial, but calls inspect while the restore may be in progress.
+func (b *build) startTrial(ctx context.Context, path string, options restoreOptions, inspect func(*instance) error) error {
 	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
 	if err != nil {
 		return err
@@ -112,9 +168,5 @@ func (b *build) runTrial(ctx context.Context, path string, options restoreOption
 		return attributeToApp(err)
 	}
 	defer trial.killAndWait()
-	if err := trial.waitRestored(ctx); err != nil {
-		return attributeToApp(err)
-	}
-	<-trial.sandbox.Resumed()
 	return inspect(trial)
 }

@@ -5,6 +5,8 @@ package workingset
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -12,50 +14,85 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
-// Optimize writes a copy of source with a working set to outputPath, which must
-// be another file. initPID is the caller's pid for pid 1 of an instance that was
-// restored from source in mode plan.Recording and has answered a request. The
-// instance only reveals addresses: none of its memory enters the copy.
-func Optimize(source *image.Image, initPID int, outputPath string) error {
+// Recorder collects the pages that several instances of one image have used. The
+// instances only reveal addresses: none of their memory enters the result.
+type Recorder struct {
+	source  *image.Image
+	state   *image.State
+	samples map[*image.Process][]sample
+}
+
+// sample is the page table of one process of one instance.
+type sample struct{ read, written []image.Range }
+
+// NewRecorder returns a recorder without samples.
+func NewRecorder(source *image.Image) (*Recorder, error) {
 	state, err := source.ReadState()
-	if err == nil {
-		err = recordTree(state, initPID)
-	}
-	if err == nil {
-		err = rewriteImage(source, state, outputPath)
-	}
+	return &Recorder{source, state, map[*image.Process][]sample{}}, err
+}
+
+// AddInstance records the descendants of hostPID, which is the caller's pid for pid 1 of
+// an instance that was restored in mode plan.Recording and has answered a request. The
+// instance is running, so any process may exit; its sample is then empty or partial.
+func (r *Recorder) AddInstance(hostPID int) error {
+	children, err := procfs.ListChildren(hostPID)
 	if err != nil {
 		return fmt.Errorf("record the working set: %w", err)
 	}
-	return nil
-}
-
-// recordTree records the descendants of hostPID. The instance is running, so any
-// of them may exit; it then keeps an empty or partial working set.
-func recordTree(state *image.State, hostPID int) error {
-	children, err := procfs.ListChildren(hostPID)
-	if err != nil {
-		return err
-	}
 	for _, child := range children {
 		status, _ := procfs.ReadFields(child, "status")
-		for index := range state.Processes {
-			if process := &state.Processes[index]; process.PID == status.GetInt("NSpid") {
-				recordProcess(process, child)
+		for index := range r.state.Processes {
+			if process := &r.state.Processes[index]; process.PID == status.GetInt("NSpid") {
+				r.samples[process] = append(r.samples[process], sampleProcess(process, child))
 			}
 		}
-		if err := recordTree(state, child); err != nil && !procfs.IsGone(err) {
+		if err := r.AddInstance(child); err != nil && !procfs.IsGone(err) {
 			return err
 		}
 	}
 	return nil
 }
 
-func recordProcess(process *image.Process, hostPID int) {
-	process.ReadSet, process.WriteSet = nil, nil
+// WriteImage writes a copy of the source to outputPath, which must be another file. A restore of it
+// loads the pages that any instance used, and pre-faults those that most instances used.
+func (r *Recorder) WriteImage(outputPath string) error {
+	usedByPID := map[int][]image.Range{}
+	for process, samples := range r.samples {
+		var read, written []image.Range
+		for _, next := range samples {
+			read, written = append(read, next.read...), append(written, next.written...)
+		}
+		majority := len(samples)/2 + 1
+		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, 1)), truncateSet(selectCovered(written, majority))
+		usedByPID[process.PID] = image.MergeRanges(0, read, written)
+	}
+	if err := rewriteImage(r.source, r.state, usedByPID, outputPath); err != nil {
+		return fmt.Errorf("write the image with its working set: %w", err)
+	}
+	return nil
+}
+
+// selectCovered returns the addresses that at least minCount of ranges contain.
+func selectCovered(ranges []image.Range, minCount int) (covered []image.Range) {
+	countChanges := map[uint64]int{}
+	for _, next := range ranges {
+		countChanges[next.Start]++
+		countChanges[next.End]--
+	}
+	boundaries, count := slices.Sorted(maps.Keys(countChanges)), 0
+	for index, address := range boundaries {
+		count += countChanges[address]
+		if count >= minCount {
+			covered = image.AppendRange(covered, image.Range{Start: address, End: boundaries[index+1]}, 0)
+		}
+	}
+	return covered
+}
+
+func sampleProcess(process *image.Process, hostPID int) (result sample) {
 	memory, err := procfs.OpenMemory(hostPID)
 	if err != nil {
-		return
+		return result
 	}
 	defer memory.Close()
 	for index := range process.Mappings {
@@ -71,10 +108,9 @@ func recordProcess(process *image.Process, hostPID int) {
 		if mapping.Protection&unix.PROT_WRITE == 0 {
 			written, read = nil, image.MergeRanges(0, written, read)
 		}
-		process.WriteSet = append(process.WriteSet, written...)
-		process.ReadSet = append(process.ReadSet, read...)
+		result.written, result.read = append(result.written, written...), append(result.read, read...)
 	}
-	process.ReadSet, process.WriteSet = truncateSet(process.ReadSet), truncateSet(process.WriteSet)
+	return result
 }
 
 // truncateSet bounds the pre-faulting of an app that happened to traverse its

@@ -17,7 +17,7 @@ type rewriter struct {
 }
 
 // rewriteImage copies source, and assigns each page its tier.
-func rewriteImage(source *image.Image, state *image.State, outputPath string) error {
+func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]image.Range, outputPath string) error {
 	input, err := source.OpenReader()
 	if err != nil {
 		return err
@@ -48,7 +48,7 @@ func rewriteImage(source *image.Image, state *image.State, outputPath string) er
 	}
 	writer.AlignToPage()
 	for _, process := range state.Processes {
-		workingSet := image.MergeRanges(0, process.ReadSet, process.WriteSet)
+		workingSet := usedByPID[process.PID]
 		for _, mapping := range process.Mappings {
 			for index := range mapping.Segments {
 				if segment := &mapping.Segments[index]; mapping.MustCopy {
