@@ -25,7 +25,7 @@ func enableAdminListener(_ int, config *controller.Config) {
 func (c *testCluster) waitForReadiness(index int, text string) {
 	harness.WaitUntil(c.t, "/readyz says "+text, func() bool {
 		response, err := harness.Fetch(http.DefaultClient, "http://"+c.configs[index].AdminListen+"/readyz")
-		return err == nil && (response.Status == http.StatusOK) == (text == "ok") && strings.Contains(string(response.Body), text)
+		return err == nil && (response.Status == http.StatusOK) == (text == "ok") && strings.Contains(response.Body, text)
 	})
 }
 

@@ -61,6 +61,6 @@ func TestFlippedBitInExtractedFileIsRepaired(t *testing.T) {
 			response = cluster.Get(t, "web", "/")
 			return response.Status == http.StatusOK
 		})
-		require.Equal(t, "hellohello", string(response.Body), step.name)
+		require.Equal(t, "hellohello", response.Body, step.name)
 	}
 }

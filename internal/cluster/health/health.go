@@ -81,7 +81,7 @@ func (m *Monitor) runProbe(ctx context.Context) {
 	}
 	m.setResult(errTimeout)
 	cancel()
-	<-done
+	<-done //nolint:errcheck // a result after the timeout does not count
 }
 
 var errTimeout = errors.New("no response within " + (timeoutTickCount * tickInterval).String())
