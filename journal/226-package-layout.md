@@ -1,0 +1,9 @@
+# 226: One directory per role
+
+`internal/` had 41 directories side by side, and only a convention kept roles from importing each other. Each package moved under
+the one role that uses it, in one mechanical commit before any other work. `depguard` now enforces the direction.
+
+`cluster/client` is imported as `clusterclient`, because the public `client` package has the same name.
+
+The `startup` package (177) postponed etcd's metric registration by relying on the alphabetical order of package
+initialization. It is deleted: the dependence on that order cost more in surprise than it saved in start time.
