@@ -155,3 +155,22 @@ func TestNewHomeDoesNotRecoverSlotsOfFencedHolder(t *testing.T) {
 	s.runFor(time.Second)
 	require.Empty(t, s.openStreams(1))
 }
+
+func TestOneOfSeveralWaitersGetsTheOnlySlot(t *testing.T) {
+	s := startScript(t, newSettings(1))
+	s.isFaultFree = true
+	s.interceptMessage = func(_ escrow.Envelope, deliver func()) bool {
+		s.schedule(s.drawDuration(drawElement(s.cluster, time.Millisecond, 50*time.Millisecond)), deliver)
+		return true
+	}
+	for iteration := range 500 {
+		var requests []*request
+		for range 2 + iteration%3 {
+			first := drawElement(s.cluster, s.home, s.standby, s.replica)
+			requests = append(requests, s.routers[0].startRequest(&request{service: s.service, duration: time.Hour, hints: []string{first.name}}))
+		}
+		s.waitUntil(5*time.Second, func() bool { return len(s.service.requests) == s.countOpenRequests(s.service) })
+		require.Len(t, s.service.requests, 1, "iteration %d", iteration)
+		s.closeStreams(requests)
+	}
+}

@@ -76,6 +76,12 @@ func TestStalledStandbyCausesNoRefusalBelowTheCap(t *testing.T) {
 	require.Len(t, s.openStreams(16), 16)
 }
 
+func TestStalledHomeCausesNoRefusalBelowTheCap(t *testing.T) {
+	s := startScript(t, newSettings(16))
+	s.home.pausedUntil = s.now + 1400*time.Millisecond
+	require.Len(t, s.openStreams(16), 16)
+}
+
 func TestNewHomeUsesOnlyProvablyFreeSlots(t *testing.T) {
 	s := startScript(t, newSettings(16))
 	s.cutPower(s.routers[2].machine, s.routers[2].crash, s.routers[2].start)

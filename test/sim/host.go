@@ -15,6 +15,9 @@ import (
 // maxServiceCount bounds the services of a run.
 const maxServiceCount = 8
 
+// reachabilityTimeout repeats the constant of package peers.
+const reachabilityTimeout = 150 * time.Millisecond
+
 // host models the I/O around the production hostcore.Core and membership.Lease.
 type host struct {
 	member
@@ -249,6 +252,9 @@ func (h *host) sendMessage(envelope escrow.Envelope) {
 	target := c.findHost(h.view.findNode(envelope.To).ClusterAddress)
 	if target == nil {
 		return
+	}
+	if envelope.ChecksReachability && (!target.isRunning() || !h.isConnectedTo(target.machine)) {
+		h.schedule(reachabilityTimeout, func() { h.core.Receive(envelope.To, escrow.Message{Kind: escrow.KindUnreachable}, h.readClock()) })
 	}
 	deliver := func() {
 		if c.trace != nil {

@@ -37,6 +37,8 @@ type Config struct {
 type Network struct {
 	ctx    context.Context
 	config Config
+	// checkedHosts has the names for which checkReachability runs.
+	checkedHosts sync.Map
 
 	mutex       sync.Mutex
 	httpClients map[string]*http.Client
@@ -69,6 +71,9 @@ func (n *Network) newClient(peer *hostv1.Peer) hostv1connect.PeerServiceClient {
 
 // Send queues a message for one attempt at delivery. It does not block.
 func (n *Network) Send(envelope escrow.Envelope) {
+	if envelope.ChecksReachability {
+		go n.checkReachability(envelope.To)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	queue, isSending := n.queues[envelope.To]

@@ -125,3 +125,18 @@ func TestRouterCannotSendMessages(t *testing.T) {
 	_, _ = io.Copy(io.Discard, connection)
 	require.Empty(t, receiver.deliveries)
 }
+
+func TestOnlyAHostThatAcceptsNoConnectionIsUnreachable(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // Nothing calls Accept, as in a stalled process.
+	require.NoError(t, err)
+	sender := newTestHost(t.Context(), pkitest.NewIssuer(t)(pki.RoleHost, "sender"), listener.Addr().String())
+	require.Eventually(t, func() bool { // A check can time out while this process is short of CPU.
+		deliveryCount := len(sender.deliveries)
+		sender.checkReachability("stalled")
+		return len(sender.deliveries) == deliveryCount
+	}, time.Minute, time.Millisecond)
+
+	require.NoError(t, listener.Close())
+	sender.Send(escrow.Envelope{To: "crashed", ChecksReachability: true})
+	require.Eventually(t, func() bool { return (<-sender.deliveries).sender == "crashed" }, time.Minute, time.Millisecond)
+}

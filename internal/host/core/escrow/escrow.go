@@ -51,6 +51,8 @@ type Escrow struct {
 
 	// lastSequence numbers both grants and reports.
 	lastSequence uint64
+	// unreachableUntil is the expiry of each host's latest KindUnreachable.
+	unreachableUntil map[string]time.Duration
 	// joinedServices has every service whose spread this host has joined without being its replica, and some that it has left since.
 	joinedServices []*service
 
@@ -65,6 +67,7 @@ func New(name string, config Config, gate *gate.Gate, timers *timerheap.Heap, ac
 	return &Escrow{
 		name: name, config: config, gate: gate, timers: timers, actions: actions,
 		hosts: map[string]*Host{}, shards: map[uint32]*shard{}, services: map[string]*service{},
+		unreachableUntil: map[string]time.Duration{},
 	}
 }
 
@@ -133,6 +136,10 @@ func (e *Escrow) Apply(update Update, now time.Duration) {
 
 // Receive handles a message from the authenticated host sender.
 func (e *Escrow) Receive(sender string, message Message, now time.Duration) {
+	if message.Kind == KindUnreachable {
+		e.unreachableUntil[sender] = now + silenceTimeout
+		return
+	}
 	shard := e.shards[message.Shard]
 	if shard == nil || !shard.isLoaded || sender == e.name {
 		return
@@ -175,7 +182,7 @@ func (e *Escrow) Flush(now time.Duration) {
 	}
 	for _, shard := range e.sendingShards {
 		shard.sendReports(KindReport, shard.pendingReports)
-		shard.pendingReports = nil
+		shard.pendingReports, shard.isHomeOverdue = nil, false
 	}
 	e.dirtyServices, e.sendingLinks, e.sendingShards = e.dirtyServices[:0], e.sendingLinks[:0], e.sendingShards[:0]
 }

@@ -152,12 +152,15 @@ func (s *service) runMonitor(now time.Duration) {
 	isBusy := load.computeUtilization(monitor.load) >= scaler.BusyUtilization
 	monitor.load, monitor.hasReported = load, false
 	if now >= monitor.silentAt { // Neither slots nor hosts can be added.
-		grant.IsStalled, grant.IsHomeSilent, grant.IsOverloaded = true, true, isBusy
+		// A reachable home may only be short of CPU, so requests wait longer for it.
+		hasFailed := now < escrow.unreachableUntil[s.shard.homeName] || now >= monitor.silentAt-silenceTimeout+FailureTimeout
+		grant.IsStalled, grant.HasHomeFailed, grant.IsOverloaded = hasFailed, hasFailed, isBusy
 		escrow.gate.SetGrant(&s.Service, grant, now)
 	}
 	hasWaiters := s.GetUsage().QueueLength > 0
 	if hasWaiters || monitor.isReportDeferred {
 		s.isReportDue = true
+		s.shard.isHomeOverdue = s.shard.isHomeOverdue || now >= monitor.silentAt-silenceTimeout/2
 		s.MarkDirty()
 	}
 	if hasWaiters || isBusy || grant.IsOverloaded || grant.IsSpread && load.IsWarm {
@@ -184,7 +187,7 @@ func (s *shard) sendInventory(now time.Duration) {
 func (s *shard) sendReports(kind Kind, reports []Report) {
 	escrow := s.escrow
 	escrow.lastSequence++
-	escrow.actions.Messages = append(escrow.actions.Messages, Envelope{To: s.homeName, Message: Message{
+	escrow.actions.Messages = append(escrow.actions.Messages, Envelope{To: s.homeName, ChecksReachability: s.isHomeOverdue, Message: Message{
 		Kind: kind, Shard: s.record.Index, Ballot: s.promise, HolderIncarnation: escrow.incarnation,
 		ReportSequence: escrow.lastSequence, Reports: reports,
 	}})

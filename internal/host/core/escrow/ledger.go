@@ -130,7 +130,7 @@ func (s *service) balanceLedger(now time.Duration) {
 	budget, isComplete := s.computeBudget()
 	isStalled := false
 	for _, link := range shard.links {
-		isStalled = isStalled || !isComplete && !link.isBounded && link.isSilent(now)
+		isStalled = isStalled || !isComplete && !link.isBounded && link.isSilent(now) && link.hasFailed(now)
 		if link.isCollected && link.computeStandingGrant(budget) > 0 {
 			ledger.getOrCreateAccount(link)
 		}

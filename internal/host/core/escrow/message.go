@@ -14,6 +14,8 @@ const messageFormatVersion = 2
 type Envelope struct {
 	To      string
 	Message Message
+	// ChecksReachability asks the caller for a KindUnreachable from To, if To accepts no TCP connection.
+	ChecksReachability bool
 }
 
 // Ballot identifies one tenure of a shard's home. The home's incarnation is part
@@ -40,6 +42,8 @@ const (
 	KindInventory
 	// KindReport carries Reports for some services.
 	KindReport
+	// KindUnreachable answers Envelope.ChecksReachability. It does not travel, and has no other field.
+	KindUnreachable
 )
 
 // Message is exchanged between the home of a shard and one holder. All values

@@ -7,7 +7,7 @@ import (
 )
 
 // A round is one grant to each holder that is in use, and its report. The home recomputes the
-// shares at the start of a round only, so its work does not depend on the request rate.
+// shares only between rounds, so its work does not depend on the request rate.
 //
 // A request is refused only with proof that demand exceeded the cap while it
 // waited. Adding up the holders' open counts is no proof: a client that finishes
@@ -101,8 +101,9 @@ func (s *service) advanceRounds(budget int, now time.Duration) (needsShares bool
 		return true
 	}
 	rounds, timers := s.startRounds(now), s.shard.escrow.timers
+	hasUnusedSlots := usage.openCount+usage.blockedSlots < budget
 	if rounds.isOpen {
-		if !s.finishRound(now) {
+		if !s.finishRound(budget, hasUnusedSlots, now) {
 			timers.ScheduleBy(&rounds.timer, rounds.startedAt+silenceTimeout)
 			return false
 		}
@@ -113,7 +114,7 @@ func (s *service) advanceRounds(budget int, now time.Duration) (needsShares bool
 		}
 	}
 	interval := urgentIntervalPerHost * time.Duration(1+len(s.ledger.accounts))
-	canMoveSlot := usage.queueLength > 0 && usage.openCount+usage.blockedSlots < budget
+	canMoveSlot := usage.queueLength > 0 && hasUnusedSlots
 	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
 		interval = max(interval, rounds.getSampleInterval())
 	}
@@ -149,7 +150,7 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 
 // finishRound returns false while a report is still expected. A holder that
 // has failed is assumed to use all of its slots.
-func (s *service) finishRound(now time.Duration) bool {
+func (s *service) finishRound(budget int, hasUnusedSlots bool, now time.Duration) bool {
 	rounds := s.ledger.rounds
 	demand, isCapKnown := int(s.minimumDemand), true
 	for _, account := range s.ledger.accounts {
@@ -165,13 +166,18 @@ func (s *service) finishRound(now time.Duration) bool {
 	}
 	rounds.isOpen = false
 	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap)
+	// A host below its share refuses nothing while unused slots are in transit. Otherwise all waiters could be refused.
+	if isSaturated {
+		s.computeShares(budget, now)
+	}
 	for _, account := range s.ledger.accounts {
-		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
+		expectsSlots := hasUnusedSlots && account.report.Slots < account.share
+		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof && !expectsSlots {
 			account.isSaturationProven = true
 		}
 		account.probe = probeNone
 	}
-	if isSaturated {
+	if isSaturated && (!hasUnusedSlots || s.GetGrant().Slots >= s.ledger.homeShare) {
 		s.shard.escrow.gate.ConfirmSaturation(&s.Service, now)
 	}
 	return true

@@ -26,6 +26,8 @@ type shard struct {
 	// The state of a holder.
 	needsInventory bool
 	pendingReports []Report
+	// isHomeOverdue is the Envelope.ChecksReachability of pendingReports.
+	isHomeOverdue bool
 	// sequenceFloor is the highest grant applied to a row that has been unloaded.
 	// New rows start from it, so that a duplicate is not applied a second time.
 	sequenceFloor uint64

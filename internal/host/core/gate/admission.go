@@ -209,7 +209,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			g.waitForInstance(lease)
 		case g.isDue(service, deadline, now):
 			g.rejectWaiter(lease, code, now)
-			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.IsHomeSilent
+			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.HasHomeFailed
 		default:
 			return
 		}

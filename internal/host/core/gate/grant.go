@@ -20,10 +20,10 @@ type Grant struct {
 	// IsSpread means that this host is a member of the service's spread.
 	IsSpread bool
 	// IsStalled means that neither slots nor a proof of saturation can be expected,
-	// because the home is silent or cannot collect an earlier holder.
+	// because the home has failed or cannot collect an earlier holder.
 	IsStalled bool
-	// IsHomeSilent makes the resulting refusal final, since the request would wait as long on every other host.
-	IsHomeSilent bool
+	// HasHomeFailed makes the resulting refusal final, since the request would wait as long on every other host.
+	HasHomeFailed bool
 }
 
 // Usage describes how a service uses its grant.
