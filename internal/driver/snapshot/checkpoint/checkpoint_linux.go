@@ -2,8 +2,8 @@
 //
 // The app is untrusted. It stays stopped from the first read to the last, paths
 // are resolved inside its root directory, every size is bounded, and the result
-// is validated before it is compiled. Saving is destructive (it drains pipes and
-// sockets), so the app is killed afterwards.
+// is validated before it is compiled. Saving is destructive (it drains
+// sockets), so the app is killed afterwards. A Suspension is not, until it commits.
 package checkpoint
 
 import (
@@ -67,6 +67,8 @@ type Options struct {
 	// WriteAttachment, if set, runs while the app is stopped. Its output is
 	// available from Image.OpenAttachment.
 	WriteAttachment func(io.Writer) error
+	// Suspension, if set, saves a running instance for one later resume.
+	Suspension *Suspension
 }
 
 // StoppedProcess identifies a live process of the app.
@@ -79,6 +81,7 @@ type StoppedProcess struct {
 // saver holds the state of one Save call.
 type saver struct {
 	Options
+	suspensionState
 	state     image.State
 	writer    *image.Writer
 	processes []*process // a parent precedes its children
@@ -128,8 +131,11 @@ func Save(ctx context.Context, options Options) error {
 	for _, step := range []func() error{
 		s.openSandbox, s.stopAndRunCallbacks, s.saveScratchDirectories,
 		s.saveDescriptors, s.checkMulticastGroups, s.saveProcesses,
-		s.markTimerThreads, s.convertTimersToDeadlines, s.finishImage,
+		s.markTimerThreads, s.convertTimersToDeadlines, s.finishImage, s.commitImage,
 	} {
+		if err := s.checkAbort(); err != nil {
+			return err
+		}
 		if err := step(); ctx.Err() != nil {
 			return fmt.Errorf("checkpoint: %w", context.Cause(ctx))
 		} else if err != nil {
@@ -168,6 +174,9 @@ func (s *saver) openSandbox() (err error) {
 }
 
 func (s *saver) runCallbacks() (err error) {
+	if err := s.checkRestoreComplete(); err != nil {
+		return err
+	}
 	if s.WhileStopped != nil {
 		var stopped []StoppedProcess
 		for _, process := range s.processes {
@@ -200,7 +209,33 @@ func (s *saver) finishImage() error {
 	return plan.FinishImage(s.writer, &s.state)
 }
 
+// commitImage runs the steps after which the app must not continue.
+func (s *saver) commitImage() error {
+	for _, process := range s.processes {
+		if process.Zombie {
+			continue
+		}
+		if err := process.checkLandlock(); err != nil {
+			return process.wrapError(err)
+		}
+	}
+	if s.Suspension == nil {
+		return nil
+	}
+	err := s.Suspension.Commit()
+	s.isCommitted = err == nil
+	return err
+}
+
 func (s *saver) releaseResources() {
+	if s.Suspension != nil && !s.isCommitted {
+		s.resumeTree()
+	}
+	for _, process := range s.processes {
+		if process.memory != nil {
+			process.memory.Close()
+		}
+	}
 	s.killTree()
 	for _, file := range s.openFiles {
 		file.close()

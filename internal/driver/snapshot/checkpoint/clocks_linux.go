@@ -65,5 +65,6 @@ func (p *process) saveCPUTimes() error {
 	for index, thread := range p.threads {
 		err = errors.Join(err, p.readCPUTime(thread, unix.RUSAGE_THREAD, &p.Threads[index].CPUTime))
 	}
+	p.addRestoredCPUTimes()
 	return err
 }

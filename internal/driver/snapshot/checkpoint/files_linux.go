@@ -1,7 +1,9 @@
 package checkpoint
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -133,11 +135,34 @@ func (s *saver) savePipe(index int) error {
 	if file.Capacity, err = unix.FcntlInt(uintptr(reader), unix.F_GETPIPE_SZ, 0); err != nil {
 		return fmt.Errorf("F_GETPIPE_SZ: %w", err)
 	}
-	content := make([]byte, file.Capacity)
-	if size, _ := unix.Read(reader, content); size > 0 { // the only error is EAGAIN
-		return s.appendToQueue(file, content[:size])
+	size, err := unix.IoctlGetInt(reader, unix.TIOCINQ)
+	if err != nil || size == 0 || file.Peer != index {
+		return err
 	}
-	return nil
+	content, err := peekPipe(reader, file.Capacity, size)
+	if err != nil {
+		return fmt.Errorf("copy %d unread bytes: %w", size, err)
+	}
+	return s.appendToQueue(file, content)
+}
+
+// peekPipe returns the size unread bytes of a pipe, and leaves them in it.
+func peekPipe(reader, capacity, size int) ([]byte, error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
+		return nil, err
+	}
+	defer unix.Close(ends[0])
+	defer unix.Close(ends[1])
+	_, _ = unix.FcntlInt(uintptr(ends[1]), unix.F_SETPIPE_SZ, capacity) // a pipe that is too small gives a short read
+	if _, err := unix.Tee(reader, ends[1], size, unix.SPLICE_F_NONBLOCK); err != nil {
+		return nil, err
+	}
+	content := make([]byte, size)
+	if length, err := unix.Read(ends[0], content); length != size {
+		return nil, cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return content, nil
 }
 
 func (s *saver) appendToQueue(file *image.File, message []byte) error {

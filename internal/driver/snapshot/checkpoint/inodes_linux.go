@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -153,6 +154,7 @@ func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
 		return 0, err
 	}
 	defer file.Close()
+	defer func() { _, _ = file.Seek(int64(open.info.GetInt("pos")), io.SeekStart) }() // the position was valid
 	inode := image.Inode{
 		Kind: image.InodeUnlinked, Path: open.path,
 		Mode: open.status.Mode & permissionBits, Size: uint64(open.status.Size),
@@ -195,11 +197,15 @@ func (s *saver) writeContent(inode *image.Inode, positions image.Range, content 
 	if err := s.checkSize(positions.Size()); err != nil {
 		return err
 	}
+	s.writer.SetTier(pagefile.Startup)
 	content = bufio.NewReaderSize(content, int(min(positions.Size(), 256<<10)))
 	buffer := make([]byte, image.PageSize)
 	for position := positions.Start; position < positions.End; position += image.PageSize {
 		extent := image.Range{Start: position, End: min(position+image.PageSize, positions.End)}
 		page := buffer[:extent.Size()]
+		if err := s.checkAbortAt(position); err != nil {
+			return err
+		}
 		if _, err := io.ReadFull(content, page); err != nil {
 			return fmt.Errorf("read %q at position %d: %w", inode.Path, position, err)
 		}

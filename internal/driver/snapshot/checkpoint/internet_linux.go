@@ -14,7 +14,7 @@ import (
 func (s *saver) saveInternetSocket(open *openFile, file *image.File) error {
 	socket := &file.Socket
 	if socket.Type == unix.SOCK_STREAM {
-		if err := s.saveTCPState(open, file); err != nil {
+		if err := s.saveTCPState(open, file); err != nil || file.Kind == image.FileKeptConnection {
 			return err
 		}
 	} else if events, err := pollSocket(open.descriptor); err != nil {
@@ -37,6 +37,10 @@ func (s *saver) saveTCPState(open *openFile, file *image.File) error {
 	if err != nil {
 		return fmt.Errorf("getsockopt TCP_INFO: %w", err)
 	}
+	events, err := pollSocket(open.descriptor)
+	if err != nil {
+		return err
+	}
 	port := int(image.ParseInternetAddress(socket.Address).Port())
 	switch {
 	case socket.Listening && port == s.Port:
@@ -50,11 +54,13 @@ func (s *saver) saveTCPState(open *openFile, file *image.File) error {
 		if info.Unacked > 0 {
 			return newUnsupportedError("an unaccepted TCP connection on port %d", port)
 		}
-	case info.State == unix.BPF_TCP_CLOSE && info.Segs_out == 0 && info.Segs_in == 0: // never connected
+	case info.State == unix.BPF_TCP_CLOSE && info.Segs_out == 0 && info.Segs_in == 0 && events&unix.POLLRDHUP == 0: // never connected
 	case port == s.Port, s.ResetsConnections:
 		// To the app, the host is a client that has disconnected. If the client is the app
 		// itself, its own socket fails the checkpoint.
 		file.Kind, file.Socket = image.FileConnection, image.Socket{Family: socket.Family, Type: socket.Type}
+	case s.Suspension != nil:
+		return s.saveKeptConnection(open, file, info.State)
 	case socket.PeerAddress == nil:
 		return newUnsupportedError("a TCP connection that is being opened or closed")
 	default:

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -34,6 +35,7 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 	if s.mappingCount += len(areas); s.mappingCount > maxMappingCount {
 		return newUnsupportedError("more than %d memory mappings", maxMappingCount)
 	}
+	p.markSmallGaps(areas)
 	executables := map[procfs.FileID]bool{}
 	for _, area := range areas {
 		// The JVM loads and relocates its class data archive like a library.
@@ -44,6 +46,9 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 	for index := range areas {
 		area := &areas[index]
 		mapping, err := s.saveMapping(p, area, executables[area.File])
+		if err == nil && p.isImageArea(area) {
+			err = s.saveImageArea(p, area, &mapping)
+		}
 		if err != nil {
 			return fmt.Errorf("mapping %#x-%#x %q: %w", area.Start, area.End, area.Path, err)
 		}
@@ -98,11 +103,18 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 	mapping, err := describeArea(area)
 	// A restore counts as a fork: generators keep their state in wipe-on-fork
 	// memory so that it is never duplicated.
-	if err != nil || mapping.Kind == image.MappingKernel || mapping.Advice&(1<<unix.MADV_WIPEONFORK) != 0 {
+	isWipedOnFork := mapping.Advice&(1<<unix.MADV_WIPEONFORK) != 0
+	if err != nil || mapping.Kind == image.MappingKernel || isWipedOnFork && (s.Suspension == nil || slices.Contains(area.Flags, "dp")) {
 		return mapping, err
 	}
+	if s.Suspension != nil && (area.File.Inode == 0 || p.isImageArea(area)) {
+		mapping.Flags |= unix.MAP_NORESERVE // as in the guard's areas, so that those merge with their neighbors
+	}
+	if p.isImageArea(area) {
+		return mapping, nil
+	}
 	// glibc finds the main stack's bounds by looking for one area in maps.
-	mapping.MustCopy = mapping.Flags&unix.MAP_GROWSDOWN != 0
+	mapping.MustCopy = mapping.Flags&unix.MAP_GROWSDOWN != 0 || isWipedOnFork
 
 	if area.File.Inode != 0 {
 		path, deleted := s.parsePath(area.Path)
@@ -127,7 +139,7 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 	if area.Shared || area.AnonymousBytes == 0 && !slices.Contains(area.Flags, "gu") {
 		return mapping, nil
 	}
-	modified, err := p.findModifiedRanges(&mapping)
+	modified, err := s.findModifiedRanges(p, &mapping)
 	if err == nil {
 		err = s.writeSegments(p, &mapping, modified)
 	}
@@ -136,7 +148,7 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 
 // findModifiedRanges returns ranges that cover the pages which differ from a
 // new mapping of the same kind. It also sets mapping.GuardPages.
-func (p *process) findModifiedRanges(mapping *image.Mapping) (modified []image.Range, err error) {
+func (s *saver) findModifiedRanges(p *process, mapping *image.Mapping) (modified []image.Range, err error) {
 	used, err := p.memory.FindPages(mapping.Range)
 	mapping.GuardPages = used.Guard
 	if err != nil || mapping.Kind == image.MappingFile {
@@ -149,7 +161,7 @@ func (p *process) findModifiedRanges(mapping *image.Mapping) (modified []image.R
 	for _, pages := range used.Private {
 		if err := p.memory.VisitNonzeroPages(pages, func(address uint64, _ []byte) error {
 			modified = image.AppendRange(modified, image.Range{Start: address, End: address + image.PageSize}, maxGap)
-			return nil
+			return s.checkAbortAt(address)
 		}); err != nil {
 			return nil, err
 		}
@@ -184,8 +196,7 @@ func (s *saver) writeSegments(p *process, mapping *image.Mapping, ranges []image
 			return err
 		}
 		mapping.Segments = append(mapping.Segments, image.Segment{Range: addresses, Offset: s.writer.AlignToPage()})
-		size := int64(addresses.Size())
-		if _, err := io.CopyN(s.writer, io.NewSectionReader(p.memory, int64(addresses.Start), size), size); err != nil {
+		if err := s.copyPages(p, addresses, func(uint64, []byte) pagefile.Tier { return s.selectNewPageTier(mapping) }); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 )
 
 // outputAddress is a page that receives the output of injected system calls.
-const outputAddress = syscallvm.ReservedStart
+const outputAddress = syscallvm.ReservedEnd - image.PageSize
 
 // Resources that kcmp compares.
 const (
@@ -69,7 +70,7 @@ func (s *saver) saveProcess(p *process) error {
 	if p.memory, err = procfs.OpenMemory(p.hostPID); err != nil {
 		return err
 	}
-	defer p.memory.Close()
+	areas = p.removeStubAreas(areas)
 	if err := p.abortRestartableSequences(); err != nil {
 		return err
 	}
@@ -80,9 +81,9 @@ func (s *saver) saveProcess(p *process) error {
 	for _, step := range []func(*process) error{
 		s.saveClocks, s.saveAttributes, s.saveLimits,
 		(*process).saveLayout, s.saveThreads, (*process).saveCPUTimes, s.countWaitingThreads,
-		s.saveTimers, (*process).saveSignals, (*process).checkLandlock,
+		s.saveTimers, (*process).saveSignals,
 	} {
-		if err := step(p); err != nil {
+		if err := cmp.Or(step(p), s.checkAbort()); err != nil {
 			return err
 		}
 	}
@@ -136,11 +137,15 @@ func (p *process) prepareInjection(areas []procfs.Area) error {
 		return errors.New("the vDSO has no syscall instruction")
 	}
 	p.syscallAddress = areas[index].Start + uint64(offset)
+	if err := p.selectStubInstruction(); err != nil {
+		return err
+	}
 	_, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_MMAP, outputAddress, image.PageSize,
 		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_FIXED_NOREPLACE)
 	if errors.Is(err, unix.EEXIST) {
 		return newUnsupportedError("memory at the reserved address %#x", outputAddress)
 	}
+	p.hasOutputPage = err == nil
 	return err
 }
 
@@ -168,6 +173,7 @@ func (s *saver) saveAttributes(p *process) error {
 	// pkey_alloc returns the lowest free key, or fails on a CPU that has none.
 	if key, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_PKEY_ALLOC); err == nil && key > 0 {
 		p.ProtectionKeyCount = uint8(key - 1)
+		_, _ = p.threads[0].Syscall(p.syscallAddress, unix.SYS_PKEY_FREE, key) // the next call reports an exit
 	}
 	dumpable, err := p.threads[0].Syscall(p.syscallAddress, unix.SYS_PRCTL, unix.PR_GET_DUMPABLE)
 	var subreaper int32

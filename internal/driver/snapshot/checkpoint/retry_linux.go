@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"errors"
-	"slices"
 	"time"
 )
 
@@ -13,6 +12,7 @@ const (
 
 // TransientError is an error of Options.WhileStopped that may depend on the moment
 // at which the app stopped. Save lets the app run, and tries again for 20 seconds.
+// With a Suspension, that is left to the caller.
 type TransientError struct{ Cause error }
 
 func (e *TransientError) Error() string { return e.Cause.Error() }
@@ -23,14 +23,10 @@ func (s *saver) stopAndRunCallbacks() error {
 			return err
 		}
 		err := s.runCallbacks()
-		if _, isTransient := errors.AsType[*TransientError](err); !isTransient || time.Now().After(deadline) {
+		if _, isTransient := errors.AsType[*TransientError](err); !isTransient || s.Suspension != nil || time.Now().After(deadline) {
 			return err
 		}
-		for _, process := range slices.Backward(s.processes) {
-			for _, thread := range slices.Backward(process.threads) {
-				thread.Detach()
-			}
-		}
+		s.resumeTree()
 		s.processes = nil
 	}
 }

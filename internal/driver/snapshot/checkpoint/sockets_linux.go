@@ -91,6 +91,9 @@ func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 	if file.Kind != image.FileSocketPair {
 		return newUnsupportedError("an unaccepted connection or unread datagram on a named Unix socket")
 	}
+	if s.Suspension != nil {
+		return checkQueueEmpty(open.descriptor, unix.SIOCINQ)
+	}
 	return s.drainSocket(open, file)
 }
 

@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,7 +38,10 @@ func (p *process) abortRestartableSequences() error {
 		// A null pointer at either level fails to read.
 		if p.readValue(registration.address+8, &sectionAddress) == nil && p.readValue(sectionAddress, &section) == nil &&
 			thread.Registers.Rip-section.Start < section.Length {
-			thread.Registers.Rip = section.AbortAddress
+			thread.Registers.Rip, traced.Registers.Rip = section.AbortAddress, section.AbortAddress
+			if err := unix.PtraceSetRegs(traced.ID, &traced.Registers); err != nil {
+return err
+}
 		}
 		p.Threads = append(p.Threads, thread)
 	}
@@ -46,7 +50,7 @@ func (p *process) abortRestartableSequences() error {
 
 func (s *saver) saveThreads(p *process) error {
 	for index, traced := range p.threads {
-		if err := s.saveThread(p, traced, &p.Threads[index]); err != nil {
+		if err := cmp.Or(s.saveThread(p, traced, &p.Threads[index]), s.checkAbort()); err != nil {
 			return err
 		}
 	}

@@ -78,6 +78,7 @@ const (
 	FileSocket                     // Socket: unconnected, listening or datagram
 	FileSocketPair                 // Socket, Queue; Peer, or NoIndex if it is closed
 	FileConnection                 // Socket: a TCP connection, restored as reset
+	FileKeptConnection // Socket: a TCP connection, restored by connecting between the same addresses
 )
 
 // File is an open file description, which descriptors may share.

@@ -90,7 +90,7 @@ func (s *State) isValidFile(index int) bool {
 	case FileSocketPair:
 		return file.Peer == NoIndex || hasIndex(s.Files, file.Peer) && s.Files[file.Peer].Peer == index
 	}
-	return file.Kind <= FileConnection
+	return file.Kind <= FileKeptConnection
 }
 
 func (s *State) validateProcess(process *Process, dataSize uint64) error {

@@ -67,6 +67,8 @@ func (c *compiler) createFile(index int) {
 		c.createSocket(index)
 	case image.FileSocketPair:
 		c.createSocketPair(index)
+	case image.FileKeptConnection:
+		c.createKeptConnection(&file.Socket, target)
 	case image.FileConnection:
 		c.createResetConnection(file.Socket.Family, target)
 	}

@@ -114,3 +114,14 @@ func (c *compiler) createResetConnection(family, target int) {
 	c.Call(description, unix.SYS_CONNECT, target, c.Words(unix.AF_UNSPEC), 8)
 	c.CallOptional(description, unix.SYS_SHUTDOWN, target, unix.SHUT_RDWR) // takes effect despite ENOTCONN
 }
+
+// createKeptConnection connects to the egress relay, which recognizes the connection by its
+// two addresses. Connections to different destinations may have the same local port.
+func (c *compiler) createKeptConnection(socket *image.Socket, target int) {
+	const description = "resume a connection"
+	c.moveDescriptor(c.CallResult(description, unix.SYS_SOCKET, socket.Family, unix.SOCK_STREAM, 0), target)
+	c.Call(description, unix.SYS_SETSOCKOPT, target, unix.SOL_SOCKET, unix.SO_REUSEADDR, c.Words(1), 4)
+	c.Call(description, unix.SYS_BIND, target, socket.Address, len(socket.Address))
+	c.Call(description, unix.SYS_CONNECT, target, socket.PeerAddress, len(socket.PeerAddress))
+	c.setSocketOptions(target, socket)
+}

@@ -1,0 +1,33 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"os"
+	"strconv"
+
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+)
+
+// PauseEgress is egress.Endpoint.Pause.
+func (s *Sandbox) PauseEgress() (*egress.Pause, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	switch {
+	case s.hasExited:
+		return nil, ErrExited
+	case s.slot.endpoint == nil:
+		return &egress.Pause{}, nil
+	}
+	return s.slot.endpoint.Pause()
+}
+
+// OpenUpperDirectory returns the changes that the app has made to its directory.
+func (s *Sandbox) OpenUpperDirectory() (*os.Root, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return nil, ErrExited
+	}
+	return os.OpenRoot("/proc/self/fd/" + strconv.Itoa(s.scratch) + "/" + upperDirectory)
+}

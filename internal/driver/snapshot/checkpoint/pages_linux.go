@@ -1,0 +1,180 @@
+package checkpoint
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+const (
+	// maxNewHotPageCount bounds the pages that enter a working set only because they are new.
+	maxNewHotPageCount = 8 << 20 / image.PageSize
+	// A page that the instance did not access stays in the working set for meanUnusedGenerationCount generations.
+	meanUnusedGenerationCount = 4
+	// gapOffset is the Offset of an area that markSmallGaps selected.
+	gapOffset = math.MaxUint64
+)
+
+// Parent is the image from which an instance was restored.
+type Parent struct {
+	Reader *pagefile.Reader
+	// Descriptor is the plain file that the instance maps.
+	Descriptor int
+	// WorkingSet holds the pages that the instance's wake loaded.
+	WorkingSet pagefile.PageSet
+	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.
+	IsCopied bool
+}
+
+func (p *process) isImageArea(area *procfs.Area) bool {
+	return p.isRestored() && area.File == p.imageFile
+}
+
+// markSmallGaps turns each small anonymous area between two areas of the image into one of
+// them. The guard creates such areas, and each generation would otherwise have more segments.
+func (p *process) markSmallGaps(areas []procfs.Area) {
+	for index := 1; index+1 < len(areas); index++ {
+		previous, area, next := &areas[index-1], &areas[index], &areas[index+1]
+		isEnclosed := p.isImageArea(previous) && p.isImageArea(next) && previous.End == area.Start && area.End == next.Start
+		isPlain := area.File.Inode == 0 && !area.IsVDSO() && !slices.Contains(area.Flags, "wf") && !slices.Contains(area.Flags, "gd")
+		if isEnclosed && isPlain && area.Protection == previous.Protection && area.Size() <= maxSegmentGap {
+			area.File, area.Offset = p.imageFile, gapOffset
+		}
+	}
+}
+
+// copyPages appends the memory at addresses to the image.
+func (s *saver) copyPages(p *process, addresses image.Range, selectTier func(address uint64, page []byte) pagefile.Tier) error {
+	if s.pageBuffer == nil {
+		s.pageBuffer = make([]byte, 256<<10)
+	}
+	for address := addresses.Start; address < addresses.End; {
+		pages := s.pageBuffer[:min(uint64(len(s.pageBuffer)), addresses.End-address)]
+		if _, err := p.memory.ReadAt(pages, int64(address)); err != nil {
+			return fmt.Errorf("read memory at %#x: %w", address, err)
+		}
+		for page := range slices.Chunk(pages, image.PageSize) {
+			s.writer.SetTier(selectTier(address, page))
+			if _, err := s.writer.Write(page); err != nil {
+				return err
+			}
+			if err := s.checkAbortAt(s.writer.Offset()); err != nil {
+				return err
+			}
+			address += image.PageSize
+		}
+	}
+	return nil
+}
+
+// selectNewPageTier is for a page that has no counterpart in a parent.
+func (s *saver) selectNewPageTier(mapping *image.Mapping) pagefile.Tier {
+	switch {
+	case s.Suspension == nil:
+		return pagefile.Cold
+	case mapping.MustCopy:
+		return pagefile.Startup
+	case s.newHotPageCount < maxNewHotPageCount:
+		s.newHotPageCount++
+		return pagefile.Hot
+	}
+	return pagefile.Cold
+}
+
+func containsAddress(ranges []image.Range, address uint64) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > address })
+	return index < len(ranges) && ranges[index].Start <= address
+}
+
+// imageArea is memory that maps a Parent.
+type imageArea struct {
+	*procfs.Area
+	*Parent
+	pages procfs.Pages
+}
+
+func (a *imageArea) getOffset(address uint64) uint64 { return a.Offset + address - a.Start }
+
+func (a *imageArea) isInWorkingSet(address uint64) bool {
+	return a.Offset != gapOffset && a.WorkingSet.Contains(uint32(a.getOffset(address)/image.PageSize))
+}
+
+// saveImageArea reads from the process only the pages that it has written.
+func (s *saver) saveImageArea(p *process, area *procfs.Area, mapping *image.Mapping) error {
+	if s.Suspension == nil || s.Suspension.Parent == nil {
+		return newUnsupportedError("memory in the range that restores reserve")
+	}
+	if err := s.checkSize(area.Size()); err != nil {
+		return err
+	}
+	pages, err := p.memory.FindPages(area.Range)
+	if err != nil {
+		return err
+	}
+	source := &imageArea{area, s.Suspension.Parent, pages}
+	mapping.GuardPages = pages.Guard
+	for _, segment := range area.Subtract(pages.Guard) {
+		mapping.Segments = append(mapping.Segments, image.Segment{Range: segment, Offset: s.writer.AlignToPage()})
+		position := segment.Start
+		for _, unchanged := range append(segment.Subtract(pages.Private), image.Range{Start: segment.End, End: segment.End}) {
+			if err := s.copyWrittenPages(p, source, image.Range{Start: position, End: unchanged.Start}); err != nil {
+				return err
+			}
+			if err := s.shareUnchangedPages(source, unchanged); err != nil {
+				return err
+			}
+			position = unchanged.End
+		}
+	}
+	return nil
+}
+
+// copyWrittenPages also selects the pages to pre-fault. A page that was pre-faulted
+// is private even if the app did not write it, so the selection compares the content.
+func (s *saver) copyWrittenPages(p *process, source *imageArea, addresses image.Range) error {
+	var previous [image.PageSize]byte
+	return s.copyPages(p, addresses, func(address uint64, page []byte) pagefile.Tier {
+		if !source.isInWorkingSet(address) {
+			return pagefile.Cold
+		}
+		_, err := unix.Pread(source.Descriptor, previous[:], int64(source.getOffset(address)))
+		if err == nil && !bytes.Equal(page, previous[:]) && source.Protection&unix.PROT_WRITE != 0 && p.writeSetSize < image.MaxWorkingSetSize {
+			p.WriteSet = image.AppendRange(p.WriteSet, image.Range{Start: address, End: address + image.PageSize}, 0)
+			p.writeSetSize += image.PageSize
+		}
+		return pagefile.Hot
+	})
+}
+
+func (s *saver) shareUnchangedPages(source *imageArea, addresses image.Range) error {
+	if source.Offset == gapOffset {
+		s.writer.SkipToPage(uint32((s.writer.Offset() + addresses.Size()) / image.PageSize))
+		return nil
+	}
+	appendPages := s.writer.ShareFrom
+	if source.IsCopied {
+		appendPages = s.writer.CopyFrom
+	}
+	for address := addresses.Start; address < addresses.End; address += image.PageSize {
+		s.writer.SetTier(pagefile.Cold)
+		if source.isInWorkingSet(address) && (containsAddress(source.pages.File, address) || rand.N(meanUnusedGenerationCount) != 0) {
+			s.writer.SetTier(pagefile.Hot)
+		}
+		if err := appendPages(source.Reader, source.getOffset(address), image.PageSize); err != nil {
+			return err
+		}
+		if err := s.checkAbortAt(s.writer.Offset()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package checkpoint
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+var reservedRange = image.Range{Start: syscallvm.ReservedStart, End: syscallvm.ReservedEnd}
+
+// Suspension makes Save write an image that is valid for one restore. If Save fails before
+// Commit, the app continues as after SIGSTOP and SIGCONT. After any error other than
+// that of CheckAbort or a TransientError, it cannot be saved again.
+type Suspension struct {
+	// Parent is nil if the instance was booted.
+	Parent *Parent
+	// CheckAbort is called between short steps. Save returns its error.
+	CheckAbort func() error
+	// VerifyConnection accepts an established TCP connection if its other end has no data in transit.
+	VerifyConnection func(source, destination netip.AddrPort) error
+	// Commit is called when the image is complete. If it returns nil, the app never runs again.
+	Commit func() error
+}
+
+type suspensionState struct {
+	isCommitted     bool
+	newHotPageCount int
+	pageBuffer      []byte
+}
+
+func (s *saver) checkAbort() error {
+	if s.Suspension == nil {
+		return nil
+	}
+	return s.Suspension.CheckAbort()
+}
+
+// checkAbortAt takes each page's address or position, and calls checkAbort once per MiB.
+func (s *saver) checkAbortAt(position uint64) error {
+	if position%(1<<20) != 0 {
+		return nil
+	}
+	return s.checkAbort()
+}
+
+// resumeTree reverts prepareInjection and lets the app run.
+func (s *saver) resumeTree() {
+	for _, p := range slices.Backward(s.processes) {
+		if p.hasOutputPage {
+			_, _ = p.threads[0].Syscall(p.syscallAddress, unix.SYS_MUNMAP, outputAddress, image.PageSize) // fails if it was killed
+		}
+		for _, thread := range slices.Backward(p.threads) {
+			thread.Detach()
+		}
+		p.threads = nil
+	}
+}
+
+func (s *saver) checkRestoreComplete() error {
+	for _, p := range s.processes {
+		for _, thread := range p.threads {
+			if address := thread.Registers.Rip; reservedRange.Overlaps(image.Range{Start: address, End: address + 1}) {
+				return &TransientError{errors.New("a thread still executes the restore program")}
+			}
+		}
+	}
+	return nil
+}
+
+func (p *process) isRestored() bool { return p.imageFile.Inode != 0 }
+
+// removeStubAreas sets p.imageFile, and returns the areas that belong to the app.
+func (p *process) removeStubAreas(areas []procfs.Area) []procfs.Area {
+	index := slices.IndexFunc(areas, func(area procfs.Area) bool { return area.Start == plan.MarkerAddress })
+	if index < 0 {
+		return areas
+	}
+	p.imageFile = areas[index].File
+	return slices.DeleteFunc(areas, func(area procfs.Area) bool { return reservedRange.Contains(area.Range) })
+}
+
+// selectStubInstruction injects the calls of a restored process from the stub's code,
+// which the guard ignores. The guard could not trace a thread that Save traces.
+func (p *process) selectStubInstruction() error {
+	if !p.isRestored() {
+		return nil
+	}
+	var instruction [2]byte
+	if err := p.readValue(syscallvm.SyscallAddress, &instruction); err != nil || instruction != [2]byte{0x0f, 0x05} {
+		return newUnsupportedError("modified memory at the reserved address %#x", syscallvm.SyscallAddress)
+	}
+	p.syscallAddress = syscallvm.SyscallAddress
+	return nil
+}
+
+// addRestoredCPUTimes adds what the guard adds when the app reads its CPU time.
+func (p *process) addRestoredCPUTimes() {
+	const maxThreadCount = 4096
+	var address uint64
+	var header plan.CPUTimeHeader
+	if p.readValue(plan.CPUTimePointerAddress, &address) != nil || p.readValue(address, &header) != nil || header.PID != int64(p.PID) {
+		return
+	}
+	addTime := func(sum *image.CPUTime, term image.CPUTime) {
+		sum.User += term.User
+		sum.System += term.System
+	}
+	addTime(&p.CPUTime, header.Self)
+	addTime(&p.ChildrenCPUTime, header.Children)
+	for position := range min(header.ThreadCount, maxThreadCount) {
+		var entry plan.ThreadCPUTime
+		if p.readValue(address+uint64(unsafe.Sizeof(header))+position*uint64(unsafe.Sizeof(entry)), &entry) != nil {
+			return
+		}
+		if index := slices.IndexFunc(p.Threads, func(thread image.Thread) bool { return int64(thread.ID) == entry.ID }); index >= 0 {
+			addTime(&p.Threads[index].CPUTime, entry.CPUTime)
+		}
+	}
+}
+
+// checkQueueEmpty takes SIOCINQ or SIOCOUTQ.
+func checkQueueEmpty(socket int, request uint) error {
+	size, err := unix.IoctlGetInt(socket, request)
+	if err == nil && size != 0 {
+		return &TransientError{errors.New("the socket has unread or unacknowledged data")}
+	}
+	return err
+}
+
+// saveKeptConnection checks the sender of each direction before its receiver, so no byte can pass between the two checks.
+func (s *saver) saveKeptConnection(open *openFile, file *image.File, state uint8) error {
+	socket := &file.Socket
+	if state != unix.BPF_TCP_ESTABLISHED {
+		return &TransientError{errors.New("the TCP connection is being opened, or one side has closed it")}
+	}
+	if err := checkQueueEmpty(open.descriptor, unix.SIOCOUTQ); err != nil {
+		return err
+	}
+	if err := s.Suspension.VerifyConnection(image.ParseInternetAddress(socket.Address), image.ParseInternetAddress(socket.PeerAddress)); err != nil {
+		return err
+	}
+	file.Kind = image.FileKeptConnection
+	// A connected socket reports negotiated values for the first two, and cannot set the others.
+	handshakeOptions := []int{unix.TCP_MAXSEG, unix.TCP_WINDOW_CLAMP, unix.TCP_FASTOPEN, unix.TCP_FASTOPEN_CONNECT}
+	socket.Options = slices.DeleteFunc(socket.Options, func(option image.SocketOption) bool {
+		return option.Level == unix.SOL_TCP && slices.Contains(handshakeOptions, option.Name)
+	})
+	return checkQueueEmpty(open.descriptor, unix.SIOCINQ)
+}

@@ -1,0 +1,59 @@
+package driver
+
+import (
+	"context"
+	"errors"
+)
+
+// ErrSuspensionAborted means that the context of Suspend ended first. The instance can go on serving.
+var ErrSuspensionAborted = errors.New("the suspension was aborted")
+
+// Suspender is an Instance that can be saved and resumed.
+type Suspender interface {
+	Instance
+
+	// Suspend saves an instance that has no request, and ends its processes without a signal.
+	// After an error the instance still runs, unless it has exited by itself. It must
+	// then be stopped, except after ErrSuspensionAborted. Calls must not overlap.
+	Suspend(ctx context.Context, spec SuspendSpec) (Suspended, error)
+
+	// Reassign applies spec.Log and spec.OnCreated to the running instance.
+	Reassign(spec RestoreSpec)
+
+	// HasOutboundConnection reports whether the app has one open.
+	HasOutboundConnection() bool
+
+	// WaitUntilIdle returns when the app has handled all its input and awaits no reply, or ctx ends.
+	WaitUntilIdle(ctx context.Context)
+}
+
+// SuspendSpec holds the callbacks of one suspension.
+type SuspendSpec struct {
+	// Admit is the last step that can fail. If it returns nil, Suspend succeeds.
+	Admit func(SuspensionCost) error
+	// OnPeerEvent is called when the peer of a kept connection sends data or closes it.
+	// The call can be concurrent with the return of Suspend, Resume or Discard.
+	OnPeerEvent func(remoteAddress string)
+}
+
+// SuspensionCost is what a suspended instance holds.
+type SuspensionCost struct {
+	// DiskBytes includes an earlier image to which the new one of WrittenBytes refers.
+	DiskBytes, WrittenBytes int64
+	ConnectionCount         int
+}
+
+// Suspended is a saved instance. It holds the only copy of its image's key, so
+// the image is unreadable once this process ends. Its methods are safe for concurrent use.
+type Suspended interface {
+	// Resume returns the instance once it runs. It ignores the snapshot fields of spec.
+	// After an error that wraps ErrNoCapacity, a later call may succeed.
+	// At most one call ever lets the app run.
+	Resume(ctx context.Context, spec RestoreSpec) (Suspender, error)
+
+	// ListConnections returns the remote addresses of the kept connections.
+	ListConnections() []string
+
+	// Discard deletes the image and closes the connections, unless Resume has taken them.
+	Discard()
+}
