@@ -6,6 +6,8 @@ import (
 	"os"
 	"strconv"
 
+	"golang.org/x/sys/unix"
+
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 )
 
@@ -30,4 +32,14 @@ func (s *Sandbox) OpenUpperDirectory() (*os.Root, error) {
 		return nil, ErrExited
 	}
 	return os.OpenRoot("/proc/self/fd/" + strconv.Itoa(s.scratch) + "/" + upperDirectory)
+}
+
+// DuplicateMemoryDescriptor returns a copy of Memory().Descriptor() that stays valid after the sandbox's exit.
+func (s *Sandbox) DuplicateMemoryDescriptor() (int, error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited {
+		return -1, ErrExited
+	}
+	return unix.FcntlInt(uintptr(s.memory.Descriptor()), unix.F_DUPFD_CLOEXEC, 0)
 }

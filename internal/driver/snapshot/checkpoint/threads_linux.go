@@ -40,8 +40,8 @@ func (p *process) abortRestartableSequences() error {
 			thread.Registers.Rip-section.Start < section.Length {
 			thread.Registers.Rip, traced.Registers.Rip = section.AbortAddress, section.AbortAddress
 			if err := unix.PtraceSetRegs(traced.ID, &traced.Registers); err != nil {
-return err
-}
+				return err
+			}
 		}
 		p.Threads = append(p.Threads, thread)
 	}

@@ -22,9 +22,9 @@ type process struct {
 
 	memory         *procfs.Memory
 	syscallAddress uint64
-	hasOutputPage bool
-	writeSetSize uint64
-	imageFile procfs.FileID // from which the process, or its ancestor, was restored; otherwise zero
+	hasOutputPage  bool
+	writeSetSize   uint64
+	imageFile      procfs.FileID // from which the process, or its ancestor, was restored; otherwise zero
 
 	acceptingThreadCount int // threads that wait for a connection on the app's port
 	timerThreadCount     int // see countWaitingThreads

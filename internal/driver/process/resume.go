@@ -1,0 +1,104 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+)
+
+var errImageConsumed = errors.New("the suspended instance has already been resumed or discarded")
+
+// instanceOrigin is what a suspension needs to know about the start of an instance.
+type instanceOrigin struct {
+	driver      *Driver
+	spec        driver.RestoreSpec
+	images      imageChain // zero unless the instance was resumed
+	isSuspended atomic.Bool
+}
+
+// suspendedInstance implements driver.Suspended.
+type suspendedInstance struct {
+	driver      *Driver
+	snapshot    snapshot
+	images      imageChain
+	connections *egress.KeptConnections
+
+	mutex      sync.Mutex
+	key        driver.EncryptionKey // zero if isConsumed
+	isConsumed bool
+}
+
+func newSuspendedInstance(d *Driver) *suspendedInstance {
+	s := &suspendedInstance{driver: d, images: imageChain{latest: d.layers.newImageFile()}, connections: &egress.KeptConnections{}}
+	rand.Read(s.key[:])
+	return s
+}
+
+// takeKey succeeds once. Its caller then owns the images and the connections.
+func (s *suspendedInstance) takeKey() (key driver.EncryptionKey, isTaken bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	key, isTaken = s.key, !s.isConsumed
+	s.key, s.isConsumed = driver.EncryptionKey{}, true
+	return key, isTaken
+}
+
+// Resume implements driver.Suspended.
+func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.Suspender, error) {
+	box, err := s.driver.acquireSandbox(ctx, spec.Limits)
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	key, isTaken := s.takeKey()
+	if !isTaken {
+		box.Discard()
+		return nil, errImageConsumed
+	}
+	defer s.connections.Close()
+	s.connections.StopWatching()
+	spec.Snapshot, spec.SnapshotPath, spec.EncryptionKey, spec.WorkingSetPath = &s.snapshot, s.images.latest.path, key, ""
+
+	var resumed *instance
+	if err = s.images.checkVersions(); err == nil {
+		resumed, err = s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, restoreOptions{connections: s.connections})
+	} else {
+		box.Discard()
+	}
+	if err != nil {
+		s.images.release()
+		return nil, err
+	}
+	resumed.origin.images = s.images
+	go func() {
+		<-resumed.exited
+		s.images.release()
+	}()
+	if err := resumed.waitRestored(ctx); err != nil {
+		resumed.Stop(0)
+		return nil, err
+	}
+	return resumed, nil
+}
+
+// ListConnections implements driver.Suspended.
+func (s *suspendedInstance) ListConnections() (addresses []string) {
+	for _, destination := range s.connections.ListDestinations() {
+		addresses = append(addresses, destination.String())
+	}
+	return addresses
+}
+
+// Discard implements driver.Suspended.
+func (s *suspendedInstance) Discard() {
+	if _, isTaken := s.takeKey(); isTaken {
+		s.connections.Close()
+		s.images.release()
+	}
+}

@@ -1,0 +1,240 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
+	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+)
+
+const (
+	// suspensionIdleTimeout bounds the wait for a moment without work in progress.
+	suspensionIdleTimeout = 2 * time.Second
+	// suspensionRetryDelay is half of the kernel's delay of an acknowledgment.
+	suspensionRetryDelay = 20 * time.Millisecond
+	// checkpointTimeout kills an app whose threads cannot be stopped.
+	checkpointTimeout = time.Minute
+	// maxSuspendedMemoryPercent of the memory limit also ends a leak, which a boot would have reset.
+	maxSuspendedMemoryPercent = 80
+	// maxSuspendedLayerBytes bounds the archive that each resume extracts.
+	maxSuspendedLayerBytes = 32 << 20
+)
+
+var _ driver.Suspender = (*instance)(nil)
+
+// Suspend implements driver.Suspender.
+func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
+	waiting, cancel := context.WithTimeout(ctx, suspensionIdleTimeout)
+	defer cancel()
+	err := errors.New("the app is still working after its last request")
+	for idleCount, delay := 0, idleSampleInterval; ; {
+		select {
+		case <-waiting.Done():
+			if ctx.Err() != nil {
+				return nil, driver.ErrSuspensionAborted
+			}
+			return nil, err
+		case <-time.After(delay):
+		}
+		idleCount, delay = idleCount+1, idleSampleInterval
+		if i.IsBusy() {
+			idleCount, delay = 0, suspensionRetryDelay
+		}
+		if idleCount < shortIdleSampleCount {
+			continue
+		}
+		attempt := &suspension{instance: i, ctx: ctx, spec: spec}
+		if err = attempt.saveInstance(); err == nil {
+			return attempt.result, nil
+		}
+		if _, isTransient := errors.AsType[*checkpoint.TransientError](err); !isTransient && !errors.Is(err, egress.ErrBusy) {
+			return nil, err
+		}
+		idleCount, delay = 0, suspensionRetryDelay
+	}
+}
+
+// Reassign implements driver.Suspender.
+func (i *instance) Reassign(spec driver.RestoreSpec) {
+	reportCreated(i.sandbox, spec)
+	i.log.mutex.Lock()
+	defer i.log.mutex.Unlock()
+	i.log.sink = spec.Log
+}
+
+// HasOutboundConnection implements driver.Suspender.
+func (i *instance) HasOutboundConnection() bool { return findOpenConnection(i.sandbox) != nil }
+
+// WaitUntilIdle implements driver.Suspender.
+func (i *instance) WaitUntilIdle(ctx context.Context) {
+	if i.sandbox.Memory() != nil {
+		<-i.sandbox.Resumed()
+	}
+	_ = waitUntilQuiescent(ctx, i.sandbox, longIdleSampleCount)
+}
+
+// suspension is one attempt to save an instance.
+type suspension struct {
+	instance *instance
+	ctx      context.Context
+	spec     driver.SuspendSpec
+
+	pause    *egress.Pause
+	manifest manifest
+	result   *suspendedInstance
+}
+
+func (s *suspension) saveInstance() (err error) {
+	box := s.instance.sandbox
+	initPID, err := box.ReadInitPID()
+	if err != nil {
+		return err
+	}
+	s.result, s.pause = newSuspendedInstance(s.instance.origin.driver), &egress.Pause{}
+	defer func() {
+		s.pause.Cancel()
+		if err != nil {
+			s.result.Discard()
+		}
+	}()
+	parent, err := s.result.images.openParent(s.instance)
+	if err != nil {
+		return err
+	}
+	if parent != nil {
+		defer closeParent(parent)
+	}
+	killContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
+	defer cancel()
+	err = checkpoint.Save(killContext, checkpoint.Options{
+		InitPID:            initPID,
+		Port:               appPort,
+		Path:               s.result.images.latest.path,
+		Key:                s.result.key,
+		MaxSize:            uint64(applyDefaultLimits(s.instance.origin.spec.Limits).MemoryBytes / 100 * maxSuspendedMemoryPercent),
+		ScratchDirectories: []string{rootfs.ScratchDirectory},
+		PauseGuard:         box.PauseGuard,
+		WhileStopped:       s.pauseConnections,
+		WriteAttachment:    s.writeAttachment,
+		Suspension: &checkpoint.Suspension{
+			Parent: parent, CheckAbort: s.checkAbort, Commit: s.commitImage,
+			VerifyConnection: func(source, destination netip.AddrPort) error { return s.pause.VerifyConnection(source, destination) },
+		},
+	})
+	if err != nil {
+		return err
+	}
+	s.instance.killAndWait()
+	s.result.connections.WatchPeers(s.newPeerCallback())
+	go s.result.images.latest.evictFromPageCache()
+	return nil
+}
+
+// newPeerCallback returns a function that does not retain the instance.
+func (s *suspension) newPeerCallback() func(netip.AddrPort) {
+	onPeerEvent := s.spec.OnPeerEvent
+	return func(destination netip.AddrPort) { onPeerEvent(destination.String()) }
+}
+
+func (s *suspension) checkAbort() error {
+	if s.ctx.Err() != nil {
+		return driver.ErrSuspensionAborted
+	}
+	return nil
+}
+
+func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	s.manifest = *s.instance.snapshot.manifest
+	s.manifest.Version = sandboxVersion
+	s.manifest.PIDs = slices.DeleteFunc(slices.Clone(s.manifest.PIDs), func(pid int) bool {
+		return !slices.ContainsFunc(processes, func(process checkpoint.StoppedProcess) bool { return process.PID == pid })
+	})
+	pause, err := s.instance.sandbox.PauseEgress()
+	if err == nil {
+		s.pause = pause
+	}
+	return nil, err
+}
+
+// writeAttachment stores the instance's changes to its directory over those that it was restored with.
+func (s *suspension) writeAttachment(output io.Writer) (err error) {
+	if err := json.NewEncoder(output).Encode(storedManifest{manifest: s.manifest}); err != nil {
+		return err
+	}
+	archive := &archiveWriter{output: output, checkAbort: s.checkAbort}
+	if lower := s.instance.snapshot.layer; lower != nil {
+		if err := archive.appendDirectory(os.OpenRoot(lower.formatPath())); err != nil {
+			return err
+		}
+	}
+	if err := archive.appendDirectory(s.instance.sandbox.OpenUpperDirectory()); err != nil || archive.size == 0 {
+		return err
+	}
+	s.result.snapshot.layer, err = s.result.driver.layers.newConfidentialLayer()
+	return err
+}
+
+func (s *suspension) commitImage() error {
+	connectionCount, err := s.pause.CountConnections()
+	if err != nil {
+		return errors.New("an outbound connection is still being closed") // not egress.ErrBusy: a commit cannot be retried
+	}
+	result := s.result
+	written, err := image.OpenUnverified(result.images.latest.path, result.key)
+	if err != nil {
+		return err
+	}
+	cost, err := result.images.recordVersion()
+	if err != nil {
+		return err
+	}
+	cost.ConnectionCount = connectionCount
+	if err := s.spec.Admit(cost); err != nil {
+		return err
+	}
+	s.instance.origin.isSuspended.Store(true)
+	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
+	return nil
+}
+
+// archiveWriter bounds the size of concatenated layer archives, and the time until an abort.
+type archiveWriter struct {
+	output     io.Writer
+	checkAbort func() error
+	size       int
+}
+
+// appendDirectory takes the results of a call that opens a directory.
+func (w *archiveWriter) appendDirectory(root *os.Root, err error) error {
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return layer.Archive(w, root, sandbox.ScratchBytes)
+}
+
+func (w *archiveWriter) Write(data []byte) (int, error) {
+	w.size += len(data)
+	if w.size > maxSuspendedLayerBytes {
+		return 0, fmt.Errorf("the app has written more than %d bytes to its directory", maxSuspendedLayerBytes)
+	}
+	if err := w.checkAbort(); err != nil {
+		return 0, err
+	}
+	return w.output.Write(data)
+}

@@ -1,0 +1,160 @@
+package suspension
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/logs"
+)
+
+const (
+	// saveQueueTimeout bounds how long an idle instance holds its memory while others are saved.
+	saveQueueTimeout = 3 * time.Second
+	maxReasonLength  = 300 // in characters
+	benefitOfBoot    = "a new instance would boot"
+)
+
+var errNoBenefit = errors.New("a clone is as fast")
+
+// entry is an instance that is being saved or is suspended.
+type entry struct {
+	Identity
+	spec driver.RestoreSpec // resumes the instance in order to stop it
+	// ctx ends when the entry leaves the table, which aborts a save in progress.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stopped is closed when an entry of service.stopping has no process and no connection.
+	stopped chan struct{}
+
+	// The following fields are constant once saved is closed. If running and suspended
+	// are both nil, the save has failed and the instance's owner stops it.
+	saved        chan struct{}
+	benefit      string
+	releaseFiles func()
+	running      driver.Suspender // after an abort
+	suspended    driver.Suspended // written under Manager.mutex
+	cost         driver.SuspensionCost
+
+	sleepTimer *time.Timer // guarded by Manager.mutex
+}
+
+func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
+	spec.OnCreated = nil
+	e := &entry{Identity: identity, spec: spec, saved: make(chan struct{}), stopped: make(chan struct{})}
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	return e
+}
+
+// removeEntry makes the caller the owner of s.entry.
+func (s *service) removeEntry() *entry {
+	e := s.entry
+	s.entry = nil
+	e.cancel()
+	if e.sleepTimer != nil {
+		e.sleepTimer.Stop()
+	}
+	return e
+}
+
+// saveEntry completes e, and reports whether e now owns process.
+func (m *Manager) saveEntry(e *entry, process driver.Suspender) bool {
+	suspended, err := m.suspendProcess(e, process)
+	if errors.Is(err, driver.ErrSuspensionAborted) {
+		m.countEvent("aborted")
+		e.running = process
+		close(e.saved)
+		return true
+	}
+	if err != nil {
+		m.countEvent("refused")
+		m.recordRefusal(e.Identity, "the last idle instance could not be saved: "+e.formatError(err), 0)
+		m.abandonEntry(e)
+		return false
+	}
+	m.countEvent("suspended")
+	m.writtenBytes.Add(float64(e.cost.WrittenBytes))
+	sleepLimit := maxSleep
+	if e.cost.ConnectionCount > 0 {
+		sleepLimit = maxConnectedSleep
+	}
+	m.updateService(e.ServiceKey, func(row *service) {
+		e.suspended = suspended
+		if row.entry == e {
+			row.refusal = refusal{}
+			e.sleepTimer = time.AfterFunc(sleepLimit, func() { m.stopIfPresent(e, fmt.Errorf("it has slept for %v", sleepLimit)) })
+		}
+	})
+	close(e.saved)
+	return true
+}
+
+func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
+	if err := m.checkFreeSpace(); err != nil {
+		return nil, err
+	}
+	queued, cancel := context.WithTimeout(e.ctx, saveQueueTimeout)
+	defer cancel()
+	if err := m.saveSlots.Acquire(queued, 1); errors.Is(err, context.Canceled) {
+		return nil, driver.ErrSuspensionAborted
+	} else if err != nil {
+		return nil, errors.New("the host is busy saving other instances")
+	}
+	defer m.saveSlots.Release(1)
+	suspended, err := process.Suspend(e.ctx, driver.SuspendSpec{
+		Admit: func(cost driver.SuspensionCost) error {
+			err := m.acquireBudget(e.spec.Project, cost)
+			if err == nil {
+				e.cost = cost
+			}
+			return err
+		},
+		OnPeerEvent: func(address string) { m.stopIfPresent(e, fmt.Errorf("%s sent data or closed its connection", address)) },
+	})
+	if err != nil {
+		m.releaseBudget(e.spec.Project, e.cost)
+	}
+	return suspended, err
+}
+
+// abandonEntry completes an entry that holds nothing.
+func (m *Manager) abandonEntry(e *entry) {
+	m.updateService(e.ServiceKey, func(row *service) {
+		if row.entry == e {
+			row.removeEntry()
+		}
+	})
+	close(e.saved)
+}
+
+func (m *Manager) releaseEntry(e *entry) {
+	if e.suspended != nil {
+		e.suspended.Discard()
+		m.releaseBudget(e.spec.Project, e.cost)
+	}
+	e.releaseFiles()
+}
+
+// formatError removes secrets, since err can quote names that the app chose.
+func (e *entry) formatError(err error) string {
+	text := logs.NewRedactor(e.spec.Snapshot.ListSecrets()).Redact(err.Error())
+	return fmt.Sprintf("%.*s", maxReasonLength, strings.ToValidUTF8(text, "\uFFFD"))
+}
+
+func (m *Manager) recordRefusal(identity Identity, reason string, backoff time.Duration) {
+	if m.checkRevision(identity.ServiceKey, identity.Revision) == nil {
+		m.updateService(identity.ServiceKey, func(row *service) { row.refusal = refusal{identity.Revision, reason, time.Now().Add(backoff)} })
+	}
+}
+
+func (m *Manager) recordLoss(e *entry, err error) {
+	m.countEvent("lost")
+	reason := fmt.Sprintf("suspended instance %s could not be resumed: %s", e.Name, e.formatError(err))
+	slog.Warn("a suspended instance is lost", "service", e.ServiceKey, "reason", reason)
+	m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, reason)
+	m.recordRefusal(e.Identity, reason, resumeFailureBackoff)
+}

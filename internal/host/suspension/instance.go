@@ -1,0 +1,176 @@
+package suspension
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+// handoverTimeout bounds how long a wake waits for an aborted suspension, and then for the
+// connections of a stopping instance, which can hold a lock that the new one needs.
+const handoverTimeout = 2 * time.Second
+
+// Identity describes an instance to Track.
+type Identity struct {
+	ServiceKey      string
+	ServiceIdentity naming.ServiceIdentity
+	Revision        naming.Revision
+	Name            string
+	ShutdownTimeout time.Duration
+}
+
+// Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
+type Instance struct {
+	manager  *Manager
+	identity Identity
+	mode     clusterv1.SuspendMode
+
+	// Set by Start.
+	spec      driver.RestoreSpec
+	process   driver.Suspender // nil if the driver cannot suspend
+	isResumed bool
+
+	benefit        atomic.Pointer[string] // see findBenefit
+	hadSlowRequest atomic.Bool
+
+	// Guarded by Manager.mutex.
+	isRunning bool   // counted in service.runningCount
+	entry     *entry // set by MarkIdle
+}
+
+// Track registers an instance that is about to start.
+func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance {
+	m.updateService(identity.ServiceKey, func(row *service) { row.runningCount++ })
+	return &Instance{manager: m, identity: identity, mode: mode, isRunning: true}
+}
+
+// Start resumes the service's suspended instance if it can, and otherwise calls driver.Driver.Restore.
+func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
+	m := i.manager
+	i.spec = spec
+	if found := m.takeEntry(i.identity); found != nil {
+		i.process = m.resumeEntry(found, spec)
+		if i.process != nil {
+			i.isResumed = found.suspended != nil
+			i.benefit.Store(new(found.benefit))
+			return i.process, nil
+		}
+	}
+	isBoot := spec.Snapshot.GetStartDecision().Mode == driver.StartBoot
+	switch {
+	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS:
+		i.benefit.Store(new("suspend is always"))
+	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && isBoot:
+		i.benefit.Store(new(benefitOfBoot))
+	}
+	m.waitForConnections(ctx, i.identity.ServiceKey)
+	process, err := m.config.Driver.Restore(ctx, spec)
+	i.process, _ = process.(driver.Suspender)
+	return process, err
+}
+
+// takeEntry returns the service's entry if the starting instance may use it, and stops any other.
+func (m *Manager) takeEntry(starting Identity) (found *entry) {
+	err := m.checkRevision(starting.ServiceKey, starting.Revision)
+	m.updateService(starting.ServiceKey, func(row *service) {
+		if row.entry != nil && row.entry.Revision == starting.Revision && err == nil && !m.isFencedLocked() {
+			found = row.removeEntry()
+		} else {
+			m.stopEntryLocked(row, errOtherStart)
+		}
+	})
+	return found
+}
+
+// resumeEntry returns nil if the wake needs a new instance.
+func (m *Manager) resumeEntry(e *entry, spec driver.RestoreSpec) driver.Suspender {
+	select {
+	case <-e.saved:
+	case <-time.After(handoverTimeout):
+		m.updateService(e.ServiceKey, func(row *service) { m.startStopLocked(row, e, errOtherStart) })
+		return nil
+	}
+	if e.suspended == nil {
+		if e.running != nil {
+			e.running.Reassign(spec)
+			go func() {
+				<-e.running.Exited()
+				e.releaseFiles()
+			}()
+		}
+		return e.running
+	}
+	// A wake that is canceled must not kill the app before it has had its SIGTERM.
+	process, err := e.suspended.Resume(m.ctx, spec)
+	switch {
+	case errors.Is(err, driver.ErrNoCapacity):
+		m.updateService(e.ServiceKey, func(row *service) { m.startStopLocked(row, e, err) })
+		return nil
+	case err != nil:
+		m.recordLoss(e, err)
+	default:
+		m.countEvent("resumed")
+	}
+	m.releaseEntry(e)
+	return process
+}
+
+// MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now
+// on a wake takes it over. MarkIdle does no I/O, so the caller can order it before that wake.
+func (i *Instance) MarkIdle() {
+	m := i.manager
+	m.updateService(i.identity.ServiceKey, func(row *service) {
+		if !i.isRunning {
+			return
+		}
+		i.isRunning = false
+		row.runningCount--
+		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
+		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
+			row.entry = m.newEntry(i.identity, i.spec)
+			i.entry = row.entry
+		}
+	})
+}
+
+func (m *Manager) canAddEntryLocked(row *service, revision naming.Revision) bool {
+	isBlocked := row.refusal.revision == revision && time.Now().Before(row.refusal.blockedUntil)
+	return row.entry == nil && row.runningCount == 0 && !isBlocked && !m.isDraining && !m.isFencedLocked()
+}
+
+// RecordEarlyExit reports that the instance has exited before its first response.
+func (i *Instance) RecordEarlyExit() {
+	if i.isResumed {
+		i.manager.recordRefusal(i.identity, "a resumed instance exited before its first response", resumeFailureBackoff)
+	}
+}
+
+// End suspends the instance if MarkIdle has selected it. If it returns true, the manager has taken
+// over the process, and calls releaseFiles later. Otherwise the caller stops the process.
+func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
+	m := i.manager
+	m.updateService(i.identity.ServiceKey, func(row *service) {
+		if i.isRunning {
+			i.isRunning = false
+			row.runningCount--
+		}
+	})
+	if i.entry == nil {
+		return false
+	}
+	i.entry.benefit, i.entry.releaseFiles = i.findBenefit(), releaseFiles
+	err := m.checkRevision(i.identity.ServiceKey, i.identity.Revision)
+	if err == nil && i.entry.benefit == "" {
+		err = errNoBenefit
+	}
+	if err != nil {
+		m.abandonEntry(i.entry)
+		return false
+	}
+	return m.saveEntry(i.entry, i.process)
+}

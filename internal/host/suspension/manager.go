@@ -1,0 +1,144 @@
+// Package suspension decides when a host suspends an idle instance, and keeps the
+// table of suspended instances until each is resumed or stopped.
+//
+// Only a service's home suspends, and only its last instance. Whoever removes an
+// entry from the table owns it, so an entry is used once. The table is a cache:
+// without an entry, a wake clones or boots.
+package suspension
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/quota"
+)
+
+// Config holds the dependencies of a Manager.
+type Config struct {
+	Driver  driver.Driver
+	Catalog *catalog.Catalog
+	Logs    *logs.Store
+	// ReadClock returns the time on the clock of SetAdmissionDeadline.
+	ReadClock func() time.Duration
+	// ReadDiskSpace describes the file system of the driver's images.
+	ReadDiskSpace func() (usedBytes, freeBytes int64, err error)
+	// DiskBytes and Connections are the budgets that the projects share.
+	DiskBytes, Connections *quota.Pool
+	Metrics                prometheus.Registerer // optional
+}
+
+// Manager is safe for concurrent use.
+type Manager struct {
+	config Config
+	// ctx ends at Close, and kills the instances that are being stopped.
+	ctx                  context.Context
+	cancel               context.CancelFunc
+	saveSlots, stopSlots *semaphore.Weighted
+	events               *prometheus.CounterVec
+	writtenBytes         prometheus.Counter
+
+	mutex             sync.Mutex
+	services          map[string]*service // has no row for which isEmpty is true
+	isDraining        bool
+	admissionDeadline time.Duration
+	admissionTimer    *time.Timer
+}
+
+type service struct {
+	entry *entry
+	// stopping has the entries whose processes or connections have not ended yet.
+	stopping     []*entry
+	runningCount int // calls of Track without their Instance.End
+	bootCount    int // calls of BeginBoot without their end
+	refusal      refusal
+}
+
+// refusal is why the last instance of a revision was not resumed.
+type refusal struct {
+	revision naming.Revision
+	reason   string
+	// blockedUntil keeps the revision's instances from being suspended.
+	blockedUntil time.Time
+}
+
+func (s *service) isEmpty() bool {
+	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount == 0 && s.refusal.reason == ""
+}
+
+// New returns a manager that suspends nothing until it has an admission deadline.
+func New(config Config) *Manager {
+	factory := promauto.With(config.Metrics)
+	m := &Manager{
+		config:    config,
+		services:  map[string]*service{},
+		saveSlots: semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
+		stopSlots: semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
+		events: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "cirrus_host_suspension_events_total",
+			Help: "Idle instances that were suspended, aborted or refused, and suspended ones that were resumed, stopped or lost.",
+		}, []string{"event"}),
+		writtenBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cirrus_host_suspension_written_bytes_total",
+			Help: "Size of the images of suspended instances.",
+		}),
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.admissionTimer = time.AfterFunc(time.Hour, func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.stopAllIfFencedLocked()
+	})
+	return m
+}
+
+func (m *Manager) countEvent(event string) { m.events.WithLabelValues(event).Inc() }
+
+// updateService calls update under the mutex.
+func (m *Manager) updateService(key string, update func(*service)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	row := m.services[key]
+	if row == nil {
+		row = &service{}
+		m.services[key] = row
+	}
+	update(row)
+	if row.isEmpty() {
+		delete(m.services, key)
+	}
+}
+
+// DescribeService returns the status of a revision whose instances start in mode.
+func (m *Manager) DescribeService(key string, revision naming.Revision, mode driver.StartMode) *hostv1.Suspension {
+	status := &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
+	if mode == driver.StartClone {
+		status.Reason = "no clone has become idle after a slow first request"
+	}
+	if err := m.checkRevision(key, revision); err != nil {
+		return &hostv1.Suspension{Reason: err.Error()}
+	}
+	m.updateService(key, func(row *service) {
+		switch found := row.entry; {
+		case found != nil && found.suspended != nil:
+			status = &hostv1.Suspension{IsSuspended: true, Reason: found.benefit, Connections: found.suspended.ListConnections(), ImageBytes: found.cost.DiskBytes}
+		case found != nil:
+			status.Reason = "the instance is being saved"
+		case row.refusal.revision == revision:
+			status.Reason = row.refusal.reason
+		case row.runningCount > 0:
+			status.Reason = "the service is awake"
+		}
+	})
+	return status
+}

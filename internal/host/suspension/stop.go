@@ -1,0 +1,204 @@
+package suspension
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/model/naming"
+)
+
+const (
+	// deliveryTimeout bounds the time in which a resumed app handles its peers' data and its timers before SIGTERM.
+	deliveryTimeout = time.Second
+	// stopSlotTimeout keeps apps that exit slowly from delaying the stops of others.
+	stopSlotTimeout = 250 * time.Millisecond
+	// A stop waits up to capacityTimeout for the memory to resume.
+	capacityTimeout       = 10 * time.Second
+	capacityRetryInterval = 250 * time.Millisecond
+)
+
+// ApplyUpdate follows catalog.Catalog.Apply. It stops the instances that the records no longer allow.
+func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
+	var keys []string
+	for _, record := range update.Services {
+		keys = append(keys, record.Key)
+	}
+	if len(update.Shards)+len(update.DroppedShards) > 0 {
+		m.mutex.Lock()
+		for key := range m.services {
+			keys = append(keys, key)
+		}
+		m.mutex.Unlock()
+	}
+	for _, key := range keys {
+		m.updateService(key, func(row *service) {
+			if row.entry != nil {
+				m.stopIfDisallowedLocked(row, key, row.entry.Revision)
+			}
+			if row.refusal.reason != "" && m.checkRevision(key, row.refusal.revision) != nil {
+				row.refusal = refusal{}
+			}
+		})
+	}
+}
+
+func (m *Manager) stopIfDisallowedLocked(row *service, key string, revision naming.Revision) {
+	if err := m.checkRevision(key, revision); err != nil {
+		m.stopEntryLocked(row, err)
+	}
+}
+
+// RecordRemoteStart reports that another host may now start instances of the service. It does not block.
+func (m *Manager) RecordRemoteStart(key string) {
+	m.updateService(key, func(row *service) { m.stopEntryLocked(row, errOtherStart) })
+}
+
+// BeginBoot stops the service's suspended instance and waits for its end, so that it
+// holds no lock during a build. No instance of the service is suspended until endBoot.
+func (m *Manager) BeginBoot(key string) (endBoot func()) {
+	var stopping []*entry
+	m.updateService(key, func(row *service) {
+		row.bootCount++
+		m.stopEntryLocked(row, errBooting)
+		stopping = slices.Clone(row.stopping)
+	})
+	waitForStops(m.ctx, stopping)
+	return func() { m.updateService(key, func(row *service) { row.bootCount-- }) }
+}
+
+// SetAdmissionDeadline takes the end of the host's lease, after which another host can become the
+// home. isNewIncarnation means that this may have happened already.
+func (m *Manager) SetAdmissionDeadline(deadline time.Duration, isNewIncarnation bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if isNewIncarnation {
+		m.admissionDeadline = 0
+	}
+	m.stopAllIfFencedLocked() // After a pause of this process, the renewal can precede admissionTimer.
+	m.admissionDeadline = deadline
+	m.admissionTimer.Reset(deadline - m.config.ReadClock())
+}
+
+func (m *Manager) stopAllIfFencedLocked() {
+	if m.isFencedLocked() {
+		m.stopAllLocked(errFenced)
+	}
+}
+
+func (m *Manager) stopAllLocked(cause error) (stopping []*entry) {
+	for _, row := range m.services {
+		m.stopEntryLocked(row, cause)
+		stopping = append(stopping, row.stopping...)
+	}
+	return stopping
+}
+
+// Drain stops every suspended instance, and suspends no other. It returns when they have exited or ctx ends.
+func (m *Manager) Drain(ctx context.Context) {
+	m.mutex.Lock()
+	m.isDraining = true
+	stopping := m.stopAllLocked(errDraining)
+	m.mutex.Unlock()
+	waitForStops(ctx, stopping)
+}
+
+// Close discards the suspended instances, and kills those that are being stopped.
+func (m *Manager) Close() {
+	m.cancel()
+	m.Drain(context.Background())
+	m.admissionTimer.Stop()
+}
+
+func waitForStops(ctx context.Context, entries []*entry) {
+	for _, e := range entries {
+		select {
+		case <-e.stopped:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// waitForConnections waits, up to handoverTimeout, for the service's stopping instances that have connections.
+func (m *Manager) waitForConnections(ctx context.Context, key string) {
+	var connected []*entry
+	m.updateService(key, func(row *service) {
+		connected = slices.DeleteFunc(slices.Clone(row.stopping), func(e *entry) bool { return e.suspended == nil || e.cost.ConnectionCount == 0 })
+	})
+	if len(connected) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+		defer cancel()
+		waitForStops(ctx, connected)
+	}
+}
+
+func (m *Manager) stopIfPresent(e *entry, cause error) {
+	m.updateService(e.ServiceKey, func(row *service) {
+		if row.entry == e {
+			m.stopEntryLocked(row, cause)
+		}
+	})
+}
+
+func (m *Manager) stopEntryLocked(row *service, cause error) {
+	if row.entry != nil {
+		m.startStopLocked(row, row.removeEntry(), cause)
+	}
+}
+
+// startStopLocked takes an entry that the caller owns.
+func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
+	row.stopping = append(row.stopping, e)
+	row.refusal = refusal{revision: e.Revision, reason: "the suspended instance was stopped: " + cause.Error()}
+	go func() {
+		defer close(e.stopped)
+		<-e.saved
+		if e.running != nil || e.suspended != nil {
+			m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("stopping suspended instance %s: %v", e.Name, cause))
+			m.stopInstance(e)
+			m.releaseEntry(e)
+		}
+		m.updateService(e.ServiceKey, func(row *service) {
+			row.stopping = slices.DeleteFunc(row.stopping, func(other *entry) bool { return other == e })
+		})
+	}()
+}
+
+// stopInstance resumes the instance without requests, so that it gets its peers' data and then SIGTERM.
+func (m *Manager) stopInstance(e *entry) {
+	process := e.running
+	if process == nil {
+		if m.stopSlots.Acquire(m.ctx, 1) != nil {
+			return
+		}
+		releaseSlot := sync.OnceFunc(func() { m.stopSlots.Release(1) })
+		defer releaseSlot()
+		var err error
+		if process, err = m.resumeWithRetries(e); err != nil {
+			m.recordLoss(e, err)
+			return
+		}
+		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
+	}
+	defer context.AfterFunc(m.ctx, func() { process.Stop(0) })()
+	ctx, cancel := context.WithTimeout(m.ctx, deliveryTimeout)
+	defer cancel()
+	process.WaitUntilIdle(ctx)
+	process.Stop(e.ShutdownTimeout)
+	<-process.Exited()
+	m.countEvent("stopped")
+}
+
+func (m *Manager) resumeWithRetries(e *entry) (driver.Suspender, error) {
+	for deadline := time.Now().Add(capacityTimeout); ; time.Sleep(capacityRetryInterval) {
+		process, err := e.suspended.Resume(m.ctx, e.spec)
+		if !errors.Is(err, driver.ErrNoCapacity) || time.Now().After(deadline) || m.ctx.Err() != nil {
+			return process, err
+		}
+	}
+}
