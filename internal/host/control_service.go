@@ -57,7 +57,9 @@ func (s *controlService) DescribeSnapshot(ctx context.Context, request *connect.
 		return nil, err
 	}
 	defer handle.Release()
-	return connect.NewResponse(provision.DescribeStart(handle)), nil
+	start := provision.DescribeStart(handle)
+	start.Suspension = s.suspensions.DescribeService(request.Msg.ServiceKey, naming.Revision(request.Msg.Revision), handle.Snapshot.GetStartDecision().Mode)
+	return connect.NewResponse(start), nil
 }
 
 type snapshotRequest interface {

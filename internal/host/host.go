@@ -38,6 +38,7 @@ import (
 	"cirrus.example/cirrus/internal/host/peers"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/host/usage"
 	"cirrus.example/cirrus/internal/membership/agent"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -62,6 +63,7 @@ type host struct {
 	snapshots   *snapshots.Store
 	provisioner *provision.Provisioner
 	network     *peers.Network
+	suspensions *suspension.Manager
 	usage       *usage.Meter
 	shell       *instances.Shell
 	agent       *agent.Agent
@@ -122,6 +124,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		Core:          coreConfig,
 		Driver:        h.driver,
 		Provisioner:   h.provisioner,
+		Suspensions:   h.suspensions,
 		Catalog:       h.catalog,
 		Logs:          h.logs,
 		Usage:         h.usage,
@@ -159,6 +162,9 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	if h.logs, err = logs.Open(filepath.Join(h.config.DataDir, "logs")); err != nil {
 		return err
 	}
+	if h.suspensions, err = h.newSuspensionManager(); err != nil {
+		return err
+	}
 	h.provisioner = provision.New(ctx, provision.Config{
 		HostName:     h.config.Name,
 		Driver:       h.driver,
@@ -171,6 +177,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		Peers:        h.network,
 		FindNode:     h.follower.GetNode,
 		GarbageDelay: h.config.GarbageDelay,
+		BeginBoot:    h.suspensions.BeginBoot,
 		Checker: artifactcheck.New(ctx, artifactcheck.Config{
 			Artifacts: artifacts, ManifestDirectory: filepath.Join(h.config.DataDir, "manifests-v1"), FetchBlob: h.controllers.FetchBlob, Metrics: h.metrics,
 		}),

@@ -18,6 +18,7 @@ func (h *host) applyStatus(status agent.Status) {
 	}
 	isNewIncarnation := status.Incarnation != h.incarnation
 	h.incarnation = status.Incarnation
+	h.suspensions.SetAdmissionDeadline(status.AdmissionDeadline, isNewIncarnation)
 	if isNewIncarnation {
 		h.forwarder.SetIncarnation(uint64(status.Incarnation))
 	}

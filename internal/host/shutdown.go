@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core"
@@ -21,6 +22,7 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 		h.drain(ctx)
 	}
 	h.forwarder.Close()
+	h.suspensions.Close()
 	h.shell.Close()
 	h.logs.Flush()
 	if isGraceful {
@@ -35,6 +37,9 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 // drain hands the homes over and waits, without a timeout, for the last lease.
 func (h *host) drain(ctx context.Context) {
 	slog.Info("draining; a second signal ends the process at once", "lease_count", h.shell.GetTotals().LeaseCount)
+	var suspendedStops sync.WaitGroup
+	defer suspendedStops.Wait()
+	suspendedStops.Go(func() { h.suspensions.Drain(ctx) })
 	h.agent.StartDrain()
 	handoverContext, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()

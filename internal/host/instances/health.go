@@ -53,6 +53,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 		case <-i.process.Exited():
 			s.metrics.crashes.Inc()
 			if !i.endpoint.HasResponded() {
+				i.suspension.RecordEarlyExit()
 				i.files.Snapshot.HasLastRestoreFailed.Store(true)
 			}
 			return

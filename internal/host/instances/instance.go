@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -34,6 +35,7 @@ type instance struct {
 	endpoint        *forwarder.Endpoint
 	process         driver.Instance
 	files           provision.Files
+	suspension      *suspension.Instance
 	output          *logs.Writer
 	shutdownTimeout time.Duration
 
@@ -61,6 +63,7 @@ func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 
 func (s *Shell) stopInstanceLocked(action gate.InstanceAction) {
 	if stopped := s.instances[action.Instance]; stopped != nil {
+		stopped.markIfIdleLocked(action)
 		s.deferWakeUpLocked(stopped.stop)
 	}
 }
@@ -83,11 +86,12 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)
 
+	go i.suspension.MeasureFirstRequest(i.endpoint)
 	s.monitorHealth(ctx, i)
-	s.endProcess(i, i.shutdownTimeout)
-	if err := i.process.ExitError(); err != nil {
+	hasExited := s.endProcess(i, i.shutdownTimeout)
+	if err := i.process.ExitError(); hasExited && err != nil {
 		s.config.Logs.AppendMessage(i.serviceIdentity, i.revision, fmt.Sprintf("instance %s ended: %v", i.name, err))
-		if errors.Is(err, driver.ErrDamagedSnapshot) {
+		if errors.Is(err, driver.ErrDamagedSnapshot) && !i.suspension.IsResumed() {
 			slog.Warn("an instance accessed a damaged page of its snapshot", "service", i.serviceKey, "error", s.recordSnapshotResult(i, err))
 		}
 	}
@@ -116,8 +120,17 @@ func (s *Shell) removeInstance(i *instance, restoreCode failure.Code) {
 }
 
 // endProcess stops the app if it still runs, waits for its exit and releases its files.
-func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) {
+// It returns false if the suspension manager has taken the app over instead.
+func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) (hasExited bool) {
 	i.endpoint.Close()
+	output, files := i.output, i.files // releaseFiles can outlive i
+	releaseFiles := func() {
+		output.Close()
+		files.Release()
+	}
+	if i.suspension.End(releaseFiles) {
+		return false
+	}
 	i.process.Stop(gracePeriod)
 	select {
 	case <-i.process.Exited():
@@ -125,8 +138,8 @@ func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) {
 		i.process.Stop(0)
 		<-i.process.Exited()
 	}
-	i.output.Close()
-	i.files.Release()
+	releaseFiles()
+	return true
 }
 
 // MeterInstances adds to the usage meter what the running instances have consumed so far.

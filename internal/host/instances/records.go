@@ -15,6 +15,7 @@ func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
 	joinedKeys := s.listJoinedSpreads(update.Shards)
 	// The catalog goes first, so that it has every revision that the gate can restore.
 	replicatedKeys := s.config.Catalog.Apply(update)
+	s.config.Suspensions.ApplyUpdate(update)
 	converted := core.Update{ShardCount: update.Cluster.GetShardCount(), DroppedShards: update.DroppedShards}
 	for _, record := range update.Nodes {
 		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST {

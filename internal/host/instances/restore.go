@@ -40,7 +40,8 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	}
 	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
 	project, _ := naming.SplitKey(i.serviceKey)
-	i.process, err = s.config.Driver.Restore(ctx, driver.RestoreSpec{
+	i.suspension = s.config.Suspensions.Track(i.describeIdentity(), settings.SuspendMode)
+	i.process, err = i.suspension.Start(ctx, driver.RestoreSpec{
 		Project:           project,
 		Snapshot:          i.files.Snapshot.Snapshot,
 		SnapshotPath:      i.files.Snapshot.Path,
@@ -52,6 +53,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		OnCreated:         i.sampler.beginRestore(),
 	})
 	if err != nil {
+		i.suspension.End(nil)
 		defer i.files.Release()
 		return s.recordSnapshotResult(i, err)
 	}

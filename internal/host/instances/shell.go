@@ -24,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/host/usage"
 )
 
@@ -36,6 +37,7 @@ type Config struct {
 	Driver      driver.Driver
 	Provisioner *provision.Provisioner
 	Catalog     *catalog.Catalog
+	Suspensions *suspension.Manager
 	Logs        *logs.Store
 	Usage       *usage.Meter
 	// ReadClock returns the time on the clock of the admission deadline.
@@ -164,6 +166,7 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 		s.stopInstanceLocked(action)
 	}
 	for _, envelope := range s.output.Messages {
+		s.reportRemoteStarts(envelope.Message.Grants)
 		s.config.SendMessage(envelope)
 	}
 	for _, update := range s.output.HolderUpdates {

@@ -27,6 +27,7 @@ import (
 	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/host/usage"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -65,7 +66,8 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 			Driver: fake, Snapshots: store, Artifacts: artifacts, Logs: logStore, Catalog: records, Controllers: fakeControllers{},
 			FindNode: func(string) *clusterv1.NodeRecord { return nil },
 		}),
-		ReadClock: func() time.Duration { return time.Since(start) },
+		ReadClock:   func() time.Duration { return time.Since(start) },
+		Suspensions: suspension.New(suspension.Config{Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }}),
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

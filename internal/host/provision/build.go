@@ -36,6 +36,9 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		return err
 	}
 	defer p.buildSlots.Release()
+	if p.config.BeginBoot != nil {
+		defer p.config.BeginBoot(request.ServiceKey)()
+	}
 
 	redactor := logs.NewRedactor(secrets)
 	output := p.config.Logs.NewWriter(naming.FormatIdentity(request.ServiceKey, spec.ServiceId), request.Revision, logs.BootSource, redactor)

@@ -61,6 +61,8 @@ type Config struct {
 	Peers       Peers
 	// FindNode returns the record of a node, or nil.
 	FindNode func(name string) *clusterv1.NodeRecord
+	// BeginBoot, if set, is suspension.Manager.BeginBoot.
+	BeginBoot func(serviceKey string) (endBoot func())
 	// GarbageDelay is how long files that no record refers to are kept after a
 	// deploy asked for them. It covers the time until that deploy commits.
 	GarbageDelay time.Duration

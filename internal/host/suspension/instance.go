@@ -143,6 +143,9 @@ func (m *Manager) canAddEntryLocked(row *service, revision naming.Revision) bool
 	return row.entry == nil && row.runningCount == 0 && !isBlocked && !m.isDraining && !m.isFencedLocked()
 }
 
+// IsResumed reports whether Start has resumed a suspended instance.
+func (i *Instance) IsResumed() bool { return i.isResumed }
+
 // RecordEarlyExit reports that the instance has exited before its first response.
 func (i *Instance) RecordEarlyExit() {
 	if i.isResumed {

@@ -1,0 +1,27 @@
+package instances
+
+import (
+	"cirrus.example/cirrus/internal/host/core/escrow"
+	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/suspension"
+)
+
+func (i *instance) describeIdentity() suspension.Identity {
+	return suspension.Identity{ServiceKey: i.serviceKey, ServiceIdentity: i.serviceIdentity, Revision: i.revision, Name: i.name, ShutdownTimeout: i.shutdownTimeout}
+}
+
+// markIfIdleLocked offers a healthy instance for suspension before the gate can ask for its successor.
+func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
+	if i.isLeasable && !stop.IsBroken && i.endpoint.HasResponded() && i.endpoint.GetSilence().TimeoutCount == 0 {
+		i.suspension.MarkIdle()
+	}
+}
+
+// reportRemoteStarts takes the grants that this host, as a home, sends to another.
+func (s *Shell) reportRemoteStarts(grants []escrow.Grant) {
+	for _, grant := range grants {
+		if grant.Slots > 0 || grant.IsWarmUp {
+			s.config.Suspensions.RecordRemoteStart(grant.Service)
+		}
+	}
+}

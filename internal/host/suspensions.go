@@ -1,0 +1,33 @@
+package host
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/host/provision"
+	"cirrus.example/cirrus/internal/host/suspension"
+	"cirrus.example/cirrus/internal/util/quota"
+)
+
+// Suspended instances may use these fractions of the disk and of RLIMIT_NOFILE.
+const suspendedDiskDivisor, keptConnectionDivisor = 4, 8
+
+func (h *host) newSuspensionManager() (*suspension.Manager, error) {
+	readDiskSpace := func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) }
+	var limit unix.Rlimit
+	usedBytes, freeBytes, err := readDiskSpace()
+	if err := errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {
+		return nil, err
+	}
+	return suspension.New(suspension.Config{
+		Driver:        h.driver,
+		Catalog:       h.catalog,
+		Logs:          h.logs,
+		ReadClock:     readClock,
+		ReadDiskSpace: readDiskSpace,
+		DiskBytes:     quota.NewPool((usedBytes + freeBytes) / suspendedDiskDivisor),
+		Connections:   quota.NewPool(int64(limit.Cur / keptConnectionDivisor)),
+		Metrics:       h.metrics,
+	}), nil
+}
