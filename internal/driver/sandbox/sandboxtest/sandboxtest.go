@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 
@@ -22,7 +23,7 @@ func IsChild(t *testing.T) bool { return os.Getenv(childVariable) == t.Name() }
 
 // NewChildCommand returns a command that runs only the top-level test t.
 func NewChildCommand(t *testing.T) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m", "-test.v="+strconv.FormatBool(testing.Verbose()))
 	command.Env = append(os.Environ(), childVariable+"="+t.Name())
 	return command
 }
@@ -39,18 +40,20 @@ func RunChild(t *testing.T, command *exec.Cmd) {
 	t.Helper()
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	t.Logf("%s", output)
 }
 
 // EnterPrivateNetwork reruns t in a new network namespace whose only device is
 // loopback. It returns true there, and false in the original process once the
 // rerun has ended.
-func EnterPrivateNetwork(t *testing.T) bool {
+func EnterPrivateNetwork(t *testing.T, flags ...string) bool {
 	t.Helper()
 	if IsChild(t) {
 		AddAddress(t, "lo", "")
 		return true
 	}
 	command := NewChildCommand(t)
+	command.Args = append(command.Args, flags...)
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	if os.Geteuid() != 0 {
 		AddUserNamespace(command.SysProcAttr)
