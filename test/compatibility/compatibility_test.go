@@ -120,6 +120,13 @@ func TestRealAppsBehaveAsInContainers(t *testing.T) {
 		runPhase("wake on "+hosts[0], func(service *service, t *testing.T) { service.verifyWakes(t, hosts[0]) })
 		cluster.RunCommand(t, "node", "drain", "--cancel", hosts[1])
 	}
+
+	runPhase("resume", (*service).verifyResumes)
+	publishEvents(t)
+	runPhase("wake after a publication", (*service).verifyWakeAfterPublication)
+	restartDatabases(t)
+	runPhase("wake after a database restart", (*service).verifyWakeAfterRestart)
+	runPhase("stop a suspended instance", (*service).verifySuspendedShutdown)
 }
 
 type service struct {
@@ -128,14 +135,16 @@ type service struct {
 	cluster   *harness.Cluster
 	hasFailed bool
 
-	randomValues []string
+	randomValues    []string
+	shutdownCount   int // at the last suspension
+	keptConnections []string
 }
 
 func (s *service) deploy(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, s.CreateDirectory(t.Context(), filepath.Join(os.Getenv(buildDirectoryVariable), s.App.Name), directory))
 	output := s.cluster.RunCommand(t, slices.Concat(
-		[]string{"deploy", s.Name, directory, "--json", "--idle-timeout=500ms", "--secret=SECRET=" + s.GetSecret()}, s.flags, []string{"--"}, s.App.Command)...)
+		[]string{"deploy", s.Name, directory, "--json", "--idle-timeout=500ms", "--suspend=never", "--secret=SECRET=" + s.GetSecret()}, s.flags, []string{"--"}, s.App.Command)...)
 	assert.Regexp(t, `"start_?[mM]ode":\s*"`+s.expectedMode+`"`, output)
 }
 

@@ -30,7 +30,7 @@ func startLockingService(t *testing.T, options harness.Options) *lockingService 
 		return nil
 	}
 	s := &lockingService{T: t, server: sandboxtest.StartLockServer(t), cluster: harness.StartCluster(t, options)}
-	directory := filepath.Dir(harness.BuildProgram(t, "./internal/driver/process/testdata/stateful"))
+	directory := filepath.Dir(harness.BuildProgram(t, "internal/driver/process/testdata/stateful"))
 	s.cluster.Deploy(t, "web", directory, []string{"--idle-timeout=10ms", "--env=SERVER_ADDRESS=" + sandboxtest.LockServerAddress}, []string{"./stateful"})
 	return s
 }

@@ -27,6 +27,7 @@ const crashReportDuration = 250 * time.Millisecond
 type instance struct {
 	sandbox          *sandbox.Sandbox
 	snapshot         *snapshot
+	origin           instanceOrigin
 	log              *instanceLog
 	address          netip.AddrPort // of the app's listener; constant once restored is closed
 	restored, exited chan struct{}
@@ -42,11 +43,14 @@ type instance struct {
 }
 
 // newInstance must precede the start of the app in box.
-func newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec) *instance {
+func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, kept *egress.KeptConnections) *instance {
 	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
-	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice})
-	return &instance{sandbox: box, snapshot: source, log: log, restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait)}
+	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: kept})
+	return &instance{
+		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
+		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
+	}
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
@@ -61,7 +65,7 @@ func (i *instance) supervise(completeStart func() error) {
 	}
 	exitError := i.waitForSandbox()
 	waitForOutput()
-	if restoreError == nil {
+	if restoreError == nil && !i.origin.isSuspended.Load() {
 		i.reportDiscardedFiles(readyTime)
 	}
 	i.log.close()

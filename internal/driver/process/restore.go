@@ -11,17 +11,19 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 )
 
 // restoreTimeout bounds a restore, and separately its after-restore hook.
 const restoreTimeout = 30 * time.Second
 
-// restoreOptions are set only for the trials of a build.
+// restoreOptions are set only for the trials of a build and for a resume.
 type restoreOptions struct {
 	mode            plan.Mode
 	disablesEgress  bool
 	addedTimeAsleep time.Duration
+	connections     *egress.KeptConnections
 }
 
 // Restore implements driver.Driver.
@@ -61,11 +63,25 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 // startFromImage returns a clone that may receive requests. Its restore is still in
 // progress, unless it has timer threads that must run before the first request.
 func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
-	if err := source.layer.addInstance(source.getImage(spec)); err != nil {
+	box, err := d.acquireSandbox(ctx, spec.Limits)
+	if err != nil {
 		return nil, classifyError(err)
 	}
-	clone, err := d.startSandbox(ctx, source, spec, options)
-	if err != nil {
+	return d.restoreInSandbox(ctx, box, source, spec, options)
+}
+
+// restoreInSandbox is the rest of startFromImage. After an error, box is released.
+func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
+	if err := source.layer.addInstance(source.getImage(spec)); err != nil {
+		box.Discard()
+		return nil, classifyError(err)
+	}
+	if options.disablesEgress {
+		box.DisableEgress()
+	}
+	clone := d.newInstance(box, source, spec, options.connections)
+	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+		box.Discard()
 		source.layer.removeInstance()
 		return nil, classifyError(err)
 	}
@@ -88,24 +104,12 @@ func (d *Driver) admitSandbox() (*sandbox.Pool, error) {
 	return d.getPool()
 }
 
-func (d *Driver) startSandbox(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
+func (d *Driver) acquireSandbox(ctx context.Context, limits driver.Limits) (*sandbox.Sandbox, error) {
 	pool, err := d.admitSandbox()
 	if err != nil {
 		return nil, err
 	}
-	box, err := pool.Acquire(ctx, applyDefaultLimits(spec.Limits))
-	if err != nil {
-		return nil, err
-	}
-	if options.disablesEgress {
-		box.DisableEgress()
-	}
-	clone := newInstance(box, source, spec)
-	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
-		box.Discard()
-		return nil, err
-	}
-	return clone, nil
+	return pool.Acquire(ctx, applyDefaultLimits(limits))
 }
 
 // runAfterRestoreHook precedes the first request. It waits for the restore only if

@@ -34,9 +34,9 @@ type statefulApp struct {
 	peerEvents   atomic.Int32
 }
 
-func startStatefulApp(t *testing.T, environment ...string) *statefulApp {
+func startStatefulApp(t *testing.T, mode driver.StartMode, environment ...string) *statefulApp {
 	app, directory := &statefulApp{T: t, driver: startDriver(t, Config{})}, os.Getenv(artifactVariable)
-	app.spec = buildSnapshot(t, app.driver, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./stateful"}, Environment: environment})
+	app.spec = buildSnapshot(t, app.driver, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./stateful"}, Environment: environment, StartMode: mode})
 	app.spec.Log = app.output.writeChunk
 	app.instance = restoreSnapshot(t, app.driver, app.spec).(driver.Suspender)
 	app.sendRequest()
@@ -93,7 +93,7 @@ func TestGenerationsKeepStateAndConnections(t *testing.T) {
 		return
 	}
 	server := sandboxtest.StartLockServer(t)
-	app := startStatefulApp(t, "SERVER_ADDRESS="+sandboxtest.LockServerAddress)
+	app := startStatefulApp(t, driver.StartAuto, "SERVER_ADDRESS="+sandboxtest.LockServerAddress)
 	var jobs []string
 	var fullSize, writtenBytes int64
 	for generation := range *generationCount {
@@ -159,8 +159,7 @@ func (a *statefulApp) abortAtEveryStep(onStopped func()) {
 }
 
 func TestAbortedSuspensionOfACloneChangesNothing(t *testing.T) {
-	app := startStatefulApp(t)
-	require.Equal(t, driver.StartClone, app.spec.Snapshot.GetStartDecision().Mode)
+	app := startStatefulApp(t, driver.StartClone)
 	app.abortAtEveryStep(func() {})
 	app.verifyAndStop()
 }
@@ -171,7 +170,7 @@ func TestPeerDataSurvivesEveryStepOfASuspension(t *testing.T) {
 		return
 	}
 	server := sandboxtest.StartLockServer(t)
-	app := startStatefulApp(t, "SERVER_ADDRESS="+sandboxtest.LockServerAddress)
+	app := startStatefulApp(t, driver.StartAuto, "SERVER_ADDRESS="+sandboxtest.LockServerAddress)
 	var jobs []string
 	for range 2 { // a booted instance, and a resumed one
 		app.abortAtEveryStep(func() { jobs = append(jobs, server.SendJob(len(jobs))) })
@@ -182,7 +181,7 @@ func TestPeerDataSurvivesEveryStepOfASuspension(t *testing.T) {
 }
 
 func TestSuspendedInstanceResumesOnce(t *testing.T) {
-	app := startStatefulApp(t)
+	app := startStatefulApp(t, driver.StartClone)
 	suspended := app.suspendInstance()
 	var callers sync.WaitGroup
 	resumed := make(chan driver.Suspender, 4)
@@ -205,7 +204,7 @@ func TestSuspendedInstanceResumesOnce(t *testing.T) {
 }
 
 func TestFailedSuspensionLeavesTheAppRunning(t *testing.T) {
-	app := startStatefulApp(t)
+	app := startStatefulApp(t, driver.StartClone)
 	callApp(t, app.instance, "/watch", "")
 	_, err := app.trySuspend(t.Context())
 	require.ErrorContains(t, err, "inotify")

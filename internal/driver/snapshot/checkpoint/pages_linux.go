@@ -47,7 +47,7 @@ func (p *process) markSmallGaps(areas []procfs.Area) {
 		isEnclosed := p.isImageArea(previous) && p.isImageArea(next) && previous.End == area.Start && area.End == next.Start
 		isPlain := area.File.Inode == 0 && !area.IsVDSO() && !slices.Contains(area.Flags, "wf") && !slices.Contains(area.Flags, "gd")
 		if isEnclosed && isPlain && area.Protection == previous.Protection && area.Size() <= maxSegmentGap {
-			area.File, area.Offset = p.imageFile, gapOffset
+			area.File, area.Path, area.Offset = p.imageFile, previous.Path, gapOffset
 		}
 	}
 }
