@@ -27,7 +27,7 @@ func TestAppsThatUsePostgresDuringBoot(t *testing.T) {
 	cluster := harness.StartCluster(t, smallestCluster)
 	const secretFlag = "--secret=DATABASE_URL=postgres://app@" + sandboxtest.RemoteAddress + "/postgres"
 	cluster.RunCommand(t, "deploy", service, buildApp(t, "examples/postgres", installCommand+" --offline"),
-		"--idle-timeout=10ms", secretFlag)
+		"--idle-timeout=10ms", "--suspend=never", secretFlag)
 	require.Equal(t, "the app has an open connection to "+sandboxtest.RemoteAddress+":5432", cluster.GetStatus(t, service).Revision.StartModeReason)
 
 	earlierBackends := waitForLogEntries(t, cluster, "booted")[0].GetText()

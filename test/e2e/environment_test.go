@@ -32,7 +32,7 @@ func TestInstanceEnvironmentUnderCirrusDev(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(fetchingServer), 0o644))
 	for _, service := range []string{"web", "api"} {
-		cluster.Deploy(t, service, directory, []string{"--after-restore-path=/restored", "--shutdown-timeout=2s", "--idle-timeout=1s"},
+		cluster.Deploy(t, service, directory, []string{"--after-restore-path=/restored", "--shutdown-timeout=2s", "--idle-timeout=1s", "--suspend=never"},
 			[]string{"sh", "-c", "node server.js; true"})
 	}
 	database := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "row") }))

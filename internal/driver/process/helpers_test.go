@@ -45,7 +45,7 @@ func buildProbeArtifact() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	const script = `CGO_ENABLED=0 go build -o "$0/" ./testdata/probe ./testdata/stateful && cd "$0" &&
+	const script = `CGO_ENABLED=0 go build -o "$0/probe" ./testdata/probe && cd "$0" &&
 		mkdir data replaced && echo original > data/file && touch deleted replaced/old && chmod -R a+rX .`
 	if output, err := exec.Command("sh", "-c", script, directory).CombinedOutput(); err != nil {
 		return directory, fmt.Errorf("build the probe app: %w: %s", err, output)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"sync"
@@ -35,7 +36,9 @@ type statefulApp struct {
 }
 
 func startStatefulApp(t *testing.T, mode driver.StartMode, environment ...string) *statefulApp {
-	app, directory := &statefulApp{T: t, driver: startDriver(t, Config{})}, os.Getenv(artifactVariable)
+	app, directory := &statefulApp{T: t, driver: startDriver(t, Config{})}, t.TempDir()
+	output, err := exec.Command("sh", "-c", `CGO_ENABLED=0 go build -o "$0/" ./testdata/stateful && chmod -R a+rX "$0"`, directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	app.spec = buildSnapshot(t, app.driver, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./stateful"}, Environment: environment, StartMode: mode})
 	app.spec.Log = app.output.writeChunk
 	app.instance = restoreSnapshot(t, app.driver, app.spec).(driver.Suspender)

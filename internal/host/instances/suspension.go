@@ -12,7 +12,7 @@ func (i *instance) describeIdentity() suspension.Identity {
 
 // markIfIdleLocked offers a healthy instance for suspension before the gate can ask for its successor.
 func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
-	if i.isLeasable && stop.RequestCount > 0 && i.endpoint.HasResponded() && i.endpoint.GetSilence().TimeoutCount == 0 {
+	if i.isLeasable && !stop.IsBroken && i.endpoint.HasResponded() && i.endpoint.GetSilence().TimeoutCount == 0 {
 		i.suspension.MarkIdle()
 	}
 }

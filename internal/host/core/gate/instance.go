@@ -155,8 +155,10 @@ func (g *Gate) computeIdleDeadline(instance *instance) time.Duration {
 }
 
 func (g *Gate) stopInstance(instance *instance) {
+	action := instance.buildAction()
+	action.IsBroken = instance.state == Retiring || instance.consecutiveFailures > 0
 	g.setInstanceState(instance, Stopping)
-	g.output.Stops = append(g.output.Stops, instance.buildAction())
+	g.output.Stops = append(g.output.Stops, action)
 }
 
 func (g *Gate) setInstanceState(instance *instance, state InstanceState) {

@@ -164,6 +164,8 @@ type InstanceAction struct {
 	Revision naming.Revision
 	// RequestCount is the number of leases that the instance has had.
 	RequestCount uint64
+	// IsBroken means that the instance was retired, or that its latest request failed.
+	IsBroken bool
 }
 
 // Output holds the actions that the caller must execute, in the order of the fields.
