@@ -182,6 +182,9 @@ func TestEveryWaitEndsAtTheDeadlineFromArrival(t *testing.T) {
 				for _, request := range selectSent(requests) {
 					reply(request)
 				}
+				if len(f.silentHosts) > 0 {
+					f.scheduler.Tick()
+				}
 				f.advanceClock(tickInterval)
 			}
 			f.advanceClock(retryInterval)
@@ -202,7 +205,7 @@ func TestServiceShortensOrExtendsTheDeadline(t *testing.T) {
 	queued.HandleLease(&session.Leased{IsQueued: true, WaitTimeout: time.Hour}, false)
 	f.advanceClock(time.Minute)
 	f.silentHosts["h0"] = true
-	f.advanceClock(retryInterval)
+	f.scheduler.Tick()
 	require.Equal(t, "h1", queued.hostName)
 
 	queued.HandleLease(&session.Leased{WaitTimeout: time.Second}, false)

@@ -48,8 +48,8 @@ type Request struct {
 
 	sequenceNumber                             uint64
 	arrivalTime, deadline, sendTime, retryTime time.Duration
-	// responsiveTime is the latest Tick at which the stream's session was not silent.
-	responsiveTime time.Duration
+	// silenceTime is when the stream's session became silent, or zero while it is not.
+	silenceTime time.Duration
 
 	// A round follows RetryElsewhere through hints and the replicas. triedHosts have rejected the request in this round.
 	triedHosts []*routing.Host
@@ -74,6 +74,7 @@ func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler,
 func (s *Scheduler) SubmitToHost(request *Request, serviceKey string, handler Handler, host *routing.Host) {
 	s.addRequest(request, serviceKey, handler, s.environment.Now())
 	request.sendAcquire(request.service.ensureWindow(host), false)
+	s.scheduleTick(retryInterval) // host may already be silent.
 }
 
 func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
@@ -166,8 +167,12 @@ func (r *Request) setState(state requestState) {
 		fallthrough
 	case stateDelayed, statePending:
 		scheduler.attempts.Push(r)
-		scheduler.scheduleTick(retryInterval)
+		r.scheduleDeadlineTick()
 	}
+}
+
+func (r *Request) scheduleDeadlineTick() {
+	r.service.scheduler.scheduleTick(max(r.deadline-r.getTime(), retryInterval))
 }
 
 func (r *Request) detach() {
@@ -215,7 +220,7 @@ func (r *Request) tryDispatch() bool {
 
 func (r *Request) sendAcquire(target *window, mayRejectFull bool) {
 	s, now := r.service, r.getTime()
-	r.window, r.sendTime, r.responsiveTime = target, now, now
+	r.window, r.sendTime, r.silenceTime = target, now, 0
 	target.unansweredCount++
 	r.setState(stateSent)
 	acquire := session.Acquire{

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"time"
 
 	"cirrus.example/cirrus/internal/model/failure"
@@ -103,12 +104,16 @@ func (r *Request) checkTimeouts() {
 // code that denies delivery: only its host can prove that no instance has it.
 func (r *Request) checkStream(now time.Duration) {
 	isSent, isSilent := r.handler.InspectStream()
-	if !isSilent {
-		r.responsiveTime = now
+	if isSilent {
+		r.silenceTime = cmp.Or(r.silenceTime, now)
+		r.service.scheduler.scheduleTick(retryInterval)
+	} else {
+		r.silenceTime = 0
+		r.scheduleDeadlineTick()
 	}
 	switch {
 	case isSent:
-		if now >= max(r.deadline, r.responsiveTime+hostLossTimeout) {
+		if isSilent && now >= max(r.deadline, r.silenceTime+hostLossTimeout) {
 			r.handler.ResetStream()
 			r.refuse(failure.HostLost)
 		}

@@ -22,7 +22,7 @@ const (
 	DefaultWaitTimeout = 10 * time.Second
 	// tickInterval is the period of Tick while a request waits in the router.
 	tickInterval = 10 * time.Millisecond
-	// retryInterval is the longest pause after a rejection, and the period of Tick while requests wait only for hosts.
+	// retryInterval is the longest pause after a rejection, and the period of Tick while a request waits on a silent host.
 	retryInterval = 100 * time.Millisecond
 	// historyDuration is how long idle windows, latencies and a zone's packet loss are remembered.
 	historyDuration = 10 * time.Second
@@ -112,8 +112,6 @@ func (s *Scheduler) Tick() {
 	})
 	if len(s.backlogged) > 0 {
 		s.scheduleTick(tickInterval)
-	} else if len(s.attempts) > 0 {
-		s.scheduleTick(retryInterval)
 	}
 }
 
