@@ -49,11 +49,16 @@ func TestDataDirectoriesOfFirstReleaseOpen(t *testing.T) {
 	}
 	site.controllers = []*machine{nodes[pki.RoleController]}
 	site.adminToken = strings.TrimSpace(readFile(t, filepath.Join(nodes[pki.RoleController].dataDir, "admin-token")))
-	// The router is first, so it is ready only if it reads its stored table.
-	for _, role := range []pki.Role{pki.RoleRouter, pki.RoleController, pki.RoleHost} {
+	// The router is first, so it knows of a host only if it reads its stored table.
+	nodes[pki.RoleRouter].startProcess()
+	harness.WaitUntil(t, "the router has tried its stored host", func() bool {
+		return strings.Contains(nodes[pki.RoleRouter].readReadiness(), "no host answers")
+	})
+	for _, role := range []pki.Role{pki.RoleController, pki.RoleHost} {
 		nodes[role].startProcess()
 		nodes[role].waitUntilReady()
 	}
+	nodes[pki.RoleRouter].waitUntilReady()
 	requireFirstReleaseContent(t, site, nodes[pki.RoleRouter])
 	logs, err := harness.CaptureOutput(site.newCommand("logs", "web", "--project", "team"))
 	require.NoError(t, err)
