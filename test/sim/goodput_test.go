@@ -149,7 +149,7 @@ func TestSpreadAvoidsADegradedZone(t *testing.T) {
 			t.Parallel()
 			s := startCPUScript(t, 24, 1, 1000)
 			clients := s.newTraffic(s.service, requestProfile{cpuTime: 4 * time.Millisecond, waitTime: 20 * time.Millisecond}, 5*time.Second)
-			clients.startPoisson(1500, 2*overloadDuration)
+			clients.startPoisson(1500, 3*overloadDuration)
 			s.runFor(overloadDuration)
 			for _, h := range s.hosts {
 				if s.store.current.findNode(h.name).Zone == "zone-0" {
@@ -157,8 +157,10 @@ func TestSpreadAvoidsADegradedZone(t *testing.T) {
 					s.repairs = append(s.repairs, func() { h.segmentLossProbability = 0 })
 				}
 			}
-			startTime, endTime := s.finishOverload()
-			before, during := clients.summarizePeriod(startTime-overloadDuration, endTime-overloadDuration), clients.summarizePeriod(startTime, endTime)
+			faultTime := s.now
+			s.runFor(overloadDuration) // so that routers also return to the zone
+			_, endTime := s.finishOverload()
+			before, during := clients.summarizePeriod(faultTime-overloadDuration+settlingTime, faultTime), clients.summarizePeriod(faultTime+settlingTime, endTime)
 			t.Logf("%s: before: %v; during: %v", name, before, during)
 			assert.Zero(t, during.refusalCount+during.timeoutCount)
 			assert.LessOrEqual(t, during.responseP99, 2*before.responseP99)

@@ -13,6 +13,8 @@ const (
 	maxAttemptCount = 3
 	// maxHostsPerRound bounds a chain of hints.
 	maxHostsPerRound = 16
+	// sampleSize is the number of hosts that are compared for one request.
+	sampleSize = 3
 )
 
 // choice is where a queued request goes next.
@@ -40,7 +42,7 @@ func (s *service) chooseHost(avoided *routing.Host, now time.Duration) choice {
 		candidates = replicas[:min(1, len(replicas))]
 	}
 	if usableCount := s.countUsable(candidates); usableCount > 0 {
-		return choice{window: s.chooseBetterOfTwo(candidates, avoided, now), usableCount: usableCount}
+		return choice{window: s.chooseBestOfSample(candidates, avoided, now), usableCount: usableCount}
 	}
 	return choice{window: s.chooseFirstUsable(replicas, avoided, now), usableCount: s.countUsable(replicas), isFailover: true}
 }
@@ -77,16 +79,16 @@ func (s *service) chooseFirstUsable(hosts []*routing.Host, avoided *routing.Host
 	return chosen
 }
 
-// chooseBetterOfTwo is the power of two choices: the first two open windows from a random index on.
-// Neighbors in a spread are in different zones, so one bad zone never supplies both. The window
+// chooseBestOfSample compares the first sampleSize open windows from a random index on. Neighbors
+// in a spread are mostly in different zones, so one bad zone does not supply them all. The window
 // of avoided or of a degraded host is only a fallback. One of hosts must be usable.
-func (s *service) chooseBetterOfTwo(hosts []*routing.Host, avoided *routing.Host, now time.Duration) *window {
+func (s *service) chooseBestOfSample(hosts []*routing.Host, avoided *routing.Host, now time.Duration) *window {
 	if len(hosts) == 1 {
 		return s.findOpenWindow(hosts[0], now)
 	}
-	var first, fallback *window
-	offset := s.scheduler.random.IntN(len(hosts))
-	for index := range hosts {
+	var best, fallback *window
+	offset, sampledCount := s.scheduler.random.IntN(len(hosts)), 0
+	for index := 0; index < len(hosts) && sampledCount < sampleSize; index++ {
 		candidate := s.findOpenWindow(hosts[(offset+index)%len(hosts)], now)
 		if candidate == nil {
 			continue
@@ -97,15 +99,14 @@ func (s *service) chooseBetterOfTwo(hosts []*routing.Host, avoided *routing.Host
 			if fallback == nil || fallback.host == avoided {
 				fallback = candidate
 			}
-		case first == nil:
-			first = candidate
-		case s.scheduler.isBetter(candidate, first, now):
-			return candidate
 		default:
-			return first
+			sampledCount++
+			if best == nil || s.scheduler.isBetter(candidate, best, now) {
+				best = candidate
+			}
 		}
 	}
-	return cmp.Or(first, fallback)
+	return cmp.Or(best, fallback)
 }
 
 func (s *Scheduler) isBetter(a, b *window, now time.Duration) bool {
