@@ -46,6 +46,8 @@ func newRealMixCommand() *cobra.Command {
 	flags.IntVar(&b.hostCPUCount, "host-cpus", 4, "number of CPUs for the local host and its instances")
 	flags.IntVar(&b.firstHostCPU, "first-host-cpu", 0, "index of the first of those CPUs")
 	flags.BoolVar(&b.mix.UsesWarmup, "warmup", false, "deploy with --warmup for each route")
+	flags.StringVar(&b.mix.StartMode, "start-mode", "", "deploy with this --start-mode")
+	flags.StringVar(&b.mix.Suspend, "suspend", "", "deploy with this --suspend")
 	flags.IntVar(&b.mix.FollowUpCount, "follow-ups", 0, "requests to send after each wake; the slowest is reported")
 	flags.DurationVar(&b.mix.IdleTimeout, "idle-timeout", time.Second, "idle timeout of the real services")
 	flags.StringVar(&b.mix.DatabaseURL, "database-url", os.Getenv("DATABASE_URL"), "PostgreSQL server for half of the services (default: $DATABASE_URL)")

@@ -83,6 +83,12 @@ func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Se
 		Secrets:  map[string]string{"SECRET": service.GetSecret()},
 		Settings: &cirrusv1.Settings{IdleTimeout: durationpb.New(m.IdleTimeout), Warmup: &cirrusv1.Warmup{}},
 	}
+	if m.StartMode != "" {
+		request.Settings.StartMode = &m.StartMode
+	}
+	if m.Suspend != "" {
+		request.Settings.Suspend = &m.Suspend
+	}
 	service.Class = service.App.Name
 	if usesDatabase {
 		request.Secrets["DATABASE_URL"] = m.DatabaseURL

@@ -35,6 +35,8 @@ type Mix struct {
 	AppsDirectory, NamePrefix, DatabaseURL string
 	IdleTimeout                            time.Duration
 	UsesWarmup                             bool
+	// StartMode and Suspend are the settings of those names. Empty selects the default.
+	StartMode, Suspend string
 	// FollowUpCount requests to any route follow each wake.
 	FollowUpCount int
 	// Routers holds the addresses of TLS listeners.
