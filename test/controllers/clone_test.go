@@ -62,6 +62,25 @@ func TestClonedControllerAndItsOriginalDoNotEvictEachOther(t *testing.T) {
 	clone.waitUntilReady()
 }
 
+// With its original's member ID, the clone and one peer could form a majority while the original and the other peer do.
+func TestClonedControllerDoesNotVoteWithoutALeader(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	peer := site.joinNode(pki.RoleController, "controller-1")
+	original := site.joinNode(pki.RoleController, "controller-2")
+	site.joinNode(pki.RoleRouter, "router-0")
+	site.runCommand("project", "set", "team")
+	require.NoError(t, peer.process.Signal(syscall.SIGSTOP))
+	clone := site.newMachine(original.role, original.name)
+	original.stopProcess(syscall.SIGKILL) // To the other nodes, this is like a partition.
+	require.NoError(t, exec.Command("cp", "-aT", original.dataDir, clone.dataDir).Run())
+	clone.startProcess()
+	clone.waitForProblem("last ran at " + original.ip)
+
+	require.NoError(t, peer.process.Signal(syscall.SIGCONT))
+	clone.waitUntilReady()
+}
+
 func TestClonedHostDoesNotRaiseTheCap(t *testing.T) {
 	if exec.Command("unshare", "--mount", "true").Run() != nil {
 		t.Skip("needs a mount namespace, which gives the clone the path of its original")

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -116,19 +117,33 @@ func checkPosition(position logPosition, recorded *clusterv1.LogProgress) error 
 // findDefect returns the proof, if m.progress or statuses contain one, that the log at position must not vote.
 func (m *Member) findDefect(position logPosition, statuses map[string]*PeerStatus) error {
 	leader := findLeader(statuses)
-	if err := checkPosition(position, m.progress.Get()); err != nil || leader == nil {
+	if err := checkPosition(position, m.progress.Get()); err != nil {
 		return err
 	}
+	isSelf := func(member *controllerv1.Member) bool { return member.Id == position.memberID }
+	if leader == nil {
+		peers := slices.DeleteFunc(slices.Clone(m.ListMembers()), isSelf)
+		if CountVoters(peers) < 2 { // They could never elect a leader for a controller that has moved.
+			return nil
+		}
+		return m.checkAddress(position, m.ListMembers())
+	}
 	members := leader.State.GetMembers()
-	memberIndex := slices.IndexFunc(members, func(member *controllerv1.Member) bool { return member.Id == position.memberID })
-	if memberIndex < 0 {
+	if !slices.ContainsFunc(members, isSelf) {
 		return fmt.Errorf("member %x on this disk is no longer part of the cluster", position.memberID)
 	}
-	// The disk may be a clone whose original is paused. Both would then vote under one member ID.
-	if address := members[memberIndex].StoreAddress; address != m.config.StoreAddress {
-		return fmt.Errorf("member %x on this disk last ran at %s", position.memberID, address)
+	return cmp.Or(m.checkAddress(position, members), checkPosition(position, &clusterv1.LogProgress{DurableIndexes: leader.AcknowledgedIndexes}))
+}
+
+// checkAddress returns an error if members has another address for the member at position. The
+// disk may be a clone whose original is paused or partitioned. Both would then vote under one member ID.
+func (m *Member) checkAddress(position logPosition, members []*controllerv1.Member) error {
+	for _, member := range members {
+		if member.Id == position.memberID && member.StoreAddress != m.config.StoreAddress {
+			return fmt.Errorf("member %x on this disk last ran at %s", position.memberID, member.StoreAddress)
+		}
 	}
-	return checkPosition(position, &clusterv1.LogProgress{DurableIndexes: leader.AcknowledgedIndexes})
+	return nil
 }
 
 // checkEvidence returns nil if enough nodes have answered to trust the disk without a

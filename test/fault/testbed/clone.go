@@ -3,7 +3,9 @@ package testbed
 import (
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
@@ -17,18 +19,46 @@ import (
 
 var readinessClient = &http.Client{Timeout: readinessAttemptTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
+// CloneFault is a running clone.
+type CloneFault struct {
+	*Fault
+	clone *Machine
+}
+
+// IsolateOriginal partitions the original from all other machines, the clone included.
+func (f *CloneFault) IsolateOriginal() *Fault {
+	isolation, original := f.cluster.Isolate(f.machines...), f.machines[0]
+	cloneIP := f.cluster.network.formatIP(f.clone.networkIndex)
+	original.blockedSources = append(original.blockedSources, cloneIP)
+	original.applyBlockedSources()
+	reconnect := isolation.undo
+	isolation.undo = func() {
+		original.blockedSources = slices.DeleteFunc(original.blockedSources, cloneIP.Equal)
+		reconnect()
+	}
+	return isolation
+}
+
+// WaitUntilReady returns when the clone has replaced its original.
+func (f *CloneFault) WaitUntilReady() {
+	harness.WaitUntil(f.cluster.t, "the clone of "+f.clone.Name+" is ready", f.clone.isReady)
+}
+
 // Clone boots a copy of a running machine's disk at another IP address, with the same
 // name, --machine and paths. No partition applies to it. While it runs, it explains no error of a request.
 //
 // Repair powers it off. All other faults must have been repaired by then.
-func (c *Cluster) Clone(original *Machine) *Fault {
+func (c *Cluster) Clone(original *Machine) *CloneFault {
 	clone := &Machine{Node: original.Node, cluster: c, spec: original.spec, networkIndex: c.network.getCloneIndex(), clonedDataDir: original.DataDir + ".clone"}
 	clone.spec.IP = c.network.formatIP(clone.networkIndex).String()
 	clone.AdminAddress = strings.Replace(original.AdminAddress, original.spec.IP, clone.spec.IP, 1)
 	clone.LogFile = clone.clonedDataDir + ".log"
 
 	pause := c.Pause(original)
-	original.runTool("cp", "-a", "--sparse=always", original.DataDir, clone.clonedDataDir)
+	// A system call that was in progress, or an instance, can still remove a file during the copy.
+	harness.WaitUntil(c.t, "the disk of "+original.Name+" is copied", func() bool {
+		return os.RemoveAll(clone.clonedDataDir) == nil && exec.Command("cp", "-a", "--sparse=always", original.DataDir, clone.clonedDataDir).Run() == nil
+	})
 	pause.Repair()
 	// This file names a process of the original, which a clone with its own kernel would not find.
 	require.NoError(c.t, os.RemoveAll(filepath.Join(clone.clonedDataDir, "driver", "supervisor")))
@@ -51,7 +81,7 @@ func (c *Cluster) Clone(original *Machine) *Fault {
 		}
 	}
 	c.t.Cleanup(clone.killNode)
-	return fault
+	return &CloneFault{fault, clone}
 }
 
 // mountClonedDisk acts on the calling thread, from which the node inherits the mount.
