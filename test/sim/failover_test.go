@@ -218,3 +218,12 @@ func TestDelayedHeartbeatDoesNotFreeRequestsOfRestartedRouter(t *testing.T) {
 	s.controllers[0].detector.ObserveHeartbeat(heartbeat, s.controllers[0].readTime())
 	require.Greater(t, s.measureOutage(), 5*time.Second, "the app has the request until the survival timer kills it")
 }
+
+func TestIncompleteTakeoverLeavesTheLastReplicaItsGrant(t *testing.T) {
+	s := startScript(t, newSettings(1000))
+	s.cutPower(s.routers[2].machine, s.routers[2].crash, s.routers[2].start)
+	s.cutPower(s.home.machine, s.home.crash, s.home.start)
+	s.waitForState(s.home, membership.Fenced)
+	s.runFor(time.Second)
+	require.GreaterOrEqual(t, s.replica.grantedSlots[0], 125)
+}

@@ -220,3 +220,19 @@ func TestArrivalsSweepAcrossIdleDeadline(t *testing.T) {
 	s.waitUntil(5*time.Minute, func() bool { return s.statistics[SuccessCount] == 3001 })
 	require.InDelta(t, 1500, s.statistics[RestoreCount], 500, "about half of the arrivals should follow a reap")
 }
+
+func TestHoldersKeepTheirSharesAfterASilence(t *testing.T) {
+	s := startSpreadScript(t, 1000)
+	s.runPoissonLoad(2000, 2*time.Second, lightRequest)
+	resumeAt := s.now
+	s.interceptMessage = func(_ escrow.Envelope, deliver func()) bool {
+		s.schedule(max(0, resumeAt-s.now)+s.drawDuration(150*time.Millisecond), deliver)
+		return true
+	}
+	for range 5 {
+		for resumeAt = s.now + time.Second; s.now < resumeAt+time.Second && s.violation == nil; {
+			s.runPoissonLoad(2000, time.Millisecond, lightRequest)
+			require.Greater(t, min(s.standby.grantedSlots[0], s.replica.grantedSlots[0]), 50)
+		}
+	}
+}

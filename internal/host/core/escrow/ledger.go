@@ -74,12 +74,12 @@ func (s *service) sumCharges() (total int) {
 	return total
 }
 
-func (l *link) computeStandingGrant(budget int) int {
+func (l *link) computeStandingGrant(serviceCap int) int {
 	switch record := &l.shard.record; {
 	case l.host.Name == record.Standby:
-		return budget / standbyGrantDivisor
+		return serviceCap / standbyGrantDivisor
 	case slices.Contains(record.Replicas, l.host.Name):
-		return budget / replicaGrantDivisor
+		return serviceCap / replicaGrantDivisor
 	default:
 		return 0
 	}
@@ -101,7 +101,7 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		return claim
 	}
 	usage, slotCount := s.GetUsage(), budget
-	claims := []scaler.Claim{buildClaim(escrow.hosts[escrow.name], usage.OpenCount+usage.QueueLength, budget/standbyGrantDivisor)}
+	claims := []scaler.Claim{buildClaim(escrow.hosts[escrow.name], usage.OpenCount+usage.QueueLength, s.Record.Cap/standbyGrantDivisor)}
 	for _, account := range ledger.accounts {
 		var claim scaler.Claim
 		switch link := account.link; {
@@ -112,7 +112,7 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		case account.report.LacksRecord:
 			claim = scaler.Claim{Demand: account.report.OpenCount, MaxSpare: max(0, account.report.Slots-account.report.OpenCount)}
 		default:
-			claim = buildClaim(link.host, account.getDemand(), link.computeStandingGrant(budget))
+			claim = buildClaim(link.host, account.getDemand(), link.computeStandingGrant(s.Record.Cap))
 		}
 		claims = append(claims, claim)
 	}
@@ -120,6 +120,9 @@ func (s *service) computeShares(budget int, now time.Duration) {
 	ledger.homeShare = claims[0].Share
 	for index, account := range ledger.accounts {
 		account.share = claims[1+index].Share
+		if !account.link.canReceiveSlots(key, now) { // Its silence may end before the next round.
+			account.share = account.computeCharge(key)
+		}
 	}
 }
 
@@ -131,7 +134,7 @@ func (s *service) balanceLedger(now time.Duration) {
 	isStalled := false
 	for _, link := range shard.links {
 		isStalled = isStalled || !isComplete && !link.isBounded && link.isSilent(now) && link.hasFailed(now)
-		if link.isCollected && link.computeStandingGrant(budget) > 0 {
+		if link.isCollected && link.computeStandingGrant(s.Record.Cap) > 0 {
 			ledger.getOrCreateAccount(link)
 		}
 	}

@@ -125,7 +125,11 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 // computeNeed returns the hosts that the offered load would use fully. It is at most one per
 // request present, because an instance with a background thread is runnable without any.
 func (s Sample) computeNeed() float64 {
-	offeredRate := s.ArrivalRate + s.Backlog/backlogDrainTime.Seconds()
-	admissionRate := max(s.AdmissionRate, 1/s.Duration.Seconds())
-	return min(s.BusyHosts*max(1, offeredRate/admissionRate), float64(s.Demand)+s.Backlog)
+	need := s.BusyHosts
+	// On mostly idle hosts, the cap or a restore holds requests back, and further hosts would not help.
+	if s.BusyHosts >= (1-BusyUtilization)*float64(s.ReadyCount) {
+		offeredRate := s.ArrivalRate + s.Backlog/backlogDrainTime.Seconds()
+		need *= max(1, offeredRate/max(s.AdmissionRate, 1/s.Duration.Seconds()))
+	}
+	return min(need, float64(s.Demand)+s.Backlog)
 }

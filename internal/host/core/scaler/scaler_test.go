@@ -36,6 +36,7 @@ func TestHostCountOfSteadyLoad(t *testing.T) {
 		"at the target":          {Sample{ReadyCount: 8, BusyHosts: 4, ArrivalRate: 900, AdmissionRate: 900, Demand: 50}, 8},
 		"three times capacity":   {Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 3000, AdmissionRate: 1000, Demand: 50}, 12},
 		"backlog":                {Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 1000, AdmissionRate: 1000, Backlog: 500}, 8},
+		"flood above the cap":    {Sample{ReadyCount: 1, BusyHosts: 0.05, ArrivalRate: 1e5, AdmissionRate: 100, Demand: 50}, 1},
 		"growth factor":          {Sample{ReadyCount: 1, BusyHosts: 1, ArrivalRate: 1e5, AdmissionRate: 100, Backlog: 1e4}, 16},
 		"one CPU-bound request":  {Sample{ReadyCount: 1, BusyHosts: 1, Demand: 1}, 1},
 		"idle background thread": {Sample{ReadyCount: 4, BusyHosts: 4}, 1},
