@@ -58,7 +58,7 @@ func newInitCommand() *cobra.Command {
 	}
 	target.addFlags(command)
 	command.Flags().StringVar(&domain, "domain", "", "services answer at NAME.DOMAIN; cannot be changed later")
-	command.Flags().Uint32Var(&shardCount, "shards", controller.DefaultShardCount, "about 10 for each host of the full-grown cluster; cannot be changed later")
+	command.Flags().Uint32Var(&shardCount, "shards", controller.DefaultShardCount, "initial number of shards; it doubles whenever there are fewer than 5 for each host")
 	_ = command.MarkFlagRequired("domain")
 	return command
 }

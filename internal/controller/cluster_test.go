@@ -61,7 +61,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 		addresses, initialCluster = append(addresses, ip+":7401"), append(initialCluster, name+"="+ip+":7402")
 		c.configs = append(c.configs, controller.Config{
 			Config:    node.Config{Name: name, DataDir: filepath.Join(directory, name), ClusterListen: ip + ":7401"},
-			APIListen: ip + ":7400", StoreListen: ip + ":7402", ShardCount: 8, PublicScheme: "http", GarbageRetention: time.Hour,
+			APIListen: ip + ":7400", StoreListen: ip + ":7402", ShardCount: 32, PublicScheme: "http", GarbageRetention: time.Hour,
 		})
 	}
 	for index := range c.configs {

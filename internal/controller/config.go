@@ -34,7 +34,7 @@ type Config struct {
 	// InitialCluster has NAME=STORE_ADDRESS for each controller of a cluster whose
 	// credentials were provisioned without `cirrus init`.
 	InitialCluster []string
-	// Domain and ShardCount are fixed when the cluster is created. Zero values accept the stored ones.
+	// Domain and the initial ShardCount are fixed when the cluster is created. Zero values accept the stored ones.
 	Domain     string
 	ShardCount uint32
 	// PublicScheme and PublicPort appear in the URLs of services.

@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/credentials"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -199,13 +200,15 @@ func (c *controller) waitForCluster(ctx context.Context, s *store.Store) error {
 			time.Sleep(creationInterval)
 		}
 	}
-	switch cluster := s.Cluster.Get(store.SingletonKey); {
+	cluster := s.Cluster.Get(store.SingletonKey)
+	initialShardCount := naming.GetShardLayout(cluster).InitialCount
+	switch {
 	case cluster.FormatVersion != store.FormatVersion:
 		return fmt.Errorf("the store has format version %d; this build reads version %d", cluster.FormatVersion, store.FormatVersion)
 	case cmp.Or(c.config.Domain, cluster.Domain) != cluster.Domain:
 		return fmt.Errorf("--domain %q differs from %q, with which the cluster was created", c.config.Domain, cluster.Domain)
-	case cmp.Or(c.config.ShardCount, cluster.ShardCount) != cluster.ShardCount:
-		return fmt.Errorf("--shards %d differs from %d, with which the cluster was created", c.config.ShardCount, cluster.ShardCount)
+	case cmp.Or(c.config.ShardCount, initialShardCount) != initialShardCount:
+		return fmt.Errorf("--shards %d differs from %d, with which the cluster was created", c.config.ShardCount, initialShardCount)
 	}
 	return nil
 }

@@ -109,6 +109,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		ClusterAddress: h.config.Advertise(h.clusterListener.Addr()),
 		SessionAddress: h.config.Advertise(h.sessionListener.Addr()),
 		Version:        version.Get(),
+		Weight:         measureWeight(),
 		ReadClock:      readClock,
 		GetProblem:     func() string { return health.FormatProblem(h.diskHealth.GetError()) },
 		OnStatus:       h.applyStatus,

@@ -55,6 +55,8 @@ type Identity struct {
 	Role    Role
 	Machine string
 	Zone    string
+	// Weight is the size of a host, to which its share of the shards is proportional. It is zero in the first release.
+	Weight uint32
 	// DiskID identifies the data directory. A clone of the machine has the same value.
 	DiskID string
 	// LockID identifies the lock on the directory within one boot of one kernel.

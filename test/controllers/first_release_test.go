@@ -63,6 +63,10 @@ func TestDataDirectoriesOfFirstReleaseOpen(t *testing.T) {
 	logs, err := harness.CaptureOutput(site.newCommand("logs", "web", "--project", "team"))
 	require.NoError(t, err)
 	require.Contains(t, logs, "/before-upgrade")
+
+	site.joinNode(pki.RoleHost, "host-1")
+	site.waitForSplit(16)
+	require.Equal(t, "file content, three, secret-value", nodes[pki.RoleRouter].waitForAppInfo("web.team").Body)
 }
 
 func TestBackupOfFirstReleaseRestores(t *testing.T) {

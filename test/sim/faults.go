@@ -15,6 +15,7 @@ const maxHostMachines = 12
 // gracefulChanges may happen in a run without faults.
 var gracefulChanges = []func(*cluster){
 	(*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).deployRandomly, (*cluster).moveRandomHome, (*cluster).joinHost,
+	(*cluster).splitRandomShards,
 }
 
 var faults = slices.Concat(gracefulChanges, []func(*cluster){

@@ -150,7 +150,12 @@ func (h *host) runSurvivalTimer(lease *membership.Lease) {
 // scope is dropped only when the feed has passed the records that were pushed to it.
 func (h *host) applyView(previous *storeState) {
 	view := h.view
-	update := core.Update{ShardCount: h.cluster.shardCount}
+	update := core.Update{Layout: view.layout}
+	for index := previous.layout.Count; index < view.layout.Count; index++ {
+		if generation, isHeld := h.heldGenerations[previous.layout.FindAncestor(index)]; isHeld {
+			h.heldGenerations[index] = generation
+		}
+	}
 	for _, record := range view.nodes {
 		if record.Role == membership.RoleHost && record.Revision > previous.revision {
 			update.Hosts = append(update.Hosts, core.ConvertHost(wire.EncodeRecord(*record)))
@@ -159,7 +164,7 @@ func (h *host) applyView(previous *storeState) {
 	for index := range view.shards {
 		shard := &view.shards[index]
 		heldGeneration, isHeld := h.heldGenerations[shard.Index]
-		isInScope, wasInScope := shard.hasMember(h.name), previous.shards[index].hasMember(h.name)
+		isInScope, wasInScope := shard.hasMember(h.name), index < len(previous.shards) && previous.shards[index].hasMember(h.name)
 		if (isInScope || wasInScope) && shard.revision > previous.revision {
 			update.Shards = append(update.Shards, escrow.Shard{
 				Index: shard.Index, Version: shard.revision, Epoch: shard.epoch,

@@ -40,7 +40,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "pushed record is acknowledged before it is applied", expected: StaleRevision + "|" + OverAdmission, file: "host/core/escrow/escrow.go",
-		original: "for _, record := range update.Services {", replacement: "for _, record := range update.Services { if update.ShardCount == 0 { continue }",
+		original: "for _, record := range update.Services {", replacement: "for _, record := range update.Services { if update.Layout.Count == 0 { continue }",
 	},
 	{
 		name: "reaper ignores the lease count", expected: CutStream, file: "host/core/gate/instance.go",
@@ -119,6 +119,10 @@ var mutations = []mutation{
 	{
 		name: "holder reports that a service does not exist", expected: StaleRevision, file: "host/core/escrow/service.go",
 		original: "return s.shard.isHome }", replacement: "return true }", script: "TestHolderThatMissedItsRemovalDeniesNoService",
+	},
+	{
+		name: "split leaves the services in their old shard", expected: OverAdmission + "|" + FalseRefusal, file: "host/core/escrow/split.go",
+		original: "e.getOrCreateShard(layout.FindShard(service.Record.Key))", replacement: "source",
 	},
 	{
 		name: "fencing ignores clock drift", expected: FencingBreach, file: "membership/timing.go",

@@ -61,7 +61,7 @@ func (r *router) start() {
 
 // updateTable applies the records of the view that are newer than revision.
 func (r *router) updateTable(revision int64) {
-	update := &clusterclient.Update{Cluster: &clusterv1.ClusterRecord{ShardCount: r.cluster.shardCount}}
+	update := &clusterclient.Update{Cluster: &clusterv1.ClusterRecord{InitialShardCount: r.view.layout.InitialCount, ShardCount: r.view.layout.Count}}
 	for _, record := range r.view.nodes {
 		if record.Revision > revision {
 			update.Nodes = append(update.Nodes, wire.EncodeRecord(*record))

@@ -24,6 +24,7 @@ const (
 	FaultCount
 	FenceCount
 	HomeMoveCount
+	SplitMoveCount
 	HolderUpdateCount
 	MessageCount
 	TickCount
@@ -32,7 +33,7 @@ const (
 
 var counterNames = [counterCount]string{
 	"events", "simulated_seconds", "requests", "successes", "spread_leases", "restores", "deploys", "faults",
-	"fences", "home_moves", "holder_updates", "escrow_messages", "core_ticks",
+	"fences", "home_moves", "split_moves", "holder_updates", "escrow_messages", "core_ticks",
 }
 
 // Statistics holds the counters of one or more runs.

@@ -22,6 +22,7 @@ type storeState struct {
 	revision  int64
 	nodes     []*membership.Record
 	witnesses membership.WitnessRecord
+	layout    naming.ShardLayout
 	shards    []shardRecord
 	// services is indexed like cluster.services.
 	services []*clusterv1.ServiceRecord
@@ -58,7 +59,7 @@ func newStore(c *cluster) *store {
 }
 
 func newEmptyState(shardCount uint32) *storeState {
-	state := &storeState{shards: make([]shardRecord, shardCount)}
+	state := &storeState{layout: naming.ShardLayout{InitialCount: shardCount, Count: shardCount}, shards: make([]shardRecord, shardCount)}
 	for index := range shardCount {
 		state.shards[index].Index = index
 	}
@@ -77,7 +78,7 @@ func (s *storeState) findNode(name string) *membership.Record {
 }
 
 func (s *storeState) findShard(key string) *shardRecord {
-	return &s.shards[naming.ComputeShard(key, uint32(len(s.shards)))]
+	return &s.shards[s.layout.FindShard(key)]
 }
 
 // commit applies write to a copy of the state. write must clone the slices that it changes.

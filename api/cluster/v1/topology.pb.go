@@ -85,7 +85,7 @@ const (
 	NodeState_NODE_STATE_FENCED NodeState = 3
 	// Fenced, and its instances are known to be dead.
 	NodeState_NODE_STATE_DEAD NodeState = 4
-	// Removed by an operator. Node records are never deleted.
+	// Removed by an operator.
 	NodeState_NODE_STATE_REMOVED NodeState = 5
 )
 
@@ -186,15 +186,18 @@ func (NodePhase) EnumDescriptor() ([]byte, []int) {
 	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{2}
 }
 
-// ClusterRecord holds the parameters that are fixed when the cluster is created.
+// ClusterRecord holds the parameters of the whole cluster.
 type ClusterRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	// Random. Store revisions are comparable only within one cluster_id.
-	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Domain        string `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
-	ShardCount    uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Domain    string `protobuf:"bytes,3,opt,name=domain,proto3" json:"domain,omitempty"`
+	// Only increases. See naming.ShardLayout.
+	ShardCount uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The shard_count with which the cluster was created, or zero until the first split.
+	InitialShardCount uint32 `protobuf:"varint,6,opt,name=initial_shard_count,json=initialShardCount,proto3" json:"initial_shard_count,omitempty"`
+	FormatVersion     uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// If not empty, the proof that the store has lost writes. It then serves nothing until `cirrus recover`.
 	RollbackEvidence string `protobuf:"bytes,10,opt,name=rollback_evidence,json=rollbackEvidence,proto3" json:"rollback_evidence,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -259,6 +262,13 @@ func (x *ClusterRecord) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *ClusterRecord) GetInitialShardCount() uint32 {
+	if x != nil {
+		return x.InitialShardCount
+	}
+	return 0
+}
+
 func (x *ClusterRecord) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
@@ -302,6 +312,8 @@ type NodeRecord struct {
 	OpenSlots      map[string]uint32 `protobuf:"bytes,14,rep,name=open_slots,json=openSlots,proto3" json:"open_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The failed health check that the node has reported, or empty.
 	Problem string `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`
+	// Set in the tombstone of a REMOVED node, which no other record refers to. It is deleted at this time.
+	ExpireTimeUnixMillis int64 `protobuf:"varint,16,opt,name=expire_time_unix_millis,json=expireTimeUnixMillis,proto3" json:"expire_time_unix_millis,omitempty"`
 	// The remaining fields are described in internal/membership.Record.
 	DiskId            string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	ProcessId         uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
@@ -314,6 +326,7 @@ type NodeRecord struct {
 	DrainsForProblem  bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
 	LockId            string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
+	Weight            uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -460,6 +473,13 @@ func (x *NodeRecord) GetProblem() string {
 	return ""
 }
 
+func (x *NodeRecord) GetExpireTimeUnixMillis() int64 {
+	if x != nil {
+		return x.ExpireTimeUnixMillis
+	}
+	return 0
+}
+
 func (x *NodeRecord) GetDiskId() string {
 	if x != nil {
 		return x.DiskId
@@ -535,6 +555,13 @@ func (x *NodeRecord) GetSourceIp() string {
 		return x.SourceIp
 	}
 	return ""
+}
+
+func (x *NodeRecord) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // ShardRecord places one shard on hosts, which it lists by node name.
@@ -911,17 +938,18 @@ var File_cluster_v1_topology_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\xe2\x01\n" +
+	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\x92\x02\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06domain\x18\x03 \x01(\tR\x06domain\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
-	"shardCount\x12%\n" +
+	"shardCount\x12.\n" +
+	"\x13initial_shard_count\x18\x06 \x01(\rR\x11initialShardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\xc7\b\n" +
+	" \x01(\tR\x10rollbackEvidence\"\x96\t\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -941,7 +969,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x10open_slots_known\x18\r \x01(\bR\x0eopenSlotsKnown\x12K\n" +
 	"\n" +
 	"open_slots\x18\x0e \x03(\v2,.cirrus.cluster.v1.NodeRecord.OpenSlotsEntryR\topenSlots\x12\x18\n" +
-	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x17\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x125\n" +
+	"\x17expire_time_unix_millis\x18\x10 \x01(\x03R\x14expireTimeUnixMillis\x12\x17\n" +
 	"\adisk_id\x18\x14 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x15 \x01(\x06R\tprocessId\x122\n" +
@@ -953,7 +982,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12,\n" +
 	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12\x17\n" +
 	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
-	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x1a<\n" +
+	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x12\x16\n" +
+	"\x06weight\x18\x1e \x01(\rR\x06weight\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb3\x02\n" +

@@ -156,6 +156,104 @@ func (x *RevisionSpec) GetStartModeReason() string {
 	return ""
 }
 
+// SpecBlock stores the specs of 16 consecutive revisions of a service. Key: SERVICE_KEY/(REVISION div 16).
+type SpecBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	// A SpecSet in one Zstandard frame.
+	ZstdSpecs     []byte `protobuf:"bytes,2,opt,name=zstd_specs,json=zstdSpecs,proto3" json:"zstd_specs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpecBlock) Reset() {
+	*x = SpecBlock{}
+	mi := &file_controller_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpecBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpecBlock) ProtoMessage() {}
+
+func (x *SpecBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpecBlock.ProtoReflect.Descriptor instead.
+func (*SpecBlock) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SpecBlock) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+func (x *SpecBlock) GetZstdSpecs() []byte {
+	if x != nil {
+		return x.ZstdSpecs
+	}
+	return nil
+}
+
+type SpecSet struct {
+	state           protoimpl.MessageState   `protogen:"open.v1"`
+	SpecsByRevision map[uint64]*RevisionSpec `protobuf:"bytes,1,rep,name=specs_by_revision,json=specsByRevision,proto3" json:"specs_by_revision,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SpecSet) Reset() {
+	*x = SpecSet{}
+	mi := &file_controller_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpecSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpecSet) ProtoMessage() {}
+
+func (x *SpecSet) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpecSet.ProtoReflect.Descriptor instead.
+func (*SpecSet) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SpecSet) GetSpecsByRevision() map[uint64]*RevisionSpec {
+	if x != nil {
+		return x.SpecsByRevision
+	}
+	return nil
+}
+
 // OperationLog lists a service's latest changes that had an idempotency key,
 // oldest first. Key: SERVICE_KEY.
 type OperationLog struct {
@@ -168,7 +266,7 @@ type OperationLog struct {
 
 func (x *OperationLog) Reset() {
 	*x = OperationLog{}
-	mi := &file_controller_v1_records_proto_msgTypes[1]
+	mi := &file_controller_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +278,7 @@ func (x *OperationLog) String() string {
 func (*OperationLog) ProtoMessage() {}
 
 func (x *OperationLog) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[1]
+	mi := &file_controller_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +291,7 @@ func (x *OperationLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationLog.ProtoReflect.Descriptor instead.
 func (*OperationLog) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OperationLog) GetStoreRevision() int64 {
@@ -222,7 +320,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_controller_v1_records_proto_msgTypes[2]
+	mi := &file_controller_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +332,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[2]
+	mi := &file_controller_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +345,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Operation) GetKeyHash() []byte {
@@ -291,7 +389,7 @@ type ArtifactRecord struct {
 
 func (x *ArtifactRecord) Reset() {
 	*x = ArtifactRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[3]
+	mi := &file_controller_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +401,7 @@ func (x *ArtifactRecord) String() string {
 func (*ArtifactRecord) ProtoMessage() {}
 
 func (x *ArtifactRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[3]
+	mi := &file_controller_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +414,7 @@ func (x *ArtifactRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactRecord.ProtoReflect.Descriptor instead.
 func (*ArtifactRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArtifactRecord) GetStoreRevision() int64 {
@@ -380,7 +478,7 @@ type ProjectRecord struct {
 
 func (x *ProjectRecord) Reset() {
 	*x = ProjectRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[4]
+	mi := &file_controller_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +490,7 @@ func (x *ProjectRecord) String() string {
 func (*ProjectRecord) ProtoMessage() {}
 
 func (x *ProjectRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[4]
+	mi := &file_controller_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +503,7 @@ func (x *ProjectRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProjectRecord.ProtoReflect.Descriptor instead.
 func (*ProjectRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProjectRecord) GetStoreRevision() int64 {
@@ -462,7 +560,7 @@ type ControllerRecord struct {
 
 func (x *ControllerRecord) Reset() {
 	*x = ControllerRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[5]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +572,7 @@ func (x *ControllerRecord) String() string {
 func (*ControllerRecord) ProtoMessage() {}
 
 func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[5]
+	mi := &file_controller_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +585,7 @@ func (x *ControllerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerRecord.ProtoReflect.Descriptor instead.
 func (*ControllerRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerRecord) GetStoreRevision() int64 {
@@ -516,7 +614,7 @@ type TokenRecord struct {
 
 func (x *TokenRecord) Reset() {
 	*x = TokenRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +626,7 @@ func (x *TokenRecord) String() string {
 func (*TokenRecord) ProtoMessage() {}
 
 func (x *TokenRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[6]
+	mi := &file_controller_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +639,7 @@ func (x *TokenRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRecord.ProtoReflect.Descriptor instead.
 func (*TokenRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TokenRecord) GetStoreRevision() int64 {
@@ -581,7 +679,7 @@ type UsageRecord struct {
 
 func (x *UsageRecord) Reset() {
 	*x = UsageRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +691,7 @@ func (x *UsageRecord) String() string {
 func (*UsageRecord) ProtoMessage() {}
 
 func (x *UsageRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[7]
+	mi := &file_controller_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +704,7 @@ func (x *UsageRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRecord.ProtoReflect.Descriptor instead.
 func (*UsageRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageRecord) GetStoreRevision() int64 {
@@ -663,7 +761,7 @@ type UsageCursor struct {
 
 func (x *UsageCursor) Reset() {
 	*x = UsageCursor{}
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +773,7 @@ func (x *UsageCursor) String() string {
 func (*UsageCursor) ProtoMessage() {}
 
 func (x *UsageCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[8]
+	mi := &file_controller_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +786,7 @@ func (x *UsageCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageCursor.ProtoReflect.Descriptor instead.
 func (*UsageCursor) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UsageCursor) GetStoreRevision() int64 {
@@ -723,7 +821,7 @@ type AcmeRecord struct {
 
 func (x *AcmeRecord) Reset() {
 	*x = AcmeRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +833,7 @@ func (x *AcmeRecord) String() string {
 func (*AcmeRecord) ProtoMessage() {}
 
 func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[9]
+	mi := &file_controller_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +846,7 @@ func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeRecord.ProtoReflect.Descriptor instead.
 func (*AcmeRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcmeRecord) GetStoreRevision() int64 {
@@ -783,7 +881,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[10]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +893,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[10]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +906,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LockRecord) GetStoreRevision() int64 {
@@ -859,7 +957,16 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1aA\n" +
 	"\x13SecretVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
+	"\tSpecBlock\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1d\n" +
+	"\n" +
+	"zstd_specs\x18\x02 \x01(\fR\tzstdSpecs\"\xd1\x01\n" +
+	"\aSpecSet\x12^\n" +
+	"\x11specs_by_revision\x18\x01 \x03(\v22.cirrus.controller.v1.SpecSet.SpecsByRevisionEntryR\x0fspecsByRevision\x1af\n" +
+	"\x14SpecsByRevisionEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x128\n" +
+	"\x05value\x18\x02 \x01(\v2\".cirrus.controller.v1.RevisionSpecR\x05value:\x028\x01\"v\n" +
 	"\fOperationLog\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12?\n" +
 	"\n" +
@@ -929,41 +1036,46 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_controller_v1_records_proto_goTypes = []any{
 	(*RevisionSpec)(nil),      // 0: cirrus.controller.v1.RevisionSpec
-	(*OperationLog)(nil),      // 1: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),         // 2: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),    // 3: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),     // 4: cirrus.controller.v1.ProjectRecord
-	(*ControllerRecord)(nil),  // 5: cirrus.controller.v1.ControllerRecord
-	(*TokenRecord)(nil),       // 6: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),       // 7: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),       // 8: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),        // 9: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),        // 10: cirrus.controller.v1.LockRecord
-	nil,                       // 11: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                       // 12: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	nil,                       // 13: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	(*v1.Settings)(nil),       // 14: cirrus.v1.Settings
-	(*v1.ConfigFileKeys)(nil), // 15: cirrus.v1.ConfigFileKeys
-	(*v1.Quota)(nil),          // 16: cirrus.v1.Quota
-	(*v1.Token)(nil),          // 17: cirrus.v1.Token
+	(*SpecBlock)(nil),         // 1: cirrus.controller.v1.SpecBlock
+	(*SpecSet)(nil),           // 2: cirrus.controller.v1.SpecSet
+	(*OperationLog)(nil),      // 3: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),         // 4: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),    // 5: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),     // 6: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil),  // 7: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),       // 8: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),       // 9: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),       // 10: cirrus.controller.v1.UsageCursor
+	(*AcmeRecord)(nil),        // 11: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),        // 12: cirrus.controller.v1.LockRecord
+	nil,                       // 13: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                       // 14: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	nil,                       // 15: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	nil,                       // 16: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	(*v1.Settings)(nil),       // 17: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil), // 18: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),          // 19: cirrus.v1.Quota
+	(*v1.Token)(nil),          // 20: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	14, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
-	11, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
-	12, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	13, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	15, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	2,  // 5: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	16, // 6: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	17, // 7: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	13, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
+	14, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	15, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	18, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	16, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	4,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
+	19, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	20, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	0,  // 9: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }
@@ -977,7 +1089,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,6 +97,7 @@ type RenewRequest struct {
 	WitnessVersion         int64                  `protobuf:"varint,11,opt,name=witness_version,json=witnessVersion,proto3" json:"witness_version,omitempty"`
 	ConflictingIncarnation int64                  `protobuf:"varint,12,opt,name=conflicting_incarnation,json=conflictingIncarnation,proto3" json:"conflicting_incarnation,omitempty"`
 	LockId                 string                 `protobuf:"bytes,15,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	Weight                 uint32                 `protobuf:"varint,16,opt,name=weight,proto3" json:"weight,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
@@ -228,6 +229,13 @@ func (x *RenewRequest) GetLockId() string {
 		return x.LockId
 	}
 	return ""
+}
+
+func (x *RenewRequest) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 func (x *RenewRequest) GetProblem() string {
@@ -889,7 +897,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xa0\x04\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xb8\x04\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -906,7 +914,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	" \x01(\x0e2\x1c.cirrus.cluster.v1.NodePhaseR\x05phase\x12'\n" +
 	"\x0fwitness_version\x18\v \x01(\x03R\x0ewitnessVersion\x127\n" +
 	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\x12\x17\n" +
-	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x18\n" +
+	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x16\n" +
+	"\x06weight\x18\x10 \x01(\rR\x06weight\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8c\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +

@@ -45,12 +45,13 @@ type records struct {
 }
 
 type shardState struct {
+	// record is nil in a shard that was split off and has left the scope before the host received it.
 	record *clusterv1.ShardRecord
 	// isInScope is false from the host's removal until the shard is dropped.
 	isInScope bool
 	// services identifies each record. The host keeps the records in its own form.
 	services map[string]recordVersion
-	// latestRevision is the maximum revision in services.
+	// latestRevision is at least the maximum revision in services.
 	latestRevision int64
 }
 
@@ -86,6 +87,7 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 	}
 	if message.Cluster.GetStoreRevision() > r.cluster.GetStoreRevision() {
 		r.cluster, update.Cluster = message.Cluster, message.Cluster
+		r.moveSplitServices()
 	}
 	update.Nodes = mergeNamed(r.nodes, message.Nodes)
 	update.Domains = mergeNamed(r.domains, message.Domains)
@@ -99,6 +101,23 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 		r.dropOutOfScope(update)
 	}
 	return update
+}
+
+// moveSplitServices moves each service to its shard in r.cluster. A new shard is out of scope until its record arrives.
+func (r *records) moveSplitServices() {
+	layout := naming.GetShardLayout(r.cluster)
+	for _, source := range slices.Collect(maps.Values(r.shards)) {
+		for key, version := range source.services {
+			index := layout.FindShard(key)
+			if r.shards[index] == nil {
+				r.shards[index] = &shardState{services: map[string]recordVersion{}, latestRevision: source.latestRevision}
+			}
+			if target := r.shards[index]; target != source {
+				target.services[key] = version
+				delete(source.services, key)
+			}
+		}
+	}
 }
 
 type namedRecord interface {
@@ -133,7 +152,7 @@ func (r *records) findShard(serviceKey string) *shardState {
 	if r.cluster == nil {
 		return nil
 	}
-	return r.shards[naming.ComputeShard(serviceKey, r.cluster.ShardCount)]
+	return r.shards[naming.GetShardLayout(r.cluster).FindShard(serviceKey)]
 }
 
 func (r *records) isInScope(serviceKey string) bool {
@@ -180,7 +199,9 @@ func (r *records) export() *clusterv1.FeedUpdate {
 		Domains:       slices.Collect(maps.Values(r.domains)),
 	}
 	for _, shard := range r.shards {
-		message.Shards = append(message.Shards, shard.record)
+		if shard.record != nil {
+			message.Shards = append(message.Shards, shard.record)
+		}
 	}
 	return message
 }

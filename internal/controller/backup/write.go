@@ -77,7 +77,7 @@ func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifac
 // readRecords reads into memory, so that compaction cannot overtake a slow client.
 func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName]bool, error) {
 	cluster, revision := s.Cluster.Get(store.SingletonKey), s.GetRevision()
-	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, cluster.ShardCount, files})
+	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, naming.GetShardLayout(cluster).InitialCount, files})
 	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName]bool{}
 	addRecord := func(key string, value []byte) error {
 		entries = append(entries, entry{entryRecords + "/" + key, value})

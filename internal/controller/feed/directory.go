@@ -1,11 +1,13 @@
 package feed
 
 import (
+	"slices"
+
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
-// shardsPerSpillGroup gives a group about 128 hosts, since a cluster has about 10 shards for each host.
+// shardsPerSpillGroup gives a group 128 to 256 hosts, since a large cluster has 5 to 10 shards for each host.
 const shardsPerSpillGroup = 1280
 
 // directory sends each host the records of only the hosts that it may call: those
@@ -20,13 +22,37 @@ type directory struct {
 	followers map[string]map[*subscriber]struct{}
 }
 
-func newDirectory(shardCount uint32) *directory {
+func newDirectory(layout naming.ShardLayout) *directory {
 	return &directory{
-		groupCount: max(1, shardCount/shardsPerSpillGroup),
+		groupCount: countGroups(layout),
 		records:    map[string]*clusterv1.NodeRecord{},
 		groups:     map[uint32][]string{},
 		followers:  map[string]map[*subscriber]struct{}{},
 	}
+}
+
+func countGroups(layout naming.ShardLayout) uint32 {
+	return max(1, layout.ComputeBaseCount()/shardsPerSpillGroup)
+}
+
+// updateGroups divides the hosts again once the shard count has doubled.
+func (d *directory) updateGroups(layout naming.ShardLayout, hostStreams map[string]*subscriber) {
+	if countGroups(layout) == d.groupCount {
+		return
+	}
+	previous := d.groups
+	d.groupCount, d.groups = countGroups(layout), map[uint32][]string{}
+	for _, names := range previous {
+		for _, name := range names {
+			d.addToGroup(name, hostStreams)
+		}
+	}
+}
+
+func (d *directory) deleteRecord(name string) {
+	delete(d.records, name)
+	group := d.computeGroup(name)
+	d.groups[group] = slices.DeleteFunc(d.groups[group], func(member string) bool { return member == name })
 }
 
 func (d *directory) computeGroup(host string) uint32 {
@@ -39,18 +65,21 @@ func (d *directory) publishRecord(record *clusterv1.NodeRecord, hostStreams map[
 	for target := range d.followers[record.Name] {
 		enqueue(target, &target.pending.Nodes, record)
 	}
-	if wasHost || record.Role != clusterv1.NodeRole_NODE_ROLE_HOST {
-		return
+	if !wasHost && record.Role == clusterv1.NodeRole_NODE_ROLE_HOST {
+		d.addToGroup(record.Name, hostStreams)
 	}
-	group := d.computeGroup(record.Name)
-	d.groups[group] = append(d.groups[group], record.Name)
+}
+
+func (d *directory) addToGroup(name string, hostStreams map[string]*subscriber) {
+	group := d.computeGroup(name)
+	d.groups[group] = append(d.groups[group], name)
 	for _, member := range d.groups[group] {
 		if target := hostStreams[member]; target != nil {
-			d.followNodes(target, record.Name)
+			d.followNodes(target, name)
 		}
 	}
 	// A host may open its feed before it registers.
-	if target := hostStreams[record.Name]; target != nil {
+	if target := hostStreams[name]; target != nil {
 		d.followNodes(target, d.groups[group]...)
 	}
 }

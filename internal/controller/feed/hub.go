@@ -16,13 +16,13 @@ import (
 // Hub routes records to the streams that this controller serves.
 type Hub struct {
 	store      *store.Store
-	shardCount uint32
 	openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord
 	// listControllers returns the controllers' cluster addresses in a stable order. It must not block.
 	listControllers func() []string
 
 	// The remaining fields are accessed only by observers and inside store.View.
 	controllers []string
+	layout      naming.ShardLayout
 	directory   *directory
 	addresses   map[string]*clusterv1.NodeAddresses
 	hosts       map[string]*subscriber
@@ -36,14 +36,14 @@ type Hub struct {
 
 // NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
 func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.DomainRecord, listControllers func() []string) *Hub {
-	shardCount := s.Cluster.Get(store.SingletonKey).ShardCount
+	layout := naming.GetShardLayout(s.Cluster.Get(store.SingletonKey))
 	h := &Hub{
 		store:              s,
-		shardCount:         shardCount,
+		layout:             layout,
 		openDomain:         openDomain,
 		listControllers:    listControllers,
 		controllers:        listControllers(),
-		directory:          newDirectory(shardCount),
+		directory:          newDirectory(layout),
 		addresses:          map[string]*clusterv1.NodeAddresses{},
 		hosts:              map[string]*subscriber{},
 		routers:            map[string]*subscriber{},
@@ -52,11 +52,17 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 		serviceKeysByShard: map[uint32][]string{},
 		domains:            map[string]*clusterv1.DomainRecord{},
 	}
+	s.Cluster.Observe(func(string, *clusterv1.ClusterRecord, *clusterv1.ClusterRecord) { h.updateLayout() })
 	s.Shards.Observe(h.observeShard)
 	s.Services.Observe(h.observeService)
 	s.Domains.Observe(h.observeDomain)
 	s.Controllers.Observe(func(string, *controllerv1.ControllerRecord, *controllerv1.ControllerRecord) { h.announceControllers() })
-	s.Nodes.Observe(func(_ string, _, record *clusterv1.NodeRecord) {
+	s.Nodes.Observe(func(name string, _, record *clusterv1.NodeRecord) {
+		if record == nil { // Every node that can still connect has seen the removal, or never knew the node.
+			h.directory.deleteRecord(name)
+			delete(h.addresses, name)
+			return
+		}
 		h.directory.publishRecord(record, h.hosts)
 		h.publishAddresses(record)
 		for _, target := range h.routers {
@@ -82,7 +88,33 @@ func (h *Hub) getSubscribers(role pki.Role) map[string]*subscriber {
 	return h.routers
 }
 
+// updateLayout follows a split. Each observer that depends on the layout calls it first,
+// because the tables of one batch are observed in any order.
+func (h *Hub) updateLayout() {
+	cluster, previous := h.store.Cluster.Get(store.SingletonKey), h.layout
+	if cluster.ShardCount == previous.Count {
+		return
+	}
+	h.layout = naming.GetShardLayout(cluster)
+	for sourceIndex := range previous.Count {
+		if previous.IsSplitIn(h.layout, sourceIndex) {
+			keys := h.serviceKeysByShard[sourceIndex]
+			delete(h.serviceKeysByShard, sourceIndex)
+			for _, key := range keys {
+				index := h.layout.FindShard(key)
+				h.serviceKeysByShard[index] = append(h.serviceKeysByShard[index], key)
+			}
+		}
+	}
+	h.directory.updateGroups(h.layout, h.hosts)
+	h.forEachSubscriber(func(target *subscriber) {
+		target.pending.Cluster = cluster
+		target.notify()
+	})
+}
+
 func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
+	h.updateLayout()
 	h.shards[record.Index] = record
 	for _, target := range h.routers {
 		enqueue(target, &target.pending.Shards, record)
@@ -107,7 +139,8 @@ func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
 }
 
 func (h *Hub) observeService(key string, previous, record encodedService) {
-	index := naming.ComputeShard(key, h.shardCount)
+	h.updateLayout()
+	index := h.layout.FindShard(key)
 	if previous.GetStoreRevision() == 0 {
 		h.serviceKeysByShard[index] = append(h.serviceKeysByShard[index], key)
 	}
@@ -134,7 +167,7 @@ func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
 	target.notify()
 }
 
-// sendFirstUpdate needs no history of changes, because none of these records is ever deleted.
+// sendFirstUpdate needs no history of changes, because deleted services, domains and nodes leave tombstones.
 func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clusterv1.WatchFeedRequest) {
 	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
 	target.pending = update

@@ -3,6 +3,7 @@ package nodes
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/placement"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership/wire"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -88,13 +90,13 @@ func (l *placementLoop) run(ctx context.Context) {
 
 // updatePlacement plans and writes one step, if an input has changed since the last.
 func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.Duration, err error) {
-	shardCount := l.store.Cluster.Get(store.SingletonKey).GetShardCount()
-	if shardCount == 0 {
+	if l.store.Cluster.Get(store.SingletonKey) == nil {
 		return 0, nil
 	}
 	start := time.Now()
 	hosts := l.listHosts(start)
-	if start.Before(l.growthEnd) || start.Before(l.nextBalanceTime) {
+	isBalancePaused := start.Before(l.growthEnd) || start.Before(l.nextBalanceTime)
+	if isBalancePaused {
 		if l.store.Shards.Get(store.FormatShardKey(0)) == nil {
 			return time.Since(start), nil
 		}
@@ -107,11 +109,13 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	}
 	l.hosts = hosts
 
-	records := make([]*clusterv1.ShardRecord, shardCount)
-	for _, record := range l.store.Shards.List() {
-		records[record.Index] = record
+	layout := naming.GetShardLayout(l.store.Cluster.Get(store.SingletonKey))
+	if targetCount := placement.ComputeShardCount(layout, hosts); targetCount > layout.Count && !isBalancePaused {
+		l.splitShards(ctx, targetCount)
 	}
-	shards := make([]placement.Shard, shardCount)
+	start = time.Now()
+	records := l.listShards()
+	shards := make([]placement.Shard, len(records))
 	for index, record := range records {
 		shards[index] = placement.Shard{
 			Index: uint32(index), Replicas: record.GetReplicas(), Home: record.GetHome(), Standby: record.GetStandby(),
@@ -132,6 +136,28 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 		slog.Info("shard placement changed", "shards", len(changes))
 	}
 	return planDuration, nil
+}
+
+// splitShards makes one paced step towards targetCount. A failure does not delay the repairs that follow it.
+func (l *placementLoop) splitShards(ctx context.Context, targetCount uint32) {
+	if err := l.store.SplitShards(ctx, targetCount); err == nil {
+		slog.Info("shards split", "shard_count", l.store.Cluster.Get(store.SingletonKey).ShardCount, "target_count", targetCount)
+	} else if ctx.Err() == nil && !errors.Is(err, store.ErrConflict) {
+		slog.Warn("cannot split shards", "target_count", targetCount, "error", err)
+	}
+	l.nextBalanceTime = time.Now().Add(store.MaxSplitCount * balanceMoveInterval)
+	l.hasShardChanged.Store(true)
+}
+
+// listShards returns the record of each shard by index, or nil for one that is not placed.
+func (l *placementLoop) listShards() (records []*clusterv1.ShardRecord) {
+	l.store.View(func(int64) {
+		records = make([]*clusterv1.ShardRecord, l.store.Cluster.Get(store.SingletonKey).ShardCount)
+		for _, record := range l.store.Shards.List() {
+			records[record.Index] = record
+		}
+	})
+	return records
 }
 
 func (l *placementLoop) listHosts(now time.Time) []placement.Host {

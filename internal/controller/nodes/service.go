@@ -97,6 +97,7 @@ func (s *Service) Run(ctx context.Context) error {
 		var loops sync.WaitGroup
 		loops.Go(func() { newDetectorLoop(s).run(termContext) })
 		loops.Go(func() { newPlacementLoop(s).run(termContext) })
+		loops.Go(func() { s.runExpiry(termContext) })
 		s.waitForLeadership(ctx, false)
 		endTerm()
 		loops.Wait()

@@ -6,7 +6,7 @@ const maxGainedDutiesPerPlan = 64
 // balanceShard makes at most one move in a settled shard. Each move strictly
 // reduces the shared failure domains or the spread of a load, so balancing ends.
 func (p *planner) balanceShard(s *shard) {
-	if !p.hasSubstitutes && s.countStaying() == ReplicaCount && p.moveReplica(s) {
+	if p.copyBudget > 0 && !p.hasSubstitutes && s.countStaying() == ReplicaCount && p.moveReplica(s) {
 		return
 	}
 	if s.moveDuty(homeDuty) {
@@ -16,22 +16,28 @@ func (p *planner) balanceShard(s *shard) {
 	s.moveDuty(standbyDuty)
 }
 
-// isImbalanced reports whether one unit of load should move from a host with
-// load high to one with load low. It tolerates about 3%, to avoid needless moves.
-func isImbalanced(high, low int) bool { return high-low >= 2+low/32 }
+// computeMarginalLoad returns what the last of count replicas or duties adds to count²/weight.
+// Minimizing the sum of that term is the Sainte-Laguë method of proportional allocation.
+func (h *host) computeMarginalLoad(count int) float64 { return float64(2*count-1) / float64(h.weight) }
+
+// computeMoveGain is positive if one replica or duty should move from source, which has sourceCount
+// of them, to target, which has targetCount. It tolerates about 3%, to avoid needless moves.
+func computeMoveGain(source *host, sourceCount int, target *host, targetCount int) float64 {
+	return source.computeMarginalLoad(sourceCount) - target.computeMarginalLoad(targetCount+1+targetCount/32)
+}
 
 // moveReplica starts to replace the replica whose replacement gains most.
 func (p *planner) moveReplica(s *shard) bool {
 	var source, target *host
-	bestCostGain, bestLoadGain := 0, 0
+	bestCostGain, bestLoadGain := 0, 0.0
 	for _, r := range s.replicas {
 		candidate, cost := p.candidates.findBest(s, r.host)
 		if candidate == nil || !candidate.acceptsMoves() {
 			continue
 		}
-		costGain, loadGain := s.computeCost(r.host, r.host)-cost, r.replicaCount-candidate.replicaCount
+		costGain, loadGain := s.computeCost(r.host, r.host)-cost, computeMoveGain(r.host, r.replicaCount, candidate, candidate.replicaCount)
 		// A host can shed load through its other shards without a takeover.
-		if costGain == 0 && (r.host == s.duties[homeDuty] || !isImbalanced(r.replicaCount, candidate.replicaCount)) {
+		if costGain == 0 && (r.host == s.duties[homeDuty] || loadGain <= 0) {
 			continue
 		}
 		if costGain > bestCostGain || (costGain == bestCostGain && loadGain > bestLoadGain) {
@@ -46,19 +52,20 @@ func (p *planner) moveReplica(s *shard) bool {
 	return true
 }
 
-// moveDuty gives duty to the replica that has it least often, if that evens out the load.
+// moveDuty gives duty to the replica that has it least often for its weight, if that evens out the load.
 func (s *shard) moveDuty(duty int) bool {
 	current := s.duties[duty]
 	if current == nil {
 		return false
 	}
-	best := current
+	best, bestGain := current, 0.0
 	for _, r := range s.replicas {
-		if r.condition == Available && r.host != s.duties[homeDuty] && r.dutyCounts[duty] < best.dutyCounts[duty] {
-			best = r.host
+		gain := computeMoveGain(current, current.dutyCounts[duty], r.host, r.dutyCounts[duty])
+		if r.condition == Available && r.host != s.duties[homeDuty] && gain > bestGain {
+			best, bestGain = r.host, gain
 		}
 	}
-	if !isImbalanced(current.dutyCounts[duty], best.dutyCounts[duty]) || best.gainedDutyCount >= maxGainedDutiesPerPlan {
+	if best == current || best.gainedDutyCount >= maxGainedDutiesPerPlan {
 		return false
 	}
 	best.gainedDutyCount++

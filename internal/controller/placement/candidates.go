@@ -111,8 +111,8 @@ func isLessLoaded(a, b *host) bool {
 	if a.acceptsMoves() != b.acceptsMoves() {
 		return a.acceptsMoves()
 	}
-	if a.replicaCount != b.replicaCount {
-		return a.replicaCount < b.replicaCount
+	if loadA, loadB := a.computeMarginalLoad(a.replicaCount+1), b.computeMarginalLoad(b.replicaCount+1); loadA != loadB {
+		return loadA < loadB
 	}
 	return a.tieBreaker < b.tieBreaker
 }

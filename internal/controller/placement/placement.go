@@ -8,8 +8,17 @@ import "slices"
 // ReplicaCount is the number of replicas of a shard, if there are enough hosts.
 const ReplicaCount = 3
 
-// MaxBalanceMoves bounds the shards that one plan changes for balance. Repairs have no bound.
+// MaxBalanceMoves bounds the shards that one plan changes for balance.
 const MaxBalanceMoves = 256
+
+// Repair and balance share one budget of copies in progress, so that copies occupy a bounded part of the
+// cluster's network and disks. A shard without a live replica, or with two that may return, is exempt.
+const (
+	liveHostsPerCopy = 10
+	minCopyBudget    = 64
+	// maxChargedCopiesPerHost keeps a host whose copies never end from using up the budget. A host copies one shard at a time.
+	maxChargedCopiesPerHost = 4
+)
 
 // Condition is how usable a host is. Lower values are better.
 type Condition uint8
@@ -37,6 +46,8 @@ type Host struct {
 	Machine   string
 	Zone      string
 	Condition Condition
+	// Weight is the size to which the host's replicas and duties are proportional. Zero means the average.
+	Weight int
 	// MayReturn marks a Draining, Fenced or Dead host that is probably only
 	// restarting. It loses its duties but stays a replica, so nothing is copied.
 	MayReturn bool
@@ -63,6 +74,14 @@ type Shard struct {
 // its arguments. A host that a shard names but hosts lacks counts as Fenced.
 func Plan(hosts []Host, shards []Shard) []Shard {
 	p := newPlanner(hosts, shards)
+	// The shards with the fewest live replicas use the copy budget first.
+	for liveCount := 1; liveCount < ReplicaCount; liveCount++ {
+		for index := range p.shards {
+			if shard := &p.shards[index]; len(shard.replicas) > 0 {
+				p.addMissingReplicas(shard, liveCount)
+			}
+		}
+	}
 	for index := range p.shards {
 		p.repairShard(&p.shards[index])
 	}

@@ -1,6 +1,9 @@
 package placement
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A duty is a job that one replica of each shard has.
 const (
@@ -18,6 +21,8 @@ type planner struct {
 	hasSubstitutes bool
 	// isMostlyLive is false while so many hosts are down that the whole cluster may be restarting.
 	isMostlyLive bool
+	// copyBudget is the number of further copies that may start. Exempt copies can make it negative.
+	copyBudget int
 }
 
 type host struct {
@@ -25,6 +30,7 @@ type host struct {
 	machine, zone int
 	condition     Condition
 	mayReturn     bool
+	weight        int
 	// replicaCount excludes the shards that the host is leaving.
 	replicaCount int
 	joiningCount int
@@ -53,13 +59,16 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	states := make([]host, len(hosts))
 	machines, zones := make(map[string]int, len(hosts)), map[string]int{}
 	var countByCondition [Removed + 1]int
+	averageWeight := computeAverageWeight(hosts)
 	for index, input := range hosts {
 		countByCondition[input.Condition]++
 		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition, mayReturn: input.MayReturn}
+		states[index].weight = cmp.Or(input.Weight, averageWeight)
 		p.hostsByName[input.Name] = &states[index]
 	}
 	const maxFailedPercent = 10
 	p.isMostlyLive = 100*(countByCondition[Fenced]+countByCondition[Dead]) < maxFailedPercent*(len(hosts)-countByCondition[Removed])
+	p.copyBudget = max(minCopyBudget, (countByCondition[Available]+countByCondition[Recovering])/liveHostsPerCopy)
 	const capacity = ReplicaCount + 1
 	storage := make([]replica, capacity*len(shards))
 	for index := range shards {
@@ -70,7 +79,7 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 			isJoining := slices.Contains(input.Joining, name)
 			shard.replicas = append(shard.replicas, replica{host: host, isJoining: isJoining})
 			if isJoining {
-				host.joiningCount++
+				p.chargeCopy(host)
 			}
 			if name == input.Leaving {
 				shard.leaving = host
@@ -90,6 +99,21 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	return p
 }
 
+func computeAverageWeight(hosts []Host) int {
+	totalWeight, weightedCount := 0, 0
+	for _, host := range hosts {
+		totalWeight, weightedCount = totalWeight+host.Weight, weightedCount+min(1, host.Weight)
+	}
+	return max(1, totalWeight/max(1, weightedCount))
+}
+
+func (p *planner) chargeCopy(target *host) {
+	target.joiningCount++
+	if target.condition <= Recovering && target.joiningCount <= maxChargedCopiesPerHost {
+		p.copyBudget--
+	}
+}
+
 // internName numbers distinct names from zero.
 func internName(numbers map[string]int, name string) int {
 	number, found := numbers[name]
@@ -103,7 +127,7 @@ func internName(numbers map[string]int, name string) int {
 func (p *planner) getHost(name string) *host {
 	found := p.hostsByName[name]
 	if found == nil {
-		found = &host{name: name, condition: Fenced}
+		found = &host{name: name, condition: Fenced, weight: 1}
 		p.hostsByName[name] = found
 	}
 	return found
@@ -115,7 +139,7 @@ func (p *planner) addReplica(s *shard, host *host, isJoining bool) {
 	s.replicas = append(s.replicas, replica{host: host, isJoining: isJoining})
 	s.isChanged = true
 	if isJoining {
-		host.joiningCount++
+		p.chargeCopy(host)
 	}
 	p.candidates.addLoad(host, 1)
 }
@@ -154,6 +178,17 @@ func (s *shard) countStaying() int {
 	count := 0
 	for _, r := range s.replicas {
 		if s.isStaying(r) {
+			count++
+		}
+	}
+	return count
+}
+
+// countLive returns the number of live replicas that are meant to remain.
+func (s *shard) countLive() int {
+	count := 0
+	for _, r := range s.replicas {
+		if r.isLive() && r.host != s.leaving {
 			count++
 		}
 	}

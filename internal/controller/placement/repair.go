@@ -27,22 +27,30 @@ func (r replica) computeFitness() fitness {
 	return fitCaughtUp
 }
 
-// repairShard restores the replica count, the home and the standby of s, and
-// completes a move whose new replica has caught up.
-func (p *planner) repairShard(s *shard) {
+// addMissingReplicas replaces lost replicas, within the copy budget, until s has targetLiveCount live ones.
+func (p *planner) addMissingReplicas(s *shard, targetLiveCount int) {
 	if s.leaving != nil && s.countStaying() < ReplicaCount {
 		p.setLeaving(s, nil)
 	}
 	// The first replicas have no other replica to catch up with.
 	isPlaced := len(s.replicas) > 0
-	for s.countStaying() < ReplicaCount {
+	for s.countStaying() < ReplicaCount && s.countLive() < targetLiveCount {
+		if isPlaced && s.countLive() > 0 && p.copyBudget <= 0 {
+			break
+		}
 		host, _ := p.candidates.findBest(s, nil)
 		if host == nil {
 			break
 		}
 		p.addReplica(s, host, isPlaced)
 	}
-	if !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isLive() && r.host != s.leaving }) {
+}
+
+// repairShard restores the replica count, the home and the standby of s, and
+// completes a move whose new replica has caught up.
+func (p *planner) repairShard(s *shard) {
+	p.addMissingReplicas(s, ReplicaCount)
+	if s.countLive() == 0 {
 		p.addSubstitute(s)
 	}
 	if p.isMostlyLive && s.leaving == nil && len(s.replicas) == ReplicaCount {
@@ -132,12 +140,13 @@ func (s *shard) computeDutyFitness(duty int) (fitness, bool) {
 }
 
 // findFittest returns the fittest replica other than excluded, and among equals
-// the one that has duty least often.
+// the one that has duty least often for its weight.
 func (s *shard) findFittest(duty int, excluded *host) (best *host, bestFitness fitness) {
 	bestFitness = unfit
+	computeLoad := func(h *host) float64 { return h.computeMarginalLoad(h.dutyCounts[duty] + 1) }
 	for _, r := range s.replicas {
 		fit := r.computeFitness()
-		if r.host != excluded && (best == nil || fit < bestFitness || (fit == bestFitness && r.dutyCounts[duty] < best.dutyCounts[duty])) {
+		if r.host != excluded && (best == nil || fit < bestFitness || (fit == bestFitness && computeLoad(r.host) < computeLoad(best))) {
 			best, bestFitness = r.host, fit
 		}
 	}

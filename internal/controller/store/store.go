@@ -199,5 +199,7 @@ func IsInService(record *clusterv1.NodeRecord) bool {
 
 // FindShard returns the shard of a service, or nil if the shard is not placed.
 func (s *Store) FindShard(serviceKey string) *clusterv1.ShardRecord {
-	return s.Shards.Get(FormatShardKey(naming.ComputeShard(serviceKey, s.Cluster.Get(SingletonKey).GetShardCount())))
+	s.mutex.RLock() // A split must not come between the two reads.
+	defer s.mutex.RUnlock()
+	return s.Shards.records[FormatShardKey(naming.GetShardLayout(s.Cluster.records[SingletonKey]).FindShard(serviceKey))]
 }

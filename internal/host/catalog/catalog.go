@@ -68,9 +68,9 @@ type shard struct {
 type Catalog struct {
 	hostName string
 
-	mutex      sync.RWMutex
-	shardCount uint32
-	shards     map[uint32]*shard
+	mutex  sync.RWMutex
+	layout naming.ShardLayout
+	shards map[uint32]*shard
 }
 
 // New returns the empty catalog of the named host.
@@ -85,7 +85,7 @@ func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) 
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if update.Cluster != nil {
-		c.shardCount = update.Cluster.ShardCount
+		c.setLayoutLocked(naming.GetShardLayout(update.Cluster))
 	}
 	for _, record := range update.Shards {
 		entry := c.shards[record.Index]
@@ -115,6 +115,23 @@ func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) 
 		delete(c.shards, index)
 	}
 	return replicatedKeys
+}
+
+// setLayoutLocked moves the services of split shards. A new shard has the record of its ancestor until its own is set.
+func (c *Catalog) setLayoutLocked(layout naming.ShardLayout) {
+	c.layout = layout
+	for _, source := range slices.Collect(maps.Values(c.shards)) {
+		for key, revisions := range source.services {
+			index := layout.FindShard(key)
+			if c.shards[index] == nil {
+				c.shards[index] = &shard{record: source.record, services: map[string][]Revision{}}
+			}
+			if target := c.shards[index]; target != source {
+				target.services[key] = revisions
+				delete(source.services, key)
+			}
+		}
+	}
 }
 
 func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
@@ -155,8 +172,8 @@ func (c *Catalog) IsHome(record *clusterv1.ShardRecord) bool {
 
 // findShardLocked returns the zero shard if the service is out of scope.
 func (c *Catalog) findShardLocked(serviceKey string) shard {
-	if c.shardCount > 0 {
-		if entry := c.shards[naming.ComputeShard(serviceKey, c.shardCount)]; entry != nil {
+	if c.layout.Count > 0 {
+		if entry := c.shards[c.layout.FindShard(serviceKey)]; entry != nil {
 			return *entry
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // The protocol between hosts is tested in test/sim.
@@ -19,9 +20,9 @@ const startTime = time.Minute
 
 func buildUpdate(serviceCount int) Update {
 	update := Update{
-		ShardCount: 1,
-		Hosts:      []escrow.Host{{Name: "home", Version: 1, Incarnation: 1}, {Name: "standby", Version: 1, Incarnation: 1}},
-		Shards:     []escrow.Shard{{Version: 2, Epoch: 2, Home: "home", Standby: "standby", Replicas: []string{"home", "standby"}}},
+		Layout: naming.ShardLayout{InitialCount: 1, Count: 1},
+		Hosts:  []escrow.Host{{Name: "home", Version: 1, Incarnation: 1}, {Name: "standby", Version: 1, Incarnation: 1}},
+		Shards: []escrow.Shard{{Version: 2, Epoch: 2, Home: "home", Standby: "standby", Replicas: []string{"home", "standby"}}},
 	}
 	for index := range serviceCount {
 		update.Services = append(update.Services, gate.Record{

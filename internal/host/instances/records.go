@@ -8,6 +8,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // ApplyUpdate loads records from the feed. When it returns, the gate uses them.
@@ -16,7 +17,7 @@ func (s *Shell) ApplyUpdate(update *clusterclient.Update) {
 	// The catalog goes first, so that it has every revision that the gate can restore.
 	replicatedKeys := s.config.Catalog.Apply(update)
 	s.config.Suspensions.ApplyUpdate(update)
-	converted := core.Update{ShardCount: update.Cluster.GetShardCount(), DroppedShards: update.DroppedShards}
+	converted := core.Update{Layout: naming.GetShardLayout(update.Cluster), DroppedShards: update.DroppedShards}
 	for _, record := range update.Nodes {
 		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST {
 			converted.Hosts = append(converted.Hosts, core.ConvertHost(record))

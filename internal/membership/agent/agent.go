@@ -29,6 +29,8 @@ type Config struct {
 	ClientAddress    string
 	TLSClientAddress string
 	Version          string
+	// Weight is the value of membership.Identity.Weight.
+	Weight uint32
 	// ReadClock is the clock of the deadlines in Status. A host passes
 	// CLOCK_BOOTTIME. The default is the monotonic time since New.
 	ReadClock func() time.Duration
@@ -109,6 +111,7 @@ func New(config Config) (*Agent, error) {
 		Role:             wire.DecodeRole(config.Node.Identity.Role),
 		Machine:          config.Node.Machine,
 		Zone:             config.Node.Zone,
+		Weight:           config.Weight,
 		DiskID:           diskID,
 		LockID:           lockID,
 		ProcessID:        rand.Uint64(),

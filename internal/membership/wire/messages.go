@@ -28,6 +28,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 	return &membershipv1.RenewRequest{
 		Machine:          request.Machine,
 		Zone:             request.Zone,
+		Weight:           request.Weight,
 		DiskId:           request.DiskID,
 		LockId:           request.LockID,
 		ProcessId:        request.ProcessID,
@@ -53,6 +54,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 			Role:             DecodeRole(sender.Role),
 			Machine:          message.GetMachine(),
 			Zone:             message.GetZone(),
+			Weight:           message.GetWeight(),
 			DiskID:           message.GetDiskId(),
 			LockID:           message.GetLockId(),
 			SourceIP:         sourceIP,

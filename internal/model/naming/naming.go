@@ -51,7 +51,7 @@ func SplitKey(key string) (project, name string) {
 	return project, name
 }
 
-// ComputeShard returns the index of the shard that holds key. Stored records
+// ComputeShard hashes key to one of shardCount buckets; see ShardLayout. Stored records
 // depend on this function, so it must never change.
 func ComputeShard(key string, shardCount uint32) uint32 {
 	return uint32(xxhash.Sum64String(key) % uint64(shardCount))

@@ -70,7 +70,16 @@ type shardHosts struct {
 
 type shardMap struct {
 	cluster *clusterv1.ClusterRecord
+	layout  naming.ShardLayout
 	shards  []atomic.Pointer[shardHosts]
+}
+
+func newShardMap(cluster *clusterv1.ClusterRecord, existing []atomic.Pointer[shardHosts]) *shardMap {
+	created := &shardMap{cluster: cluster, layout: naming.GetShardLayout(cluster), shards: make([]atomic.Pointer[shardHosts], cluster.GetShardCount())}
+	for index := range existing {
+		created.shards[index].Store(existing[index].Load())
+	}
+	return created
 }
 
 // Table is the routing table. The zero value is empty. Reads take no lock and
@@ -86,8 +95,10 @@ type Table struct {
 func (t *Table) Apply(update *clusterclient.Update) {
 	current := t.shardMap.Load()
 	if cluster := update.Cluster; cluster.GetShardCount() > 0 && (current == nil || current.cluster.GetClusterId() != cluster.GetClusterId()) {
-		current = &shardMap{cluster: cluster, shards: make([]atomic.Pointer[shardHosts], cluster.GetShardCount())}
+		current = newShardMap(cluster, nil)
 		t.domains.Clear()
+	} else if current != nil && cluster.GetShardCount() > current.layout.Count {
+		current = newShardMap(cluster, current.shards)
 	}
 	for _, record := range update.Nodes {
 		if record.GetRole() == clusterv1.NodeRole_NODE_ROLE_HOST {
@@ -168,7 +179,7 @@ func (t *Table) ListServiceHosts(service string) (replicas, spread []*Host) {
 	if current == nil {
 		return nil, nil
 	}
-	shard := current.shards[naming.ComputeShard(service, uint32(len(current.shards)))].Load()
+	shard := current.shards[current.layout.FindShard(service)].Load()
 	if shard == nil {
 		return nil, nil
 	}

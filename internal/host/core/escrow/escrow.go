@@ -14,11 +14,11 @@ import (
 // in this host's scope is in this Update or an earlier one. Services may run
 // ahead of the feed. Duplicates are ignored. The records' slices and maps are retained.
 type Update struct {
-	// ShardCount must be set in the first Update.
-	ShardCount uint32
-	Hosts      []Host
-	Shards     []Shard
-	Services   []gate.Record
+	// Layout must be set in the first Update, and together with the Shards of each split.
+	Layout   naming.ShardLayout
+	Hosts    []Host
+	Shards   []Shard
+	Services []gate.Record
 	// DroppedShards lists the shards whose services are to be forgotten. It is applied last.
 	DroppedShards []uint32
 }
@@ -41,7 +41,7 @@ type Escrow struct {
 	actions *Actions
 
 	incarnation int64
-	shardCount  uint32
+	layout      naming.ShardLayout
 	// The slices repeat the maps in insertion order, which keeps runs reproducible.
 	hosts     map[string]*Host
 	hostList  []*Host
@@ -98,19 +98,22 @@ func (e *Escrow) SetIncarnation(incarnation int64, now time.Duration) {
 
 // Apply loads the records of update.
 func (e *Escrow) Apply(update Update, now time.Duration) {
-	if e.shardCount == 0 {
-		e.shardCount = update.ShardCount
-	}
+	splitShards := e.splitShards(update.Layout, now)
 	for _, record := range update.Hosts {
 		if host := e.getOrCreateHost(record.Name); record.Version > host.Version {
 			*host = record
 		}
 	}
-	if e.shardCount == 0 {
+	if e.layout.Count == 0 {
 		return
 	}
 	for _, record := range update.Shards {
 		e.getOrCreateShard(record.Index).setRecord(record, now)
+	}
+	for _, shard := range splitShards {
+		if !shard.isLoaded { // This host has left the shard since the split.
+			shard.leaveShard(now)
+		}
 	}
 	for _, record := range update.Services {
 		service := e.getOrCreateService(record.Key)
@@ -198,10 +201,10 @@ func (e *Escrow) FindService(key string) *gate.Service {
 // FindHome returns the name of the home of the service key, if this host knows it,
 // and whether this host is that home and has taken over.
 func (e *Escrow) FindHome(key string) (name string, isThisHost bool) {
-	if e.shardCount == 0 {
+	if e.layout.Count == 0 {
 		return "", false
 	}
-	shard := e.shards[naming.ComputeShard(key, e.shardCount)]
+	shard := e.shards[e.layout.FindShard(key)]
 	if shard == nil {
 		return "", false
 	}
@@ -256,7 +259,7 @@ func (e *Escrow) getOrCreateService(key string) *service {
 	if existing := e.services[key]; existing != nil {
 		return existing
 	}
-	shard := e.getOrCreateShard(naming.ComputeShard(key, e.shardCount))
+	shard := e.getOrCreateShard(e.layout.FindShard(key))
 	created := &service{shard: shard, appliedSequence: shard.sequenceFloor}
 	created.Record.Key, created.Observer = key, created
 	if shard.isHome {

@@ -6,7 +6,6 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
-	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // shard is this host's state for one shard. It outlives the host's membership
@@ -165,7 +164,7 @@ func (s *service) clearSignals(now time.Duration) {
 
 // resolveService returns the row of a key that a peer names, or nil if the key belongs to another shard.
 func (s *shard) resolveService(key string) *service {
-	if naming.ComputeShard(key, s.escrow.shardCount) != s.record.Index {
+	if s.escrow.layout.FindShard(key) != s.record.Index {
 		return nil
 	}
 	return s.escrow.getOrCreateService(key)

@@ -1,0 +1,75 @@
+package nodes
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/controller/store"
+)
+
+const (
+	// removedRecordRetention exceeds the lifetime of a certificate. Until the node's has expired, its record
+	// is what refuses it. By then, no node that was offline during the removal can connect either.
+	removedRecordRetention = pki.CertificateLifetime + 24*time.Hour
+	expiryInterval         = time.Minute
+)
+
+func (s *Service) runExpiry(ctx context.Context) {
+	for waitForTimeout(ctx, expiryInterval) {
+		if err := s.expireRemovedNodes(ctx, time.Now()); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot expire the records of removed nodes", "error", err)
+		}
+	}
+}
+
+// expireRemovedNodes processes up to nodesPerTransaction records of removed nodes that nothing refers
+// to. It reduces each to a tombstone, and deletes the tombstone after removedRecordRetention.
+func (s *Service) expireRemovedNodes(ctx context.Context, now time.Time) error {
+	due := slices.DeleteFunc(s.store.Nodes.List(), func(record *clusterv1.NodeRecord) bool {
+		mayHaveRequests := record.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && !record.OpenSlotsKnown
+		return record.State != clusterv1.NodeState_NODE_STATE_REMOVED || mayHaveRequests || now.UnixMilli() < record.ExpireTimeUnixMillis
+	})
+	if len(due) == 0 {
+		return nil
+	}
+	isReferenced := s.collectReferencedNodes()
+	due = slices.DeleteFunc(due, func(record *clusterv1.NodeRecord) bool { return isReferenced[record.Name] })
+	txn := s.store.Begin()
+	for _, record := range due[:min(len(due), nodesPerTransaction)] {
+		s.store.Nodes.Expect(txn, record.Name, record.StoreRevision)
+		if record.ExpireTimeUnixMillis != 0 {
+			s.store.Nodes.Delete(txn, record.Name)
+			continue
+		}
+		s.store.UsageCursors.Delete(txn, record.Name)
+		s.store.Nodes.Put(txn, record.Name, &clusterv1.NodeRecord{
+			Name: record.Name, Role: record.Role, State: record.State, Incarnation: record.Incarnation, DiskId: record.DiskId,
+			OpenSlotsKnown: record.OpenSlotsKnown, ExpireTimeUnixMillis: now.Add(removedRecordRetention).UnixMilli(),
+		})
+	}
+	_, err := txn.Commit(ctx)
+	return err
+}
+
+func (s *Service) collectReferencedNodes() map[string]bool {
+	isReferenced := map[string]bool{}
+	for _, shard := range s.store.Shards.List() {
+		for _, name := range store.ListShardHosts(shard) {
+			isReferenced[name] = true
+		}
+	}
+	witnesses := s.store.Witnesses.Get(store.SingletonKey)
+	for _, set := range append([]*clusterv1.WitnessSet{witnesses.GetCurrent()}, witnesses.GetRetired()...) {
+		for _, member := range set.GetMembers() {
+			isReferenced[member.Name] = true
+		}
+		for _, name := range set.GetHosts() {
+			isReferenced[name] = true
+		}
+	}
+	return isReferenced
+}
