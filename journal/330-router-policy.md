@@ -26,7 +26,7 @@ The last row is no evidence against them. They save the host process's CPU, whic
   The home saw no wait and set no flag. Cluster goodput with 1 s timeouts was 78-93% (3 seeds), and refusals had p99 1.1-2.1 s with 60 s timeouts. After: 94-100% (4 seeds), and 105 ms in three of them, 608 ms in one.
 - **Three neighbors, not two random hosts.** p99 with a slow zone, from about 50 ms:
 
-| Choice | p99 (ms) | Seeds |
+| Choice | p99 (ms) | Runs |
 | --- | --- | --- |
 | Two at random | 90-113 | 7 |
 | Two neighbors | 71-106 | 8 |

@@ -24,7 +24,7 @@ func (r *Request) HandleRejection(rejection *session.Rejection) {
 	switch retry := rejection.Retry; {
 	case retry == session.RetryLater:
 		s.returnTime = now
-		s.queuedTime += now - r.sendTime // Behind many routers, most of a backlog is in such attempts.
+		s.queuedTime += now - r.sendTime               // Behind many routers, most of a backlog is in such attempts.
 		if rejection.IsOverloaded && source.size < 2 { // One request from every router can be too many.
 			source.resumeTime = now + retryInterval
 		}
