@@ -46,7 +46,7 @@ type imageChain struct {
 	latest *imageFile
 	// base has the pages that latest omits. It is nil if there are none, or they are in the deploy's snapshot.
 	base *imageFile
-	// rewrittenPageCount is the sum, over the generations since the last full image, of the Cold pages that each stored.
+	// rewrittenPageCount is the sum, over the generations since the last full image, of the unchanged pages that each stored.
 	rewrittenPageCount int
 }
 
@@ -75,10 +75,11 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 	parent := &checkpoint.Parent{Reader: reader, Descriptor: descriptor, WorkingSet: source.sandbox.Memory().GetWorkingSet()}
 	previous, base := source.origin.images, source.origin.images.latest
 	if reader.HasBase() {
-		base, c.rewrittenPageCount = previous.base, previous.rewrittenPageCount+len(reader.ListPages(pagefile.Cold))
+		base = previous.base
 	}
+	c.rewrittenPageCount = previous.rewrittenPageCount
 	switch {
-	case uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize:
+	case uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize/2: // Size includes the pages of zeros
 		parent.IsCopied, c.rewrittenPageCount = true, 0
 	case base != nil:
 		base.referenceCount.Add(1)

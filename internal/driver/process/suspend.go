@@ -139,6 +139,9 @@ func (s *suspension) saveInstance() (err error) {
 	if err != nil {
 		return err
 	}
+	if parent != nil {
+		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
+	}
 	s.instance.killAndWait()
 	s.result.connections.WatchPeers(s.newPeerCallback())
 	go s.result.images.latest.evictFromPageCache()

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxNewHotPageCount bounds the pages that enter a working set only because they are new.
-	maxNewHotPageCount = 8 << 20 / image.PageSize
+	maxNewHotPageCount = 3 << 20 / image.PageSize
 	// A page that the instance did not access stays in the working set for meanUnusedGenerationCount generations.
 	meanUnusedGenerationCount = 4
 	// gapOffset is the Offset of an area that markSmallGaps selected.
@@ -33,6 +33,9 @@ type Parent struct {
 	WorkingSet pagefile.PageSet
 	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.
 	IsCopied bool
+
+	// UnsharedPageCount is set by Save: see pagefile.Writer.CountUnsharedPages.
+	UnsharedPageCount int
 }
 
 func (p *process) isImageArea(area *procfs.Area) bool {
@@ -160,6 +163,7 @@ func (s *saver) shareUnchangedPages(source *imageArea, addresses image.Range) er
 		s.writer.SkipToPage(uint32((s.writer.Offset() + addresses.Size()) / image.PageSize))
 		return nil
 	}
+	defer func() { source.UnsharedPageCount = s.writer.CountUnsharedPages() }()
 	appendPages := s.writer.ShareFrom
 	if source.IsCopied {
 		appendPages = s.writer.CopyFrom

@@ -51,7 +51,7 @@ type chunkAddress struct {
 // findChunk returns the chunk that stores page, and the page's index in it. It reports false for a page of zeros.
 func (r *Reader) findChunk(page uint32) (chunk chunkAddress, index uint32, isStored bool) {
 	tier, slot, isStored := r.index.findPage(page)
-	if isStored && tier == inBase {
+	if isStored && tier.isInBase() {
 		return r.base.findChunk(slot)
 	}
 	return chunkAddress{r, tier, slot / tier.getChunkPageCount()}, slot % tier.getChunkPageCount(), isStored

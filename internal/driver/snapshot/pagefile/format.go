@@ -49,7 +49,11 @@ const (
 	inBase
 	// indexTier is used only in the nonce of the index.
 	indexTier
+	// hotInBase is inBase for Hot pages that are also Hot in the base.
+	hotInBase
 )
+
+func (t Tier) isInBase() bool { return t == inBase || t == hotInBase }
 
 const (
 	// A miss decodes a whole chunk, so Cold chunks are small. The others fill LZ4's window.

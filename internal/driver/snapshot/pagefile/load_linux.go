@@ -1,6 +1,7 @@
 package pagefile
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,49 @@ func (r *Reader) visitChunks(tier Tier, workerCount int, visit func(chunkNumber 
 // LoadTier decodes every page of a tier on up to workerCount goroutines, which call store for
 // each run of consecutive pages. diskTime is the mean time for which they waited for reads.
 func (r *Reader) LoadTier(tier Tier, workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
-	pageBySlot := r.ListPages(tier)
+	if tier != Hot || r.base == nil {
+		return r.loadOwnPages(tier, workerCount, store)
+	}
+	var baseLoad errgroup.Group
+	var baseDiskTime time.Duration
+	baseLoad.Go(func() (err error) {
+		baseDiskTime, err = r.loadHotBasePages(workerCount, store)
+		return err
+	})
+	diskTime, err = r.loadOwnPages(tier, (workerCount+1)/2, store)
+	err = cmp.Or(err, baseLoad.Wait())
+	return max(diskTime, baseDiskTime), err
+}
+
+// loadHotBasePages stores each Hot page of the base at every position that refers to it.
+func (r *Reader) loadHotBasePages(workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
+	const bucketPageCount = 64
+	extentsByBucket := map[uint32][]extent{}
+	for _, run := range r.index.extents {
+		for bucket := run.firstSlot / bucketPageCount; run.tier == hotInBase && bucket*bucketPageCount < run.firstSlot+run.pageCount; bucket++ {
+			extentsByBucket[bucket] = append(extentsByBucket[bucket], run)
+		}
+	}
+	if len(extentsByBucket) == 0 {
+		return 0, nil
+	}
+	return r.base.loadOwnPages(Hot, workerCount, func(offset int64, content []byte) (err error) {
+		firstPage, endPage := uint32(offset/PageSize), uint32((offset+int64(len(content)))/PageSize)
+		for bucket := firstPage / bucketPageCount; bucket*bucketPageCount < endPage; bucket++ {
+			for _, run := range extentsByBucket[bucket] {
+				start := max(firstPage, run.firstSlot, bucket*bucketPageCount)
+				end := min(endPage, run.firstSlot+run.pageCount, (bucket+1)*bucketPageCount)
+				if start < end && err == nil {
+					err = store(int64(run.firstPage+start-run.firstSlot)*PageSize, content[(start-firstPage)*PageSize:(end-firstPage)*PageSize])
+				}
+			}
+		}
+		return err
+	})
+}
+
+func (r *Reader) loadOwnPages(tier Tier, workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
+	pageBySlot := r.listExtentPages(tier)
 	return r.visitChunks(tier, workerCount, func(chunkNumber uint32, sealed, output []byte) error {
 		plain, err := r.decodeChunk(tier, chunkNumber, sealed, output)
 		pages := pageBySlot[chunkNumber*tier.getChunkPageCount():][:len(plain)/PageSize]

@@ -141,6 +141,35 @@ func TestGenerationsStoreOnlyChangedPagesAndNeedOnlyTheBase(t *testing.T) {
 	require.ErrorIs(t, err, ErrCorrupt)
 }
 
+func TestHotPagesOfTheBaseAreLoadedWithoutBeingStoredAgain(t *testing.T) {
+	t.Parallel()
+	const size, sharedOffset = 200 * PageSize, 3 * PageSize
+	content := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	base := writeFile(t, testKey, func(writer *Writer) {
+		writer.SetTier(Hot)
+		_, _ = writer.Write(content)
+	})
+	child := writeFile(t, testKey, func(writer *Writer) {
+		writer.SetTier(Hot)
+		_, _ = writer.Write(content[:PageSize])
+		for range 2 { // as after a fork
+			require.NoError(t, writer.ShareFrom(base, sharedOffset, size-sharedOffset))
+		}
+		require.Zero(t, writer.CountUnsharedPages())
+	})
+	require.Less(t, len(readStoredFile(t, child)), 2*PageSize)
+	loaded := make([]byte, child.Size())
+	_, err := child.LoadTier(Hot, 4, func(offset int64, pages []byte) error {
+		copy(loaded[offset:], pages)
+		return nil
+	})
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(append(content[:PageSize:PageSize], bytes.Repeat(content[sharedOffset:], 2)...), loaded))
+	require.Len(t, child.ListPages(Hot), len(loaded)/PageSize)
+	requireContent(t, child, loaded)
+}
+
 // writeSample returns a stored file with two chunks of equal size in each tier.
 func writeSample(tb testing.TB) (stored []byte, chunkSize int) {
 	reader := writeFile(tb, testKey, func(writer *Writer) {

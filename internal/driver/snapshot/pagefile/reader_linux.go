@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"unsafe"
 
 	"github.com/pierrec/lz4/v4"
@@ -212,9 +213,16 @@ func (r *Reader) Metadata() []byte { return r.index.metadata }
 
 // ListPages returns the logical pages of a tier, in ascending order.
 func (r *Reader) ListPages(tier Tier) []uint32 {
-	pages := make([]uint32, 0, r.index.SlotCounts[tier])
+	if tier == Hot {
+		return r.listExtentPages(Hot, hotInBase)
+	}
+	return r.listExtentPages(tier)
+}
+
+func (r *Reader) listExtentPages(tiers ...Tier) []uint32 {
+	pages := make([]uint32, 0, r.index.SlotCounts[tiers[0]])
 	for _, run := range r.index.extents {
-		for index := uint32(0); run.tier == tier && index < run.pageCount; index++ {
+		for index := uint32(0); slices.Contains(tiers, run.tier) && index < run.pageCount; index++ {
 			pages = append(pages, run.firstPage+index)
 		}
 	}

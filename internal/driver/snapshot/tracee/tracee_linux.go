@@ -80,7 +80,7 @@ func (t *Thread) waitForEvent() (unix.WaitStatus, error) {
 			return status, nil
 		case err != nil || id == t.ID:
 			t.reaped = true
-		case !hasExited(t.ID):
+		case delay < time.Millisecond || !hasExited(t.ID): // reading the state costs more than a typical wait
 			interval := unix.NsecToTimespec(int64(delay))
 			_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
 			continue
