@@ -29,6 +29,7 @@ type blockedCall struct {
 
 	// cpuTimeOffsets are added to the call's output. Only times has a second one, for the children.
 	cpuTimeOffsets [2]image.CPUTime
+	caller         callerIDs // set if there is an offset
 }
 
 // handle completes the call. If that is impossible, it kills the process and
@@ -41,6 +42,9 @@ func (c *blockedCall) handle() error {
 	err := retryWhileExhausted(inspect)
 	if err == nil && len(c.regions) == 0 && len(c.gaps) == 0 && !c.hasCPUTimeOffset() {
 		_ = c.sendResponse(response{flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}) // fails if the thread was killed
+		return nil
+	}
+	if err == nil && c.answerCPUClock() {
 		return nil
 	}
 	runtime.LockOSThread()

@@ -7,16 +7,16 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
-	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 // A negative clock ID is the complement of a process or thread ID, followed by these bits.
 const (
-	clockIDShift   = 3
-	clockIsThread  = 4
-	clockKindMask  = 3
-	clockKindUser  = 1 // CPUCLOCK_VIRT
-	clockKindOther = 3 // CLOCKFD
+	clockIDShift       = 3
+	clockIsThread      = 4
+	clockKindMask      = 3
+	clockKindUser      = 1 // CPUCLOCK_VIRT
+	clockKindScheduler = 2 // CPUCLOCK_SCHED
+	clockKindOther     = 3 // CLOCKFD
 )
 
 // transferValues copies values, which contain no pointers, from or to the memory of
@@ -31,7 +31,7 @@ func transferValues[T any](c *blockedCall, syscallNumber uintptr, address uint64
 
 // findCPUTimeOffset sets cpuTimeOffsets for a call of getrusage, times or clock_gettime.
 // They stay zero in a process that was not restored, or has since executed another program.
-func (c *blockedCall) findCPUTimeOffset() error {
+func (c *blockedCall) findCPUTimeOffset() (err error) {
 	const maxThreadCount = 4096
 	var address [1]uint64
 	var headers [1]plan.CPUTimeHeader
@@ -39,8 +39,8 @@ func (c *blockedCall) findCPUTimeOffset() error {
 		return nil
 	}
 	header := &headers[0]
-	status, err := procfs.ReadFields(int(c.threadID), "status")
-	if err != nil || int64(status.GetInt("NStgid")) != header.PID {
+	c.caller, err = readCallerIDs(int(c.threadID))
+	if err != nil || int64(c.caller.innerPID) != header.PID {
 		return err
 	}
 	findThreadTime := func(id int) image.CPUTime {
@@ -53,7 +53,7 @@ func (c *blockedCall) findCPUTimeOffset() error {
 		}
 		return image.CPUTime{}
 	}
-	selector, ownID := int(int32(c.arguments[0])), status.GetInt("NSpid")
+	selector, ownID := int(int32(c.arguments[0])), c.caller.innerThreadID
 	isUsage, targetID := c.number == unix.SYS_GETRUSAGE, ^(selector >> clockIDShift)
 	switch {
 	case c.number == unix.SYS_TIMES:

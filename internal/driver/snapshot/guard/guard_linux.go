@@ -104,9 +104,12 @@ func pollListener(listener uintptr) int16 {
 
 func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	defer close(g.done)
+	budget := newCPUBudget()
 	_ = poller.Read(func(listener uintptr) (finished bool) {
 		for {
-			if events := g.serveNextCall(listener); events&(unix.POLLIN|unix.POLLERR) == 0 {
+			var events int16
+			runWithinBudget(budget, func() { events = g.serveNextCall(listener) })
+			if events&(unix.POLLIN|unix.POLLERR) == 0 {
 				return events&unix.POLLHUP != 0
 			}
 		}
