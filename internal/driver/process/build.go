@@ -118,7 +118,7 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	if b.spec.StartMode == driver.StartBoot {
 		b.hazard = errors.New(cmp.Or(b.spec.BootReason, "start_mode is boot"))
 	}
-	app, upper, err := b.bootApp(ctx)
+	app, upper, err := b.bootWithOptionalPreload(ctx)
 	if err != nil {
 		return err
 	}

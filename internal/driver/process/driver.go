@@ -154,6 +154,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		return err
 	}
 	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
+	addNodeFiles(files)
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}

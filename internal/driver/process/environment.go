@@ -12,10 +12,12 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
+const defaultPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
 // buildEnvironment returns an app's environment. Nothing comes from the host's.
 func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 	environment := map[string]string{
-		"PATH":             "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin",
+		"PATH":             defaultPath,
 		"HOME":             rootfs.ScratchDirectory,
 		"LANG":             "C.UTF-8",
 		"PYTHONUNBUFFERED": "1", // output buffered at the checkpoint would be repeated by every instance
@@ -28,6 +30,7 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 	}
 	environment["PORT"] = strconv.Itoa(appPort)
 	setRuntimeSizes(environment, limits)
+	disableMemoryReducer(environment)
 	var variables []string
 	for key, value := range environment {
 		variables = append(variables, key+"="+value)

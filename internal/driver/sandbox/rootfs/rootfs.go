@@ -5,6 +5,7 @@
 package rootfs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -108,6 +109,9 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	maps.Copy(files, extraFiles)
 	for path, contents := range files {
 		root.addFile(path, contents, GeneratedTime)
+		if bytes.HasPrefix(contents, []byte("#!")) {
+			root.recordError(os.Chmod(filepath.Join(directory, path), 0o755))
+		}
 	}
 	for path, target := range symlinks {
 		root.addSymlink(path, target)
