@@ -41,6 +41,19 @@ func (f *imageFile) evictFromPageCache() {
 	_ = pagefile.EvictFromPageCache(f.path) // fails if the image has already been deleted
 }
 
+// readAhead starts to read the file into the page cache, so that the pager's misses do not wait for the disk.
+func (f *imageFile) readAhead() {
+	const stepBytes = 128 << 10 // the kernel truncates a request to the device's readahead size
+	file, err := os.Open(f.path)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	for offset := int64(0); offset < f.size; offset += stepBytes {
+		_ = unix.Fadvise(int(file.Fd()), offset, stepBytes, unix.FADV_WILLNEED) // affects only speed
+	}
+}
+
 // imageChain holds the files of one generation of an instance.
 type imageChain struct {
 	latest *imageFile

@@ -135,6 +135,7 @@ func TestUnprivilegedHost(t *testing.T) {
 	t.Run("confinement", TestInstanceIsConfined)
 	t.Run("boot mode", TestBootedInstancesAreConfinedLikeClonesAndReuseSlots)
 	t.Run("recycling", TestRecycledSlotHoldsNothingOfEarlierInstance)
+	t.Run("suspension", TestSuspensionKeepsChangesToTheAppDirectory)
 	t.Run("survival", TestDriverRecoversAfterSurvivalExpiry)
 }
 

@@ -140,6 +140,7 @@ func (s *suspension) saveInstance() (err error) {
 		return err
 	}
 	if parent != nil {
+		s.result.hasWorkingSet = true
 		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
 	}
 	s.instance.killAndWait()

@@ -218,3 +218,14 @@ func TestFailedSuspensionLeavesTheAppRunning(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrPermission)
 	app.verifyAndStop()
 }
+
+func TestSuspensionKeepsChangesToTheAppDirectory(t *testing.T) {
+	app := &statefulApp{T: t, driver: startDriver(t, Config{})}
+	app.spec = buildSnapshot(t, app.driver, driver.BuildSpec{Command: []string{"sh", "-c", "mkdir cache; touch cache/old; echo boot > file; ./probe"}})
+	app.instance = restoreSnapshot(t, app.driver, app.spec).(driver.Suspender)
+	for _, script := range []string{"rm deleted", "rm -r cache && mkdir cache", "touch cache/new", "echo last >> file"} {
+		require.Empty(t, callApp(t, app.instance, "/shell", script))
+		app.resumeInstance(app.suspendInstance())
+	}
+	require.Equal(t, "boot\nlast\ncache data file probe replaced cache/new", callApp(t, app.instance, "/shell", "cat file; echo * cache/*"))
+}

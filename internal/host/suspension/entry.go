@@ -156,5 +156,9 @@ func (m *Manager) recordLoss(e *entry, err error) {
 	reason := fmt.Sprintf("suspended instance %s could not be resumed: %s", e.Name, e.formatError(err))
 	slog.Warn("a suspended instance is lost", "service", e.ServiceKey, "reason", reason)
 	m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, reason)
-	m.recordRefusal(e.Identity, reason, resumeFailureBackoff)
+	var backoff time.Duration
+	if errors.Is(err, driver.ErrRestoreFailed) && !errors.Is(err, driver.ErrCorruptSnapshot) {
+		backoff = resumeFailureBackoff
+	}
+	m.recordRefusal(e.Identity, reason, backoff)
 }
