@@ -18,7 +18,7 @@ func TestRequestsWaitForASlowBoot(t *testing.T) {
 	require.Empty(t, f.takeDecisions())
 	require.Empty(t, f.output.Stops)
 	for range 2 {
-		f.advanceClock(blockedSampleInterval)
+		f.advanceClock(limiter.TargetDelay)
 		f.AddCPUSample(f.output.Restores[0].Instance, limiter.Sample{Time: f.now}, f.now)
 	}
 	require.False(t, f.wakingInstances[0].occupiesWakeSlot(), "a slow boot must not delay the restores of other services")

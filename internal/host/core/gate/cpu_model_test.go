@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	modelStep  = 500 * time.Microsecond
-	kernelTick = 4 * time.Millisecond
+	modelStep   = 500 * time.Microsecond
+	stealPeriod = 400 * time.Millisecond
+	kernelTick  = 4 * time.Millisecond
 )
 
 // cost is CPU time followed by a sleep.
@@ -42,6 +43,8 @@ type cpuModel struct {
 	restoreCost, requestCost cost
 	isBoot                   bool
 	clientTimeout            time.Duration
+	// stolenTime is the part of each stealPeriod in which no instance runs and no counter advances.
+	stolenTime time.Duration
 
 	random                    *rand.Rand
 	running                   map[InstanceID]*modelInstance
@@ -119,7 +122,9 @@ func (m *cpuModel) runStep() {
 		sampled := m.running[request.Instance]
 		m.AddCPUSample(request.Instance, limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick, WaitTime: sampled.waitTime, CoreLimit: 1}, m.now)
 	}
-	m.runInstances()
+	if m.now%stealPeriod >= m.stolenTime {
+		m.runInstances()
+	}
 	if m.now%(10*time.Millisecond) == 0 {
 		for _, lease := range slices.Sorted(maps.Keys(m.startTimes)) {
 			if m.now >= m.startTimes[lease]+m.clientTimeout {

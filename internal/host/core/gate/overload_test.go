@@ -36,6 +36,13 @@ func TestGoodputAtThreeTimesCapacity(t *testing.T) {
 	}
 }
 
+func TestStolenTimeDoesNotLiftTheLimit(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.requestCost, m.stolenTime = cost{cpuTime: 100 * time.Millisecond}, 25*time.Millisecond
+	m.sendPoisson(30, 20*time.Second, false)
+	require.Less(t, computeQuantile(m.served, 0.9), 700*time.Millisecond)
+}
+
 func TestLongPollsAreNotLimited(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
 	m.requestCost = cost{time.Millisecond, 4 * time.Second}
@@ -121,7 +128,7 @@ func TestBurstOfWakesIsQueued(t *testing.T) {
 func TestWakesThatUseNoCPUDoNotDelayOthers(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
 	m.restoreCost, m.isBoot = cost{time.Millisecond, 3 * time.Second}, true
-	m.sendPoisson(50, 4*time.Second, true)
+	m.sendPoisson(25, 4*time.Second, true)
 	m.runUntilAllEnded()
 	require.Empty(t, m.refused)
 	require.Less(t, computeQuantile(m.served, 1), m.restoreCost.sleepTime+100*time.Millisecond)

@@ -44,13 +44,17 @@ type Limiter struct {
 	burstSize              int
 	unansweredCount, limit int
 	// headroom is the number of requests that may be added between two samples that are not busy.
-	headroom int
+	// It doubles with each, but not before growthTime, which is TargetDelay after the latest busy one.
+	headroom   int
+	growthTime time.Duration
 	// recentAnswers decays with the time constant TargetDelay.
-	recentAnswers  float64
-	meanCores      float64
-	isBusy, isIdle bool
-	hasSample      bool
-	previous       Sample
+	recentAnswers float64
+	meanCores     float64
+	isBusy        bool
+	// idleDuration covers the latest consecutive idle samples, except one that follows a busy sample.
+	idleDuration time.Duration
+	hasSample    bool
+	previous     Sample
 }
 
 // New returns a limiter that lets an idle instance take burstSize requests before a sample.
@@ -78,8 +82,9 @@ func (l *Limiter) EndRequest(hasResponse bool) {
 // IsBusy reports whether the instance was runnable for most of the latest sample.
 func (l *Limiter) IsBusy() bool { return l.isBusy }
 
-// IsIdle reports whether the instance slept for most of the latest sample.
-func (l *Limiter) IsIdle() bool { return l.isIdle }
+// IsIdle reports whether the instance has mostly slept for TargetDelay. One sample is no proof:
+// time that a hypervisor steals from a running thread is in neither counter.
+func (l *Limiter) IsIdle() bool { return l.idleDuration >= TargetDelay }
 
 // GetUtilization returns the mean CPU use as a fraction of what one thread of the instance can get.
 func (l *Limiter) GetUtilization() float64 {
@@ -110,18 +115,25 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	usedCores := max(0, float64(sample.RunTime-previous.RunTime)/float64(elapsed))
 	waitFraction := max(0, float64(sample.WaitTime-previous.WaitTime)/float64(elapsed))
 	runnableCores := max(usedCores, min(1, usedCores+waitFraction))
-	l.isBusy, l.isIdle = runnableCores >= busyFraction, runnableCores < idleFraction
+	l.idleDuration += elapsed
+	if l.isBusy || runnableCores >= idleFraction {
+		l.idleDuration = 0
+	}
+	l.isBusy = runnableCores >= busyFraction
 	l.meanCores += (usedCores - l.meanCores) * min(1, float64(elapsed)/float64(averagingTime))
 	l.recentAnswers *= float64(TargetDelay) / float64(TargetDelay+elapsed)
 
 	switch {
 	case l.isBusy:
 		l.limit, l.headroom = max(minLimit, int(math.Round(minLimit*usedCores)), int(l.recentAnswers)), 1
+		l.growthTime = sample.Time + TargetDelay
 	case elapsed > averagingTime && !l.HasRoom():
 		// A burst has just filled an idle instance, and the next sample shows what it costs.
 	default:
-		l.headroom = min(2*l.headroom, l.unansweredCount+l.burstSize)
-		if l.isIdle {
+		if sample.Time >= l.growthTime {
+			l.headroom = min(2*l.headroom, l.unansweredCount+l.burstSize)
+		}
+		if l.IsIdle() {
 			l.headroom = max(l.headroom, l.burstSize)
 		}
 		l.limit = l.unansweredCount + max(l.headroom, int(refillFactor*l.recentAnswers))
