@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -38,7 +38,7 @@ func (c *testCluster) getStorePath(index int, pattern string) string {
 	return paths[0]
 }
 
-// flipStoredValue flips, in place, one bit in each copy of storedValue that the file has.
+// flipStoredValue flips, in place, one bit in each Zstandard frame of the file, in which storedValue is compressed.
 func flipStoredValue(t *testing.T, path string) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	require.NoError(t, err)
@@ -46,7 +46,7 @@ func flipStoredValue(t *testing.T, path string) {
 	content, err := io.ReadAll(io.LimitReader(file, 1<<20)) // A log file has 64 MB, nearly all unused.
 	require.NoError(t, err)
 	for offset := range content {
-		if bytes.HasPrefix(content[offset:], []byte(storedValue)) {
+		if bytes.HasPrefix(content[offset:], []byte("\x28\xb5\x2f\xfd")) {
 			require.NoError(t, getError(file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))))
 		}
 	}
@@ -140,10 +140,12 @@ func TestFullStoreRefusesOnlyGrowth(t *testing.T) {
 	c.deployApp("web", "one")
 	c.deployApp("web", "two")
 	var fillers []string
+	random, value := rand.NewChaCha8([32]byte{}), make([]byte, 30_000)
 	var err error
 	for err == nil {
 		fillers = append(fillers, fmt.Sprint("filler-", len(fillers)))
-		err = c.deployWithVariable(fillers[len(fillers)-1], strings.Repeat("x", 30_000))
+		_, _ = random.Read(value)
+		err = c.deployWithVariable(fillers[len(fillers)-1], fmt.Sprintf("%x", value))
 		require.Less(t, len(fillers), 1000)
 	}
 	requireError(t, err, connect.CodeResourceExhausted, "above the maximum of 1.0 MiB")

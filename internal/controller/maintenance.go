@@ -48,6 +48,13 @@ func (c *controller) startStoreMaintenance(ctx context.Context, group *errgroup.
 		for ctx.Err() == nil && s.AddMissingChecksums(ctx) != nil {
 			time.Sleep(restartDelay)
 		}
+		// Only the leader packs, because concurrent batches conflict.
+		for ctx.Err() == nil && (!s.IsLeader() || s.PackSpecs(ctx) != nil) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(restartDelay):
+			}
+		}
 		return nil
 	})
 }

@@ -106,8 +106,8 @@ func restoreHeader(ctx context.Context, content []byte, s *store.Store, dataDir 
 	if err := json.Unmarshal(content, &parsed); err != nil {
 		return err
 	}
-	if parsed.FormatVersion != formatVersion || parsed.StoreFormatVersion != store.FormatVersion {
-		return fmt.Errorf("format versions %d and %d are not supported, expected %d and %d", parsed.FormatVersion, parsed.StoreFormatVersion, formatVersion, store.FormatVersion)
+	if parsed.FormatVersion < 1 || parsed.FormatVersion > formatVersion || parsed.StoreFormatVersion != store.FormatVersion {
+		return fmt.Errorf("format versions %d and %d are not supported, expected at most %d and %d", parsed.FormatVersion, parsed.StoreFormatVersion, formatVersion, store.FormatVersion)
 	}
 	return errors.Join(parsed.Credentials.Save(dataDir), s.CreateCluster(ctx, parsed.Domain, parsed.ShardCount))
 }

@@ -22,7 +22,8 @@ import (
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
-const formatVersion = 1
+// formatVersion 2 added the blocks of specs.
+const formatVersion = 2
 
 // The first components of the entries' names.
 const (

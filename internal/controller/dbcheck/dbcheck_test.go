@@ -52,11 +52,11 @@ func createStore(t *testing.T, stepCount int) string {
 		case step%100 == 75:
 			_, err = server.Client.Compact(ctx, s.GetRevision(), clientv3.WithCompactPhysical())
 		case step%5 == 0:
-			err = s.Specs.DeleteKeys(ctx, []string{key})
+			err = s.UsageCursors.DeleteKeys(ctx, []string{key})
 		case step%5 == 1:
-			_, err = server.Client.Put(ctx, "specs/"+key, "\x12\x04bare")
+			_, err = server.Client.Put(ctx, "usage-cursors/"+key, "\x12\x04bare")
 		default:
-			storetest.Put(t, s, s.Specs, key, &controllerv1.RevisionSpec{ArtifactDigest: strings.Repeat("x", 1+step%150/149*5000)})
+			storetest.Put(t, s, s.UsageCursors, key, &controllerv1.UsageCursor{ReporterId: strings.Repeat("x", 1+step%150/149*5000)})
 		}
 		require.NoError(t, err)
 	}

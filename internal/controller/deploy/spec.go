@@ -64,7 +64,11 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	for name, value := range request.Secrets {
 		delete(spec.Env, name)
 		spec.SecretVersions[name] = revision
-		spec.SealedSecrets[name] = d.config.DataKey.Seal([]byte(value), seal.FormatSecretContext(project, name))
+		// An unchanged secret keeps its ciphertext, which the store then compresses across revisions.
+		sealContext := seal.FormatSecretContext(project, name)
+		if previous, err := d.config.DataKey.Open(spec.SealedSecrets[name], sealContext); err != nil || !hmac.Equal(previous, []byte(value)) {
+			spec.SealedSecrets[name] = d.config.DataKey.Seal([]byte(value), sealContext)
+		}
 	}
 	return spec, rpcerror.CheckArguments(validateSpec(spec), validateSettings(spec.Settings))
 }

@@ -12,7 +12,7 @@ const ReplicaCount = 3
 const MaxBalanceMoves = 256
 
 // Repair and balance share one budget of copies in progress, so that copies occupy a bounded part of the
-// cluster's network and disks. A shard without a live replica, or with two that may return, is exempt.
+// cluster's network and disks. The first live replica of a shard is exempt, as is replaceSecondFailure.
 const (
 	liveHostsPerCopy = 10
 	minCopyBudget    = 64

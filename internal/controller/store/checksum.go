@@ -86,23 +86,18 @@ func (s *Store) WaitForCorruption(ctx context.Context) error {
 	}
 }
 
-// AddMissingChecksums rewrites the bare records of the tables that are read from the disk at
-// each use. The other tables are read once, just after the whole database has been verified.
+// AddMissingChecksums rewrites the bare records of Operations, which are read from the disk at each use.
+// PackSpecs does so for Specs. The other tables are read once, just after the whole database has been verified.
 func (s *Store) AddMissingChecksums(ctx context.Context) error {
-	for _, prefix := range []string{s.Specs.prefix, s.Operations.prefix} {
-		var writers errgroup.Group
-		writers.SetLimit(migrationParallelism)
-		err := s.scanPrefix(ctx, prefix, s.GetRevision(), func(pair *mvccpb.KeyValue) error {
-			if !hasChecksum(pair.Value) {
-				writers.Go(func() error { return s.rewriteValue(ctx, pair) })
-			}
-			return ctx.Err()
-		})
-		if err := errors.Join(err, writers.Wait()); err != nil {
-			return err
+	var writers errgroup.Group
+	writers.SetLimit(migrationParallelism)
+	err := s.scanPrefix(ctx, s.Operations.prefix, s.GetRevision(), func(pair *mvccpb.KeyValue) error {
+		if !hasChecksum(pair.Value) {
+			writers.Go(func() error { return s.rewriteValue(ctx, pair) })
 		}
-	}
-	return nil
+		return ctx.Err()
+	})
+	return errors.Join(err, writers.Wait())
 }
 
 func (s *Store) rewriteValue(ctx context.Context, pair *mvccpb.KeyValue) error {

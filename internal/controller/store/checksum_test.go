@@ -17,28 +17,28 @@ func TestRecordOfFirstReleaseIsReadAndGetsChecksum(t *testing.T) {
 	require.NoError(t, err)
 	defer server.Close()
 	writeValue := func(value []byte) {
-		_, err := server.Client.Put(t.Context(), "specs/web/1", string(value))
+		_, err := server.Client.Put(t.Context(), "operations/web", string(value))
 		require.NoError(t, err)
 	}
-	bareValue, err := proto.Marshal(&controllerv1.RevisionSpec{ArtifactDigest: "digest"})
+	bareValue, err := proto.Marshal(&controllerv1.OperationLog{Operations: []*controllerv1.Operation{{Revision: 7}}})
 	require.NoError(t, err)
 	writeValue(bareValue)
 	s, err := store.Open(t.Context(), server.Client, server.IsLeader)
 	require.NoError(t, err)
 	defer s.Close()
 	for range 2 {
-		spec, err := s.Specs.Read(t.Context(), "web/1")
+		log, err := s.Operations.Read(t.Context(), "web")
 		require.NoError(t, err)
-		require.Equal(t, "digest", spec.ArtifactDigest)
+		require.EqualValues(t, 7, log.Operations[0].Revision)
 		require.NoError(t, s.AddMissingChecksums(t.Context()))
 	}
 
-	response, err := server.Client.Get(t.Context(), "specs/web/1")
+	response, err := server.Client.Get(t.Context(), "operations/web")
 	require.NoError(t, err)
 	value := response.Kvs[0].Value
 	value[len(value)-1] ^= 1
 	writeValue(value)
-	_, err = s.Specs.Read(t.Context(), "web/1")
+	_, err = s.Operations.Read(t.Context(), "web")
 	require.ErrorIs(t, err, store.ErrCorrupt)
 	require.ErrorIs(t, s.WaitForCorruption(t.Context()), store.ErrCorrupt)
 }

@@ -62,7 +62,7 @@ type ExportFunc = func(key string, value []byte) error
 // cluster's nodes and disks, since a restored cluster has others.
 func (s *Store) Export(ctx context.Context, revision int64, visit ExportFunc) error {
 	for _, export := range []func(context.Context, int64, ExportFunc) error{
-		s.Services.export, s.Specs.export, s.Operations.export, s.Domains.export,
+		s.Services.export, s.Specs.blocks.export, s.Specs.unpacked.export, s.Operations.export, s.Domains.export,
 		s.Projects.export, s.Tokens.export, s.Usage.export, s.AcmeValues.export,
 	} {
 		if err := export(ctx, revision, visit); err != nil {

@@ -20,12 +20,16 @@ func (s *Store) LimitGrowth(checkSpace func() error) {
 func (t *Transaction) checkGrowth(ctx context.Context) error {
 	s := t.store
 	checkSpace := s.checkSpace.Load()
-	if checkSpace == nil || !slices.ContainsFunc(t.writes, s.isTenantPut) {
+	if checkSpace == nil || t.isMigration || !t.addsSpec && !slices.ContainsFunc(t.writes, s.isTenantPut) {
 		return nil
 	}
 	cause := (*checkSpace)()
 	if cause == nil {
 		return nil
+	}
+	refusal := connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%w: %w", ErrFull, cause))
+	if t.addsSpec {
+		return refusal
 	}
 	for _, write := range t.writes {
 		if !s.isTenantPut(write) {
@@ -36,7 +40,7 @@ func (t *Transaction) checkGrowth(ctx context.Context) error {
 			return convertError(err)
 		}
 		if response.Count == 0 {
-			return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%w: %w", ErrFull, cause))
+			return refusal
 		}
 	}
 	return nil
@@ -44,6 +48,6 @@ func (t *Transaction) checkGrowth(ctx context.Context) error {
 
 // isTenantPut omits the tables that have at most one record for each service.
 func (s *Store) isTenantPut(write clientv3.Op) bool {
-	prefixes := []string{s.Services.prefix, s.Specs.prefix, s.Artifacts.prefix, s.Domains.prefix, s.Projects.prefix}
+	prefixes := []string{s.Services.prefix, s.Artifacts.prefix, s.Domains.prefix, s.Projects.prefix}
 	return write.IsPut() && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(string(write.KeyBytes()), prefix) })
 }

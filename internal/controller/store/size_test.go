@@ -107,5 +107,9 @@ func BenchmarkStoreSize(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "live-heap-MiB")
-	//MIGRATION
+	if *isUnpacked {
+		startTime = time.Now()
+		require.NoError(b, s.PackSpecs(b.Context()))
+		b.ReportMetric(time.Since(startTime).Seconds(), "migration-s")
+	}
 }

@@ -53,7 +53,7 @@ type Store struct {
 	Usage       *EncodedTable[*controllerv1.UsageRecord]
 	Controllers *Table[*controllerv1.ControllerRecord]
 
-	Specs        *DiskTable[*controllerv1.RevisionSpec]
+	Specs        *SpecTable
 	Operations   *DiskTable[*controllerv1.OperationLog]
 	UsageCursors *DiskTable[*controllerv1.UsageCursor]
 	AcmeValues   *DiskTable[*controllerv1.AcmeRecord]
@@ -107,7 +107,7 @@ func (s *Store) defineTables() {
 	s.Tokens = newTable[*controllerv1.TokenRecord](s, "tokens")
 	s.Usage = newEncodedTable[*controllerv1.UsageRecord](s, "usage")
 	s.Controllers = newTable[*controllerv1.ControllerRecord](s, "controllers")
-	s.Specs = newDiskTable[*controllerv1.RevisionSpec](s, "specs")
+	s.Specs = &SpecTable{blocks: newDiskTable[*controllerv1.SpecBlock](s, "specs-v2"), unpacked: newDiskTable[*controllerv1.RevisionSpec](s, "specs")}
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")
 	s.UsageCursors = newDiskTable[*controllerv1.UsageCursor](s, "usage-cursors")
 	s.AcmeValues = newDiskTable[*controllerv1.AcmeRecord](s, "acme-values")

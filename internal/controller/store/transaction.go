@@ -33,12 +33,17 @@ type Transaction struct {
 	store      *Store
 	conditions []clientv3.Cmp
 	writes     []clientv3.Op
-	err        error
+	// specWrites, by block key, are added to conditions and writes by Commit, which also sets addsSpec.
+	specWrites map[string][]specWrite
+	addsSpec   bool
+	// isMigration exempts the transaction from LimitGrowth.
+	isMigration bool
+	err         error
 }
 
 // Begin returns an empty transaction.
 func (s *Store) Begin() *Transaction {
-	return &Transaction{store: s}
+	return &Transaction{store: s, specWrites: map[string][]specWrite{}}
 }
 
 // Commit returns the store revision of the writes. After nil and after
@@ -49,6 +54,11 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	for blockKey, writes := range t.specWrites {
+		if err := t.store.Specs.updateBlock(ctx, t, blockKey, writes); err != nil {
+			return 0, err
+		}
+	}
 	if err := t.checkGrowth(ctx); err != nil {
 		return 0, err
 	}
