@@ -20,7 +20,7 @@ type Activity struct {
 	// Destinations has the remote address of each open connection and DNS query, sorted.
 	Destinations []netip.AddrPort
 	// AwaitedDestinations has those from which a reply is outstanding: the
-	// connection is being established, or the app sent its latest data.
+	// connection is being established, or the app sent its latest data. Data for which isLongPoll is true does not count.
 	AwaitedDestinations []netip.AddrPort
 	// EventCount increases whenever a transfer starts, carries data or ends.
 	EventCount uint64
@@ -100,10 +100,11 @@ func (t *trackedTransfer) recordConnected(timeout time.Duration) {
 
 // recordData must precede the write of the data, because the receiver's reply
 // could otherwise be recorded first. After BlockUploads, an upload fails when ctx ends.
-func (t *trackedTransfer) recordData(ctx context.Context, isUpload bool) error {
+func (t *trackedTransfer) recordData(ctx context.Context, data []byte, isUpload bool) error {
 	var isBlocked bool
+	isQuery := isUpload && !isLongPoll(data)
 	t.tracker.recordEvent(func() {
-		t.isAwaitingReply, t.greetingDeadline = isUpload, time.Time{}
+		t.isAwaitingReply, t.greetingDeadline = isQuery || isUpload && t.isAwaitingReply, time.Time{}
 		isBlocked = isUpload && t.tracker.isUploadBlocked
 	})
 	if isBlocked {
@@ -116,7 +117,7 @@ func (t *trackedTransfer) recordData(ctx context.Context, isUpload bool) error {
 // trackWrites returns a writer that calls recordData before each write to destination.
 func (t *trackedTransfer) trackWrites(ctx context.Context, destination io.Writer, isUpload bool) io.Writer {
 	return writerFunc(func(data []byte) (int, error) {
-		if err := t.recordData(ctx, isUpload); err != nil {
+		if err := t.recordData(ctx, data, isUpload); err != nil {
 			return 0, err
 		}
 		return destination.Write(data)
