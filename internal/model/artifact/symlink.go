@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path"
@@ -58,8 +59,17 @@ func resolveLinkTarget(rootDirectory string, link Entry) (string, error) {
 		return filepath.ToSlash(target), err
 	case isUploaded, isWithinAny(link.Target, systemDirectories), link.hasLocalTarget() && isWithinAny(destination, systemDirectories):
 		return link.Target, nil
+	case isLinkToOwnPackage(rootDirectory, link):
+		return path.Clean(strings.Repeat("../", strings.Count(link.Path, "/"))), nil
 	}
 	return "", newExternalLinkError(link)
+}
+
+// isLinkToOwnPackage recognizes the link that `pnpm deploy` leaves from its output to the package's source directory.
+func isLinkToOwnPackage(rootDirectory string, link Entry) bool {
+	var metadata struct{ Name string }
+	content, err := os.ReadFile(filepath.Join(rootDirectory, "package.json"))
+	return err == nil && json.Unmarshal(content, &metadata) == nil && link.Path == "node_modules/.pnpm/node_modules/"+metadata.Name
 }
 
 // followOneLink resolves target except for its last element, which is checked by itself if it is another link.

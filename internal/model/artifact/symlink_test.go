@@ -46,6 +46,22 @@ func TestScanKeepsRewritesOrRefusesLinks(t *testing.T) {
 	}
 }
 
+func TestScanAcceptsTheOutputOfPnpmDeploy(t *testing.T) {
+	for packageName, expected := range map[string]string{"web": "../../..", "@shop/web": "../../../.."} {
+		directory, linkPath := t.TempDir(), "node_modules/.pnpm/node_modules/"+packageName
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, linkPath)), 0o700))
+		require.NoError(t, os.Symlink(t.TempDir(), filepath.Join(directory, linkPath)))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "package.json"), []byte(`{"name": "other"}`), 0o600))
+		_, err := Scan(t.Context(), directory, nil)
+		require.ErrorContains(t, err, "outside the upload")
+
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "package.json"), []byte(`{"name": "`+packageName+`"}`), 0o600))
+		source, err := Scan(t.Context(), directory, nil)
+		require.NoError(t, err)
+		require.Contains(t, source.Manifest.Entries, Entry{Path: linkPath, Type: TypeSymlink, Target: expected})
+	}
+}
+
 func importHeader(t *testing.T, header *tar.Header) error {
 	var archive bytes.Buffer
 	require.NoError(t, tar.NewWriter(&archive).WriteHeader(header))
