@@ -44,7 +44,7 @@ var descriptions = [...]Description{
 	QueueFull:        {"queue_full", http.StatusServiceUnavailable, DeliveryNone, true, "the buffer of requests waiting for an instance is full"},
 	WakeTimeout:      {"wake_timeout", http.StatusServiceUnavailable, DeliveryNone, true, "no instance became ready within the wake timeout"},
 	RestoreFailed:    {"restore_failed", http.StatusServiceUnavailable, DeliveryNone, true, "the service could not be restored from its snapshot"},
-	NoCapacity:       {"no_capacity", http.StatusServiceUnavailable, DeliveryNone, true, "no host has capacity for another instance"},
+	NoCapacity:       {"no_capacity", http.StatusServiceUnavailable, DeliveryNone, true, "the service's hosts are overloaded or full, or its project is at its share of their connections or socket memory"},
 	Unavailable:      {"unavailable", http.StatusServiceUnavailable, DeliveryNone, true, "no host can admit requests for this service"},
 	InstanceFailed:   {"instance_failed", http.StatusBadGateway, DeliveryUnknown, true, "the instance failed before it responded"},
 	HostLost:         {"host_lost", http.StatusBadGateway, DeliveryUnknown, true, "the connection to the host was lost before a response"},
