@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -69,6 +71,13 @@ func (h Handle) Release() {
 	if h.cache.handleCounts[h.key]--; h.cache.handleCounts[h.key] == 0 {
 		delete(h.cache.handleCounts, h.key)
 	}
+}
+
+// ListKeysInUse returns the keys that have a handle, in no fixed order.
+func (c *Cache) ListKeysInUse() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Collect(maps.Keys(c.handleCounts))
 }
 
 // Touch sets the directory's modification time, which Collect passes to its predicate.

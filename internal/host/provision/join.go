@@ -19,6 +19,7 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	defer loops.Wait()
 	loops.Go(func() { p.runCollector(ctx) })
 	loops.Go(func() { p.runScrubber(ctx) })
+	loops.Go(func() { p.runActiveScrubber(ctx) })
 	for {
 		var retry <-chan time.Time
 		for index, serviceKeys := range p.config.Catalog.ListJoiningShards() {

@@ -53,11 +53,31 @@ func (p *Provisioner) runScrubber(ctx context.Context) {
 				slog.Warn("the files of a service failed verification", "service", serviceKey, "error", err)
 				p.enqueuePrefetch(serviceKey) // It obtains them again, and retries.
 			}
-			if !sleepFor(ctx, min(scrubIdleFactor*time.Since(startTime), maxScrubDelay)) {
+			if !sleepAfterScrub(ctx, startTime) {
 				return
 			}
 		}
 	}
+}
+
+// runActiveScrubber reads only the artifacts that have instances, whose corruption
+// reaches clients. Its pass does not grow with the number of dormant services.
+func (p *Provisioner) runActiveScrubber(ctx context.Context) {
+	for sleepFor(ctx, scrubPassDelay) {
+		for _, key := range p.config.Artifacts.ListKeysInUse() {
+			startTime := time.Now()
+			if err := p.config.Checker.Check(ctx, key); err != nil && ctx.Err() == nil {
+				slog.Warn("an artifact in use failed verification", "error", err)
+			}
+			if !sleepAfterScrub(ctx, startTime) {
+				return
+			}
+		}
+	}
+}
+
+func sleepAfterScrub(ctx context.Context, startTime time.Time) bool {
+	return sleepFor(ctx, min(scrubIdleFactor*time.Since(startTime), maxScrubDelay))
 }
 
 // scrubService omits revisions without traffic, which are checked when they gain some.
