@@ -3,6 +3,7 @@ package fault
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/fault/testbed"
@@ -47,4 +48,19 @@ func (s *storageSchedule) injectFault() (repair func()) {
 	}
 	crash.Repair()
 	return func() {}
+}
+
+// cutPowerDuringRepair corrupts every file of one node of each role, and cuts their power while they repair them.
+func (s *storageSchedule) cutPowerDuringRepair() {
+	s.faultCount++
+	cluster, random := s.cluster, rand.New(rand.NewPCG(s.seed, s.faultCount))
+	machines := []*testbed.Machine{shuffleCopy(random, cluster.Controllers)[0], shuffleCopy(random, cluster.Routers)[0], cluster.FindHome("busy-0")}
+	crash := cluster.Kill(machines...)
+	for _, machine := range machines {
+		machine.FlipBits(rand.New(rand.NewPCG(random.Uint64(), 0))) // The number of files must not change the schedule.
+	}
+	crash.Repair()
+	time.Sleep(time.Duration(random.Int64N(int64(loadPeriod))))
+	cluster.PowerOff(machines...).Repair()
+	cluster.WaitForRecovery()
 }

@@ -122,6 +122,7 @@ func (s *randomSchedule) runCrashLoop() {
 		inject(s.cluster, shuffleCopy(s.random, s.cluster.Machines)[s.random.IntN(len(s.cluster.Machines)):]...).Repair()
 	}
 	s.cluster.WaitForRecovery()
+	s.storage.cutPowerDuringRepair()
 	time.Sleep(fencingPeriod)
 }
 

@@ -129,7 +129,15 @@ func TestUpgradeAcrossProtocolVersions(t *testing.T) {
 		t.Skip("needs -incompatible-executable")
 	}
 	t.Parallel()
-	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return *incompatibleExecutable }})
+	// The first release has no boot mode, and keeps the promises only to plain HTTP/1.1 clients.
+	description := loadUpgradeWorkload(t)
+	description.Traffic = slices.DeleteFunc(description.Traffic, func(traffic workload.Traffic) bool {
+		return traffic.Protocol != workload.ProtocolHTTP1 || traffic.Endpoint != workload.EndpointPlain
+	})
+	for _, group := range description.Groups {
+		delete(group.Settings, "start-mode")
+	}
+	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: description, BuildExecutable: func() string { return *incompatibleExecutable }})
 	cluster.UpgradeAllNodes(harness.BuildProgram(t, "cmd/cirrus"), func() {
 		harness.WaitUntil(t, "the upgraded controller names the mismatch", func() bool {
 			log, _ := os.ReadFile(cluster.Controllers[0].LogFile)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -90,6 +92,11 @@ func (m *Machine) prepareHostThread() error {
 	return os.NewSyscallError("mount "+eventDirectory, unix.Mount(m.getSocketDirectory(), eventDirectory, "", unix.MS_BIND, ""))
 }
 
+// isEgressFlag matches the flags with which `cirrus dev` opens networks. The test app needs none, and the first release has none.
+func isEgressFlag(argument string) bool {
+	return argument == "--allow-host-access" || strings.HasPrefix(argument, "--allow-network=")
+}
+
 // startNode fails the test if the node later exits by itself.
 func (m *Machine) startNode() {
 	c, stack := m.cluster, m.stack
@@ -108,7 +115,7 @@ func (m *Machine) startNode() {
 				}
 			}
 			// Otherwise each of a hundred nodes would size its threads for the whole machine.
-			arguments := append([]string{"GOMAXPROCS=2", c.executable}, c.layout.BuildArguments(m.spec)...)
+			arguments := append([]string{"GOMAXPROCS=2", c.executable}, slices.DeleteFunc(c.layout.BuildArguments(m.spec), isEgressFlag)...)
 			if m.Role == pki.RoleHost {
 				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
 			}
