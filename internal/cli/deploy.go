@@ -101,6 +101,9 @@ func (f *revisionFlags) printResult(call *invocation, result *cirrusv1.DeployRes
 
 func (p printer) printNewRevision(result *cirrusv1.DeployResponse, verb, url string) error {
 	p.printProgress("start mode: " + formatStartMode(result.GetStartMode(), result.GetStartModeReason()))
+	if result.GetWakeDuration() != nil {
+		p.printProgress("wake time: " + formatMilliseconds(result.GetWakeDuration().AsDuration()) + " ms in one trial")
+	}
 	return p.printLine(result, "%s %s %s at %s", verb, result.GetService(), result.GetRevision(), url)
 }
 

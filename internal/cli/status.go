@@ -74,6 +74,9 @@ func newStatusCommand() *cobra.Command {
 			rows = append(rows, row{"Instance", fmt.Sprintf("%s: %s on %s, %s, age %s, leases %d",
 				instance.GetId(), instance.GetRevision(), instance.GetHost(), instance.GetState(), formatAge(instance.GetStartTime()), instance.GetLeaseCount())})
 		}
+		for _, wake := range result.GetRecentWakes() {
+			rows = append(rows, row{"Wake", formatWake(wake)})
+		}
 		return call.printTable(result, rows...)
 	})
 }

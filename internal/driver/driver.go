@@ -26,6 +26,10 @@ type Driver interface {
 	// /proc/self/fd/N.
 	OpenSnapshot(path string, key EncryptionKey) (Snapshot, error)
 
+	// IsOutdated reports whether a file of the host that apps can read has changed since the
+	// app in snapshot was saved. It can take seconds.
+	IsOutdated(snapshot Snapshot) bool
+
 	// Restore starts an instance. It returns as soon as the instance accepts
 	// connections, which can be before the app runs: see Instance.Restored.
 	// In the mode StartBoot, that is when the app is ready.
@@ -171,6 +175,8 @@ type BuildSpec struct {
 	BootReason string
 
 	Log LogSink // optional
+	// OnWakeMeasured, if set, gets the duration of a trial wake. The last call applies to the snapshot.
+	OnWakeMeasured func(time.Duration)
 }
 
 // RestoreSpec describes the instance to start.
@@ -198,7 +204,7 @@ type RestoreSpec struct {
 type Memory struct {
 	TotalBytes int64
 	// HeadroomBytes is the available memory above the driver's reserve. Restore
-	// returns ErrNoCapacity when it is zero.
+	// returns ErrNoCapacity unless it covers the footprints of all starting instances.
 	HeadroomBytes int64
 }
 

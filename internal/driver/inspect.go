@@ -1,10 +1,18 @@
 package driver
 
+import "time"
+
 // Inspector is the part of Instance that tells how the app treats its connections.
 // Except for ForksPerConnection, its methods are too slow for the request path.
 type Inspector interface {
 	// CountConnections counts the connections to the app's port.
 	CountConnections() (ConnectionCounts, error)
+
+	// EndWake may be called once, at the app's first response.
+	EndWake()
+
+	// ReadDiskTime returns the time that the instance has waited for reads of its snapshot. It does not block.
+	ReadDiskTime() time.Duration
 
 	// IsBusy reports whether a thread of the app runs, or waits for a CPU or a disk.
 	IsBusy() bool

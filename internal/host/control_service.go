@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -74,6 +77,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	if spec == nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("spec is required"))
 	}
+	var wakeDuration atomic.Pointer[durationpb.Duration]
 	files, err := s.provisioner.Acquire(ctx, provision.Request{
 		ServiceKey:     request.GetServiceKey(),
 		Revision:       naming.Revision(request.GetRevision()),
@@ -81,6 +85,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		ArtifactDigest: spec.ArtifactDigest,
 		Spec:           spec,
 		Sources:        request.GetSources(),
+		OnWakeMeasured: func(measured time.Duration) { wakeDuration.Store(durationpb.New(measured)) },
 	})
 	if provision.IsDiskFull(err) {
 		err = connect.NewError(connect.CodeResourceExhausted, err)
@@ -91,10 +96,14 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	defer files.Release()
 	// No record refers to the files until the deploy commits.
 	files.Snapshot.Touch()
+	start := provision.DescribeStart(files.Snapshot)
+	start.WakeDuration = wakeDuration.Load()
+	_, isBuild := request.(*hostv1.BuildSnapshotRequest)
+	start.IsOutdated = isBuild && spec.ChecksSystemFiles && !files.HasBooted && s.driver.IsOutdated(files.Snapshot.Snapshot)
 	return &hostv1.BuildSnapshotResponse{
 		CompatibilityClass: s.driver.CompatibilityClass(),
 		SizeBytes:          uint64(files.Snapshot.Size()),
-		Start:              provision.DescribeStart(files.Snapshot),
+		Start:              start,
 	}, files.Artifact.Touch()
 }
 

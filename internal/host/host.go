@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -69,8 +70,9 @@ type host struct {
 	agent       *agent.Agent
 	forwarder   *forwarder.Server
 	// incarnation is used only by applyStatus.
-	incarnation  int64
-	receiveMutex sync.Mutex
+	incarnation                            int64
+	receiveMutex                           sync.Mutex
+	hasLoadedRecords, hasReplacedSnapshots atomic.Bool
 }
 
 // readClock returns CLOCK_BOOTTIME, which unlike Go's monotonic clock advances
@@ -113,6 +115,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 		ReadClock:      readClock,
 		GetProblem:     func() string { return health.FormatProblem(h.diskHealth.GetError()) },
 		OnStatus:       h.applyStatus,
+		LacksSnapshots: h.isReplacingSnapshots,
 	})
 	if err != nil {
 		return err
@@ -123,6 +126,7 @@ func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
 	coreConfig.Gate.ScaleToMachine(runtime.NumCPU())
 	h.shell, err = instances.New(instances.Config{
 		Core:          coreConfig,
+		Disk:          health.NewReadProber(h.config.DataDir),
 		Driver:        h.driver,
 		Provisioner:   h.provisioner,
 		Suspensions:   h.suspensions,

@@ -78,7 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
 	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
 	components, componentContext := errgroup.WithContext(componentContext)
-	var isServing, hasBeenReady atomic.Bool
+	var isServing atomic.Bool
 	components.Go(func() error {
 		return config.ServeAdmin(componentContext, h.metrics, func() error {
 			if !isServing.Load() {
@@ -88,10 +88,9 @@ func Run(ctx context.Context, config Config) (err error) {
 				return err
 			}
 			// A rolling upgrade waits here, so that it does not delete every replica's snapshots in quick succession.
-			if !hasBeenReady.Load() && h.snapshots.HasClassChanged() && h.provisioner.IsPrefetching() {
+			if h.isReplacingSnapshots() {
 				return node.ErrReplacingSnapshots
 			}
-			hasBeenReady.Store(true)
 			return nil
 		})
 	})
@@ -127,6 +126,7 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	})
 	components.Go(func() error {
 		if h.follower.WaitForRevision(componentContext, 1) == nil {
+			h.hasLoadedRecords.Store(true)
 			h.provisioner.Run(componentContext, h.agent.ConfirmReplica)
 		}
 		return nil
@@ -170,6 +170,17 @@ func pollUntil(ctx context.Context, isDone func() bool) {
 		case <-time.After(interval):
 		}
 	}
+}
+
+// isReplacingSnapshots is true from a start with another compatibility class until the end of the first prefetch.
+func (h *host) isReplacingSnapshots() bool {
+	if !h.snapshots.HasClassChanged() || h.hasReplacedSnapshots.Load() {
+		return false
+	}
+	if h.hasLoadedRecords.Load() && !h.provisioner.IsPrefetching() {
+		h.hasReplacedSnapshots.Store(true)
+	}
+	return !h.hasReplacedSnapshots.Load()
 }
 
 func (h *host) checkAdmitting() (err error) {

@@ -98,6 +98,8 @@ type Record struct {
 	// hands over its shards. It stops admitting requests only with DrainsForProblem.
 	Problem          string
 	DrainsForProblem bool
+	// LacksSnapshots means that the host is still replacing the snapshots that it lost before its start.
+	LacksSnapshots bool
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool

@@ -8,6 +8,8 @@ type RenewRequest struct {
 	Phase       Phase
 	// Problem is the value for Record.Problem.
 	Problem string
+	// LacksSnapshots is the value for Record.LacksSnapshots.
+	LacksSnapshots bool
 	// WitnessVersion confirms that the host will never again use an older witness set.
 	WitnessVersion int64
 	// ConflictingIncarnation repeats the Incarnation of the newest NameInUse
@@ -62,8 +64,9 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 		return reply, new(record.withState(Dead))
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
-	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem:
+	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots:
 		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
+		record.LacksSnapshots = request.LacksSnapshots
 		return reply, new(record.withState(Active))
 	}
 	reply = RenewReply{
@@ -81,7 +84,7 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 
 // buildRegistration returns the record of a new incarnation.
 func buildRegistration(request RenewRequest, previous Record) *Record {
-	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase, Problem: request.Problem}
+	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase, Problem: request.Problem, LacksSnapshots: request.LacksSnapshots}
 	if previous.State == Unregistered || previous.State == Removed {
 		record.Restarted = previous.Role == RoleRouter && !previous.OpenRequestsKnown
 		return record

@@ -806,8 +806,10 @@ type DeployResponse struct {
 	// As in Revision.
 	StartMode       string `protobuf:"bytes,5,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`
 	StartModeReason string `protobuf:"bytes,6,opt,name=start_mode_reason,json=startModeReason,proto3" json:"start_mode_reason,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The duration of one trial wake. Absent if the revision reuses a snapshot, or its trial got no response.
+	WakeDuration  *durationpb.Duration `protobuf:"bytes,7,opt,name=wake_duration,json=wakeDuration,proto3" json:"wake_duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployResponse) Reset() {
@@ -887,6 +889,13 @@ func (x *DeployResponse) GetStartModeReason() string {
 		return x.StartModeReason
 	}
 	return ""
+}
+
+func (x *DeployResponse) GetWakeDuration() *durationpb.Duration {
+	if x != nil {
+		return x.WakeDuration
+	}
+	return nil
 }
 
 type DeployEvent struct {
@@ -1673,7 +1682,9 @@ type GetServiceResponse struct {
 	Domains          []string    `protobuf:"bytes,6,rep,name=domains,proto3" json:"domains,omitempty"`
 	UnreachableHosts []string    `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
 	// Absent if no replica answered.
-	Suspension    *Suspension `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension *Suspension `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// Up to five, oldest first.
+	RecentWakes   []*Wake `protobuf:"bytes,21,rep,name=recent_wakes,json=recentWakes,proto3" json:"recent_wakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1775,111 @@ func (x *GetServiceResponse) GetSuspension() *Suspension {
 	return nil
 }
 
+func (x *GetServiceResponse) GetRecentWakes() []*Wake {
+	if x != nil {
+		return x.RecentWakes
+	}
+	return nil
+}
+
+// Wake is the start of an instance, from the arrival of its first request at
+// the host until its first response. The four parts add up to that time.
+type Wake struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Host      string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Revision  string                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	StartTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// Waiting for a slot or for other wakes.
+	Queue *durationpb.Duration `protobuf:"bytes,4,opt,name=queue,proto3" json:"queue,omitempty"`
+	// Obtaining and reading the snapshot.
+	Disk *durationpb.Duration `protobuf:"bytes,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Restoring or booting the app.
+	Restore *durationpb.Duration `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The app's work on the request.
+	App           *durationpb.Duration `protobuf:"bytes,7,opt,name=app,proto3" json:"app,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wake) Reset() {
+	*x = Wake{}
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wake) ProtoMessage() {}
+
+func (x *Wake) ProtoReflect() protoreflect.Message {
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wake.ProtoReflect.Descriptor instead.
+func (*Wake) Descriptor() ([]byte, []int) {
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Wake) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Wake) GetRevision() string {
+	if x != nil {
+		return x.Revision
+	}
+	return ""
+}
+
+func (x *Wake) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Wake) GetQueue() *durationpb.Duration {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+func (x *Wake) GetDisk() *durationpb.Duration {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *Wake) GetRestore() *durationpb.Duration {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Wake) GetApp() *durationpb.Duration {
+	if x != nil {
+		return x.App
+	}
+	return nil
+}
+
 // Suspension tells whether a service has a suspended instance.
 type Suspension struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +1894,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1906,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[25]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1919,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{25}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Suspension) GetIsSuspended() bool {
@@ -1848,7 +1964,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1976,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[26]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1989,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{26}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Instance) GetId() string {
@@ -1939,7 +2055,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2067,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[27]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2080,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{27}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Revision) GetRevision() string {
@@ -2054,7 +2170,7 @@ type ListRevisionsRequest struct {
 
 func (x *ListRevisionsRequest) Reset() {
 	*x = ListRevisionsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2182,7 @@ func (x *ListRevisionsRequest) String() string {
 func (*ListRevisionsRequest) ProtoMessage() {}
 
 func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[28]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2195,7 @@ func (x *ListRevisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevisionsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{28}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListRevisionsRequest) GetProject() string {
@@ -2106,7 +2222,7 @@ type ListRevisionsResponse struct {
 
 func (x *ListRevisionsResponse) Reset() {
 	*x = ListRevisionsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2118,7 +2234,7 @@ func (x *ListRevisionsResponse) String() string {
 func (*ListRevisionsResponse) ProtoMessage() {}
 
 func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[29]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2131,7 +2247,7 @@ func (x *ListRevisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRevisionsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{29}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListRevisionsResponse) GetRevisions() []*Revision {
@@ -2157,7 +2273,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2285,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[30]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2298,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{30}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Lease) GetId() string {
@@ -2244,7 +2360,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2372,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[31]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2385,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{31}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListLeasesRequest) GetProject() string {
@@ -2298,7 +2414,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2426,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[32]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2439,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{32}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -2361,7 +2477,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2489,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[33]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2502,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{33}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -2436,7 +2552,7 @@ type GetLogsRequest struct {
 
 func (x *GetLogsRequest) Reset() {
 	*x = GetLogsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2564,7 @@ func (x *GetLogsRequest) String() string {
 func (*GetLogsRequest) ProtoMessage() {}
 
 func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[34]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2577,7 @@ func (x *GetLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsRequest.ProtoReflect.Descriptor instead.
 func (*GetLogsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{34}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetLogsRequest) GetProject() string {
@@ -2496,7 +2612,7 @@ type GetLogsResponse struct {
 
 func (x *GetLogsResponse) Reset() {
 	*x = GetLogsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2624,7 @@ func (x *GetLogsResponse) String() string {
 func (*GetLogsResponse) ProtoMessage() {}
 
 func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[35]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2637,7 @@ func (x *GetLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogsResponse.ProtoReflect.Descriptor instead.
 func (*GetLogsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{35}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLogsResponse) GetEntries() []*LogEntry {
@@ -2551,7 +2667,7 @@ type GetUsageRequest struct {
 
 func (x *GetUsageRequest) Reset() {
 	*x = GetUsageRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2679,7 @@ func (x *GetUsageRequest) String() string {
 func (*GetUsageRequest) ProtoMessage() {}
 
 func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[36]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2692,7 @@ func (x *GetUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetUsageRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{36}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetUsageRequest) GetProject() string {
@@ -2613,7 +2729,7 @@ type GetUsageResponse struct {
 
 func (x *GetUsageResponse) Reset() {
 	*x = GetUsageResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2741,7 @@ func (x *GetUsageResponse) String() string {
 func (*GetUsageResponse) ProtoMessage() {}
 
 func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[37]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2754,7 @@ func (x *GetUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetUsageResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{37}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetUsageResponse) GetRequestCount() int64 {
@@ -2679,7 +2795,7 @@ type WakeSample struct {
 
 func (x *WakeSample) Reset() {
 	*x = WakeSample{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2807,7 @@ func (x *WakeSample) String() string {
 func (*WakeSample) ProtoMessage() {}
 
 func (x *WakeSample) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[38]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2820,7 @@ func (x *WakeSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WakeSample.ProtoReflect.Descriptor instead.
 func (*WakeSample) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{38}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WakeSample) GetTime() *timestamppb.Timestamp {
@@ -2733,7 +2849,7 @@ type Domain struct {
 
 func (x *Domain) Reset() {
 	*x = Domain{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2861,7 @@ func (x *Domain) String() string {
 func (*Domain) ProtoMessage() {}
 
 func (x *Domain) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[39]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2874,7 @@ func (x *Domain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Domain.ProtoReflect.Descriptor instead.
 func (*Domain) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{39}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Domain) GetName() string {
@@ -2796,7 +2912,7 @@ type SetDomainRequest struct {
 
 func (x *SetDomainRequest) Reset() {
 	*x = SetDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +2924,7 @@ func (x *SetDomainRequest) String() string {
 func (*SetDomainRequest) ProtoMessage() {}
 
 func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[40]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +2937,7 @@ func (x *SetDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetDomainRequest.ProtoReflect.Descriptor instead.
 func (*SetDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{40}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetDomainRequest) GetProject() string {
@@ -2869,7 +2985,7 @@ type DeleteDomainRequest struct {
 
 func (x *DeleteDomainRequest) Reset() {
 	*x = DeleteDomainRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2997,7 @@ func (x *DeleteDomainRequest) String() string {
 func (*DeleteDomainRequest) ProtoMessage() {}
 
 func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[41]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3010,7 @@ func (x *DeleteDomainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDomainRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{41}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DeleteDomainRequest) GetProject() string {
@@ -2919,7 +3035,7 @@ type DeleteDomainResponse struct {
 
 func (x *DeleteDomainResponse) Reset() {
 	*x = DeleteDomainResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3047,7 @@ func (x *DeleteDomainResponse) String() string {
 func (*DeleteDomainResponse) ProtoMessage() {}
 
 func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[42]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3060,7 @@ func (x *DeleteDomainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDomainResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDomainResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{42}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
 }
 
 type ListDomainsRequest struct {
@@ -2958,7 +3074,7 @@ type ListDomainsRequest struct {
 
 func (x *ListDomainsRequest) Reset() {
 	*x = ListDomainsRequest{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2970,7 +3086,7 @@ func (x *ListDomainsRequest) String() string {
 func (*ListDomainsRequest) ProtoMessage() {}
 
 func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[43]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2983,7 +3099,7 @@ func (x *ListDomainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDomainsRequest) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{43}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListDomainsRequest) GetProject() string {
@@ -3009,7 +3125,7 @@ type ListDomainsResponse struct {
 
 func (x *ListDomainsResponse) Reset() {
 	*x = ListDomainsResponse{}
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3137,7 @@ func (x *ListDomainsResponse) String() string {
 func (*ListDomainsResponse) ProtoMessage() {}
 
 func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cirrus_v1_cirrus_proto_msgTypes[44]
+	mi := &file_cirrus_v1_cirrus_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3150,7 @@ func (x *ListDomainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDomainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDomainsResponse) Descriptor() ([]byte, []int) {
-	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{44}
+	return file_cirrus_v1_cirrus_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListDomainsResponse) GetDomains() []*Domain {
@@ -3123,7 +3239,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"J\n" +
 	"\x0eConfigFileKeys\x12\x1c\n" +
 	"\tvariables\x18\x01 \x03(\tR\tvariables\x12\x1a\n" +
-	"\bsettings\x18\x02 \x03(\tR\bsettings\"\xef\x01\n" +
+	"\bsettings\x18\x02 \x03(\tR\bsettings\"\xaf\x02\n" +
 	"\x0eDeployResponse\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\tR\brevision\x12\x10\n" +
@@ -3134,7 +3250,8 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	" \x03(\tR\x0foutdatedSecrets\x12\x1d\n" +
 	"\n" +
 	"start_mode\x18\x05 \x01(\tR\tstartMode\x12*\n" +
-	"\x11start_mode_reason\x18\x06 \x01(\tR\x0fstartModeReason\"n\n" +
+	"\x11start_mode_reason\x18\x06 \x01(\tR\x0fstartModeReason\x12>\n" +
+	"\rwake_duration\x18\a \x01(\v2\x19.google.protobuf.DurationR\fwakeDuration\"n\n" +
 	"\vDeployEvent\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x121\n" +
@@ -3191,7 +3308,7 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"totalCount\"G\n" +
 	"\x11GetServiceRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x18\n" +
-	"\aservice\x18\x02 \x01(\tR\aservice\"\xd4\x02\n" +
+	"\aservice\x18\x02 \x01(\tR\aservice\"\x88\x03\n" +
 	"\x12GetServiceResponse\x12,\n" +
 	"\aservice\x18\x01 \x01(\v2\x12.cirrus.v1.ServiceR\aservice\x12/\n" +
 	"\brevision\x18\x02 \x01(\v2\x13.cirrus.v1.RevisionR\brevision\x121\n" +
@@ -3202,7 +3319,17 @@ const file_cirrus_v1_cirrus_proto_rawDesc = "" +
 	"\x11unreachable_hosts\x18\a \x03(\tR\x10unreachableHosts\x125\n" +
 	"\n" +
 	"suspension\x18\x14 \x01(\v2\x15.cirrus.v1.SuspensionR\n" +
-	"suspension\"\x8a\x01\n" +
+	"suspension\x122\n" +
+	"\frecent_wakes\x18\x15 \x03(\v2\x0f.cirrus.v1.WakeR\vrecentWakes\"\xb3\x02\n" +
+	"\x04Wake\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\tR\brevision\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12/\n" +
+	"\x05queue\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12-\n" +
+	"\x04disk\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04disk\x123\n" +
+	"\arestore\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\arestore\x12+\n" +
+	"\x03app\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03app\"\x8a\x01\n" +
 	"\n" +
 	"Suspension\x12!\n" +
 	"\fis_suspended\x18\x01 \x01(\bR\visSuspended\x12\x16\n" +
@@ -3345,7 +3472,7 @@ func file_cirrus_v1_cirrus_proto_rawDescGZIP() []byte {
 	return file_cirrus_v1_cirrus_proto_rawDescData
 }
 
-var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_cirrus_v1_cirrus_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*GetIdentityRequest)(nil),       // 0: cirrus.v1.GetIdentityRequest
 	(*GetIdentityResponse)(nil),      // 1: cirrus.v1.GetIdentityResponse
@@ -3372,111 +3499,119 @@ var file_cirrus_v1_cirrus_proto_goTypes = []any{
 	(*ListServicesResponse)(nil),     // 22: cirrus.v1.ListServicesResponse
 	(*GetServiceRequest)(nil),        // 23: cirrus.v1.GetServiceRequest
 	(*GetServiceResponse)(nil),       // 24: cirrus.v1.GetServiceResponse
-	(*Suspension)(nil),               // 25: cirrus.v1.Suspension
-	(*Instance)(nil),                 // 26: cirrus.v1.Instance
-	(*Revision)(nil),                 // 27: cirrus.v1.Revision
-	(*ListRevisionsRequest)(nil),     // 28: cirrus.v1.ListRevisionsRequest
-	(*ListRevisionsResponse)(nil),    // 29: cirrus.v1.ListRevisionsResponse
-	(*Lease)(nil),                    // 30: cirrus.v1.Lease
-	(*ListLeasesRequest)(nil),        // 31: cirrus.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),       // 32: cirrus.v1.ListLeasesResponse
-	(*LogEntry)(nil),                 // 33: cirrus.v1.LogEntry
-	(*GetLogsRequest)(nil),           // 34: cirrus.v1.GetLogsRequest
-	(*GetLogsResponse)(nil),          // 35: cirrus.v1.GetLogsResponse
-	(*GetUsageRequest)(nil),          // 36: cirrus.v1.GetUsageRequest
-	(*GetUsageResponse)(nil),         // 37: cirrus.v1.GetUsageResponse
-	(*WakeSample)(nil),               // 38: cirrus.v1.WakeSample
-	(*Domain)(nil),                   // 39: cirrus.v1.Domain
-	(*SetDomainRequest)(nil),         // 40: cirrus.v1.SetDomainRequest
-	(*DeleteDomainRequest)(nil),      // 41: cirrus.v1.DeleteDomainRequest
-	(*DeleteDomainResponse)(nil),     // 42: cirrus.v1.DeleteDomainResponse
-	(*ListDomainsRequest)(nil),       // 43: cirrus.v1.ListDomainsRequest
-	(*ListDomainsResponse)(nil),      // 44: cirrus.v1.ListDomainsResponse
-	nil,                              // 45: cirrus.v1.DeployRequest.EnvEntry
-	nil,                              // 46: cirrus.v1.DeployRequest.SecretsEntry
-	nil,                              // 47: cirrus.v1.Revision.EnvEntry
-	(*durationpb.Duration)(nil),      // 48: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),    // 49: google.protobuf.Timestamp
+	(*Wake)(nil),                     // 25: cirrus.v1.Wake
+	(*Suspension)(nil),               // 26: cirrus.v1.Suspension
+	(*Instance)(nil),                 // 27: cirrus.v1.Instance
+	(*Revision)(nil),                 // 28: cirrus.v1.Revision
+	(*ListRevisionsRequest)(nil),     // 29: cirrus.v1.ListRevisionsRequest
+	(*ListRevisionsResponse)(nil),    // 30: cirrus.v1.ListRevisionsResponse
+	(*Lease)(nil),                    // 31: cirrus.v1.Lease
+	(*ListLeasesRequest)(nil),        // 32: cirrus.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),       // 33: cirrus.v1.ListLeasesResponse
+	(*LogEntry)(nil),                 // 34: cirrus.v1.LogEntry
+	(*GetLogsRequest)(nil),           // 35: cirrus.v1.GetLogsRequest
+	(*GetLogsResponse)(nil),          // 36: cirrus.v1.GetLogsResponse
+	(*GetUsageRequest)(nil),          // 37: cirrus.v1.GetUsageRequest
+	(*GetUsageResponse)(nil),         // 38: cirrus.v1.GetUsageResponse
+	(*WakeSample)(nil),               // 39: cirrus.v1.WakeSample
+	(*Domain)(nil),                   // 40: cirrus.v1.Domain
+	(*SetDomainRequest)(nil),         // 41: cirrus.v1.SetDomainRequest
+	(*DeleteDomainRequest)(nil),      // 42: cirrus.v1.DeleteDomainRequest
+	(*DeleteDomainResponse)(nil),     // 43: cirrus.v1.DeleteDomainResponse
+	(*ListDomainsRequest)(nil),       // 44: cirrus.v1.ListDomainsRequest
+	(*ListDomainsResponse)(nil),      // 45: cirrus.v1.ListDomainsResponse
+	nil,                              // 46: cirrus.v1.DeployRequest.EnvEntry
+	nil,                              // 47: cirrus.v1.DeployRequest.SecretsEntry
+	nil,                              // 48: cirrus.v1.Revision.EnvEntry
+	(*durationpb.Duration)(nil),      // 49: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),    // 50: google.protobuf.Timestamp
 }
 var file_cirrus_v1_cirrus_proto_depIdxs = []int32{
-	48, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
-	48, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
-	48, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
+	49, // 0: cirrus.v1.Settings.idle_timeout:type_name -> google.protobuf.Duration
+	49, // 1: cirrus.v1.Settings.deadline:type_name -> google.protobuf.Duration
+	49, // 2: cirrus.v1.Settings.queue_timeout:type_name -> google.protobuf.Duration
 	7,  // 3: cirrus.v1.Settings.warmup:type_name -> cirrus.v1.Warmup
-	48, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
-	48, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
+	49, // 4: cirrus.v1.Settings.boot_timeout:type_name -> google.protobuf.Duration
+	49, // 5: cirrus.v1.Settings.shutdown_timeout:type_name -> google.protobuf.Duration
 	8,  // 6: cirrus.v1.Warmup.requests:type_name -> cirrus.v1.WarmupRequest
 	6,  // 7: cirrus.v1.DeployRequest.settings:type_name -> cirrus.v1.Settings
-	45, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
-	46, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
+	46, // 8: cirrus.v1.DeployRequest.env:type_name -> cirrus.v1.DeployRequest.EnvEntry
+	47, // 9: cirrus.v1.DeployRequest.secrets:type_name -> cirrus.v1.DeployRequest.SecretsEntry
 	10, // 10: cirrus.v1.DeployRequest.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	11, // 11: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
-	14, // 12: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
-	14, // 13: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
-	14, // 14: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
-	49, // 15: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
-	20, // 16: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
-	20, // 17: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
-	27, // 18: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
-	26, // 19: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
-	25, // 20: cirrus.v1.GetServiceResponse.suspension:type_name -> cirrus.v1.Suspension
-	49, // 21: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	49, // 22: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
-	6,  // 23: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
-	47, // 24: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
-	27, // 25: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
-	49, // 26: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	49, // 27: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	30, // 28: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
-	49, // 29: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	33, // 30: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
-	38, // 31: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
-	49, // 32: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
-	49, // 33: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
-	39, // 34: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
-	0,  // 35: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
-	2,  // 36: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
-	4,  // 37: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
-	9,  // 38: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
-	9,  // 39: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
-	13, // 40: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
-	15, // 41: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
-	17, // 42: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
-	18, // 43: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
-	21, // 44: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
-	23, // 45: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
-	28, // 46: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
-	31, // 47: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
-	34, // 48: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
-	34, // 49: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
-	36, // 50: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
-	40, // 51: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
-	41, // 52: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
-	43, // 53: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
-	1,  // 54: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
-	3,  // 55: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
-	5,  // 56: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
-	11, // 57: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
-	12, // 58: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
-	11, // 59: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
-	16, // 60: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
-	27, // 61: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
-	19, // 62: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
-	22, // 63: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
-	24, // 64: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
-	29, // 65: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
-	32, // 66: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
-	35, // 67: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
-	35, // 68: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
-	37, // 69: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
-	39, // 70: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
-	42, // 71: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
-	44, // 72: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
-	54, // [54:73] is the sub-list for method output_type
-	35, // [35:54] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	49, // 11: cirrus.v1.DeployResponse.wake_duration:type_name -> google.protobuf.Duration
+	11, // 12: cirrus.v1.DeployEvent.result:type_name -> cirrus.v1.DeployResponse
+	14, // 13: cirrus.v1.SetTrafficRequest.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 14: cirrus.v1.SetTrafficResponse.traffic:type_name -> cirrus.v1.TrafficTarget
+	14, // 15: cirrus.v1.Service.traffic:type_name -> cirrus.v1.TrafficTarget
+	50, // 16: cirrus.v1.Service.deploy_time:type_name -> google.protobuf.Timestamp
+	20, // 17: cirrus.v1.ListServicesResponse.services:type_name -> cirrus.v1.Service
+	20, // 18: cirrus.v1.GetServiceResponse.service:type_name -> cirrus.v1.Service
+	28, // 19: cirrus.v1.GetServiceResponse.revision:type_name -> cirrus.v1.Revision
+	27, // 20: cirrus.v1.GetServiceResponse.instances:type_name -> cirrus.v1.Instance
+	26, // 21: cirrus.v1.GetServiceResponse.suspension:type_name -> cirrus.v1.Suspension
+	25, // 22: cirrus.v1.GetServiceResponse.recent_wakes:type_name -> cirrus.v1.Wake
+	50, // 23: cirrus.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	49, // 24: cirrus.v1.Wake.queue:type_name -> google.protobuf.Duration
+	49, // 25: cirrus.v1.Wake.disk:type_name -> google.protobuf.Duration
+	49, // 26: cirrus.v1.Wake.restore:type_name -> google.protobuf.Duration
+	49, // 27: cirrus.v1.Wake.app:type_name -> google.protobuf.Duration
+	50, // 28: cirrus.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	50, // 29: cirrus.v1.Revision.create_time:type_name -> google.protobuf.Timestamp
+	6,  // 30: cirrus.v1.Revision.settings:type_name -> cirrus.v1.Settings
+	48, // 31: cirrus.v1.Revision.env:type_name -> cirrus.v1.Revision.EnvEntry
+	28, // 32: cirrus.v1.ListRevisionsResponse.revisions:type_name -> cirrus.v1.Revision
+	50, // 33: cirrus.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	50, // 34: cirrus.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	31, // 35: cirrus.v1.ListLeasesResponse.leases:type_name -> cirrus.v1.Lease
+	50, // 36: cirrus.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	34, // 37: cirrus.v1.GetLogsResponse.entries:type_name -> cirrus.v1.LogEntry
+	39, // 38: cirrus.v1.GetUsageResponse.wake_samples:type_name -> cirrus.v1.WakeSample
+	50, // 39: cirrus.v1.WakeSample.time:type_name -> google.protobuf.Timestamp
+	50, // 40: cirrus.v1.Domain.certificate_expire_time:type_name -> google.protobuf.Timestamp
+	40, // 41: cirrus.v1.ListDomainsResponse.domains:type_name -> cirrus.v1.Domain
+	0,  // 42: cirrus.v1.CirrusService.GetIdentity:input_type -> cirrus.v1.GetIdentityRequest
+	2,  // 43: cirrus.v1.CirrusService.FindMissingBlobs:input_type -> cirrus.v1.FindMissingBlobsRequest
+	4,  // 44: cirrus.v1.CirrusService.UploadBlob:input_type -> cirrus.v1.UploadBlobRequest
+	9,  // 45: cirrus.v1.CirrusService.Deploy:input_type -> cirrus.v1.DeployRequest
+	9,  // 46: cirrus.v1.CirrusService.DeployWithProgress:input_type -> cirrus.v1.DeployRequest
+	13, // 47: cirrus.v1.CirrusService.Rollback:input_type -> cirrus.v1.RollbackRequest
+	15, // 48: cirrus.v1.CirrusService.SetTraffic:input_type -> cirrus.v1.SetTrafficRequest
+	17, // 49: cirrus.v1.CirrusService.SetPreview:input_type -> cirrus.v1.SetPreviewRequest
+	18, // 50: cirrus.v1.CirrusService.DeleteService:input_type -> cirrus.v1.DeleteServiceRequest
+	21, // 51: cirrus.v1.CirrusService.ListServices:input_type -> cirrus.v1.ListServicesRequest
+	23, // 52: cirrus.v1.CirrusService.GetService:input_type -> cirrus.v1.GetServiceRequest
+	29, // 53: cirrus.v1.CirrusService.ListRevisions:input_type -> cirrus.v1.ListRevisionsRequest
+	32, // 54: cirrus.v1.CirrusService.ListLeases:input_type -> cirrus.v1.ListLeasesRequest
+	35, // 55: cirrus.v1.CirrusService.GetLogs:input_type -> cirrus.v1.GetLogsRequest
+	35, // 56: cirrus.v1.CirrusService.FollowLogs:input_type -> cirrus.v1.GetLogsRequest
+	37, // 57: cirrus.v1.CirrusService.GetUsage:input_type -> cirrus.v1.GetUsageRequest
+	41, // 58: cirrus.v1.CirrusService.SetDomain:input_type -> cirrus.v1.SetDomainRequest
+	42, // 59: cirrus.v1.CirrusService.DeleteDomain:input_type -> cirrus.v1.DeleteDomainRequest
+	44, // 60: cirrus.v1.CirrusService.ListDomains:input_type -> cirrus.v1.ListDomainsRequest
+	1,  // 61: cirrus.v1.CirrusService.GetIdentity:output_type -> cirrus.v1.GetIdentityResponse
+	3,  // 62: cirrus.v1.CirrusService.FindMissingBlobs:output_type -> cirrus.v1.FindMissingBlobsResponse
+	5,  // 63: cirrus.v1.CirrusService.UploadBlob:output_type -> cirrus.v1.UploadBlobResponse
+	11, // 64: cirrus.v1.CirrusService.Deploy:output_type -> cirrus.v1.DeployResponse
+	12, // 65: cirrus.v1.CirrusService.DeployWithProgress:output_type -> cirrus.v1.DeployEvent
+	11, // 66: cirrus.v1.CirrusService.Rollback:output_type -> cirrus.v1.DeployResponse
+	16, // 67: cirrus.v1.CirrusService.SetTraffic:output_type -> cirrus.v1.SetTrafficResponse
+	28, // 68: cirrus.v1.CirrusService.SetPreview:output_type -> cirrus.v1.Revision
+	19, // 69: cirrus.v1.CirrusService.DeleteService:output_type -> cirrus.v1.DeleteServiceResponse
+	22, // 70: cirrus.v1.CirrusService.ListServices:output_type -> cirrus.v1.ListServicesResponse
+	24, // 71: cirrus.v1.CirrusService.GetService:output_type -> cirrus.v1.GetServiceResponse
+	30, // 72: cirrus.v1.CirrusService.ListRevisions:output_type -> cirrus.v1.ListRevisionsResponse
+	33, // 73: cirrus.v1.CirrusService.ListLeases:output_type -> cirrus.v1.ListLeasesResponse
+	36, // 74: cirrus.v1.CirrusService.GetLogs:output_type -> cirrus.v1.GetLogsResponse
+	36, // 75: cirrus.v1.CirrusService.FollowLogs:output_type -> cirrus.v1.GetLogsResponse
+	38, // 76: cirrus.v1.CirrusService.GetUsage:output_type -> cirrus.v1.GetUsageResponse
+	40, // 77: cirrus.v1.CirrusService.SetDomain:output_type -> cirrus.v1.Domain
+	43, // 78: cirrus.v1.CirrusService.DeleteDomain:output_type -> cirrus.v1.DeleteDomainResponse
+	45, // 79: cirrus.v1.CirrusService.ListDomains:output_type -> cirrus.v1.ListDomainsResponse
+	61, // [61:80] is the sub-list for method output_type
+	42, // [42:61] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_cirrus_v1_cirrus_proto_init() }
@@ -3491,7 +3626,7 @@ func file_cirrus_v1_cirrus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cirrus_v1_cirrus_proto_rawDesc), len(file_cirrus_v1_cirrus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -324,6 +324,7 @@ type NodeRecord struct {
 	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
 	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
 	DrainsForProblem  bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
+	LacksSnapshots    bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
 	LockId            string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
 	Weight            uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
@@ -539,6 +540,13 @@ func (x *NodeRecord) GetPredecessorMayRun() bool {
 func (x *NodeRecord) GetDrainsForProblem() bool {
 	if x != nil {
 		return x.DrainsForProblem
+	}
+	return false
+}
+
+func (x *NodeRecord) GetLacksSnapshots() bool {
+	if x != nil {
+		return x.LacksSnapshots
 	}
 	return false
 }
@@ -949,7 +957,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13initial_shard_count\x18\x06 \x01(\rR\x11initialShardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\x96\t\n" +
+	" \x01(\tR\x10rollbackEvidence\"\xbf\t\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -980,7 +988,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
 	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12.\n" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12,\n" +
-	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12\x17\n" +
+	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12'\n" +
+	"\x0flacks_snapshots\x18- \x01(\bR\x0elacksSnapshots\x12\x17\n" +
 	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x12\x16\n" +
 	"\x06weight\x18\x1e \x01(\rR\x06weight\x1a<\n" +

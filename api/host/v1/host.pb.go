@@ -61,8 +61,10 @@ type BootSpec struct {
 	BootReason string `protobuf:"bytes,21,opt,name=boot_reason,json=bootReason,proto3" json:"boot_reason,omitempty"`
 	// See cirrus.controller.v1.RevisionSpec.
 	SnapshotScope string `protobuf:"bytes,22,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Asks BuildSnapshot for StartDecision.is_outdated. It is not part of snapshot_key.
+	ChecksSystemFiles bool `protobuf:"varint,30,opt,name=checks_system_files,json=checksSystemFiles,proto3" json:"checks_system_files,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BootSpec) Reset() {
@@ -221,12 +223,23 @@ func (x *BootSpec) GetSnapshotScope() string {
 	return ""
 }
 
+func (x *BootSpec) GetChecksSystemFiles() bool {
+	if x != nil {
+		return x.ChecksSystemFiles
+	}
+	return false
+}
+
 // StartDecision is how the instances of a snapshot start.
 type StartDecision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "clone" or "boot".
 	Mode   string `protobuf:"bytes,1,opt,name=mode,proto3" json:"mode,omitempty"`
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only BuildSnapshot sets these two. wake_duration is that of a trial, if the call made the snapshot.
+	WakeDuration *durationpb.Duration `protobuf:"bytes,30,opt,name=wake_duration,json=wakeDuration,proto3" json:"wake_duration,omitempty"`
+	// The snapshot existed, and system files of the host have changed since it was made.
+	IsOutdated bool `protobuf:"varint,31,opt,name=is_outdated,json=isOutdated,proto3" json:"is_outdated,omitempty"`
 	// Set only by DescribeSnapshot.
 	Suspension    *Suspension `protobuf:"bytes,3,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -275,6 +288,20 @@ func (x *StartDecision) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *StartDecision) GetWakeDuration() *durationpb.Duration {
+	if x != nil {
+		return x.WakeDuration
+	}
+	return nil
+}
+
+func (x *StartDecision) GetIsOutdated() bool {
+	if x != nil {
+		return x.IsOutdated
+	}
+	return false
 }
 
 func (x *StartDecision) GetSuspension() *Suspension {
@@ -1177,8 +1204,10 @@ func (x *ListInstancesRequest) GetServiceKeys() []string {
 }
 
 type ListInstancesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Instances     []*Instance            `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Instances []*Instance            `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
+	// The latest wakes, if the request names exactly one service.
+	Wakes         []*Wake `protobuf:"bytes,2,rep,name=wakes,proto3" json:"wakes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1220,6 +1249,106 @@ func (x *ListInstancesResponse) GetInstances() []*Instance {
 	return nil
 }
 
+func (x *ListInstancesResponse) GetWakes() []*Wake {
+	if x != nil {
+		return x.Wakes
+	}
+	return nil
+}
+
+// Wake is described in cirrus.v1.Wake.
+type Wake struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ServiceIdentity string                 `protobuf:"bytes,1,opt,name=service_identity,json=serviceIdentity,proto3" json:"service_identity,omitempty"`
+	Revision        uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	StartTime       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	Queue           *durationpb.Duration   `protobuf:"bytes,4,opt,name=queue,proto3" json:"queue,omitempty"`
+	Disk            *durationpb.Duration   `protobuf:"bytes,5,opt,name=disk,proto3" json:"disk,omitempty"`
+	Restore         *durationpb.Duration   `protobuf:"bytes,6,opt,name=restore,proto3" json:"restore,omitempty"`
+	App             *durationpb.Duration   `protobuf:"bytes,7,opt,name=app,proto3" json:"app,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Wake) Reset() {
+	*x = Wake{}
+	mi := &file_host_v1_host_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wake) ProtoMessage() {}
+
+func (x *Wake) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wake.ProtoReflect.Descriptor instead.
+func (*Wake) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Wake) GetServiceIdentity() string {
+	if x != nil {
+		return x.ServiceIdentity
+	}
+	return ""
+}
+
+func (x *Wake) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Wake) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+func (x *Wake) GetQueue() *durationpb.Duration {
+	if x != nil {
+		return x.Queue
+	}
+	return nil
+}
+
+func (x *Wake) GetDisk() *durationpb.Duration {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *Wake) GetRestore() *durationpb.Duration {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+func (x *Wake) GetApp() *durationpb.Duration {
+	if x != nil {
+		return x.App
+	}
+	return nil
+}
+
 type Instance struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1235,7 +1364,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1376,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1389,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Instance) GetId() string {
@@ -1321,7 +1450,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1462,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1475,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1393,7 +1522,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1534,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1547,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1442,7 +1571,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1583,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1596,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1508,7 +1637,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1649,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1662,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1559,7 +1688,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1700,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1713,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1607,7 +1736,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1748,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1761,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -1680,7 +1809,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1821,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1834,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -1719,7 +1848,7 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\a\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1d\n" +
@@ -1743,16 +1872,20 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"start_mode\x18\x14 \x01(\tR\tstartMode\x12\x1f\n" +
 	"\vboot_reason\x18\x15 \x01(\tR\n" +
 	"bootReason\x12%\n" +
-	"\x0esnapshot_scope\x18\x16 \x01(\tR\rsnapshotScope\x1a>\n" +
+	"\x0esnapshot_scope\x18\x16 \x01(\tR\rsnapshotScope\x12.\n" +
+	"\x13checks_system_files\x18\x1e \x01(\bR\x11checksSystemFiles\x1a>\n" +
 	"\x10EnvironmentEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
 	"\x12SealedSecretsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd8\x01\n" +
 	"\rStartDecision\x12\x12\n" +
 	"\x04mode\x18\x01 \x01(\tR\x04mode\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\x12:\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12>\n" +
+	"\rwake_duration\x18\x1e \x01(\v2\x19.google.protobuf.DurationR\fwakeDuration\x12\x1f\n" +
+	"\vis_outdated\x18\x1f \x01(\bR\n" +
+	"isOutdated\x12:\n" +
 	"\n" +
 	"suspension\x18\x03 \x01(\v2\x1a.cirrus.host.v1.SuspensionR\n" +
 	"suspension\"\x8a\x01\n" +
@@ -1821,9 +1954,19 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x126\n" +
 	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"9\n" +
 	"\x14ListInstancesRequest\x12!\n" +
-	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"O\n" +
+	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"{\n" +
 	"\x15ListInstancesResponse\x126\n" +
-	"\tinstances\x18\x01 \x03(\v2\x18.cirrus.host.v1.InstanceR\tinstances\"\xc9\x01\n" +
+	"\tinstances\x18\x01 \x03(\v2\x18.cirrus.host.v1.InstanceR\tinstances\x12*\n" +
+	"\x05wakes\x18\x02 \x03(\v2\x14.cirrus.host.v1.WakeR\x05wakes\"\xca\x02\n" +
+	"\x04Wake\x12)\n" +
+	"\x10service_identity\x18\x01 \x01(\tR\x0fserviceIdentity\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x129\n" +
+	"\n" +
+	"start_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x12/\n" +
+	"\x05queue\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x05queue\x12-\n" +
+	"\x04disk\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04disk\x123\n" +
+	"\arestore\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\arestore\x12+\n" +
+	"\x03app\x18\a \x01(\v2\x19.google.protobuf.DurationR\x03app\"\xc9\x01\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vservice_key\x18\x02 \x01(\tR\n" +
@@ -1890,7 +2033,7 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
@@ -1911,64 +2054,72 @@ var file_host_v1_host_proto_goTypes = []any{
 	(*Lease)(nil),                     // 16: cirrus.host.v1.Lease
 	(*ListInstancesRequest)(nil),      // 17: cirrus.host.v1.ListInstancesRequest
 	(*ListInstancesResponse)(nil),     // 18: cirrus.host.v1.ListInstancesResponse
-	(*Instance)(nil),                  // 19: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 20: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 21: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 22: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),      // 23: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 24: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 25: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 26: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 27: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 28: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 29: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 30: google.protobuf.Timestamp
+	(*Wake)(nil),                      // 19: cirrus.host.v1.Wake
+	(*Instance)(nil),                  // 20: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 21: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 22: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 23: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),      // 24: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 25: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 26: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 27: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 28: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 29: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	27, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	28, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	29, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	2,  // 3: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
-	0,  // 4: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	3,  // 5: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	7,  // 6: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	1,  // 7: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
-	0,  // 8: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	3,  // 9: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	16, // 10: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	30, // 11: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	30, // 12: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	19, // 13: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	30, // 14: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	30, // 15: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	22, // 16: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	30, // 17: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	7,  // 18: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	4,  // 19: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	8,  // 20: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	10, // 21: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	6,  // 22: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	12, // 23: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	14, // 24: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	17, // 25: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	20, // 26: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	23, // 27: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	25, // 28: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	5,  // 29: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	9,  // 30: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	11, // 31: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	13, // 33: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	15, // 34: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	18, // 35: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	21, // 36: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	24, // 37: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	26, // 38: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	29, // [29:39] is the sub-list for method output_type
-	19, // [19:29] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	28, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	29, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	30, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	30, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
+	2,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
+	0,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	3,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	7,  // 7: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	1,  // 8: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	0,  // 9: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	3,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	16, // 11: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	31, // 12: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	31, // 13: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	20, // 14: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	19, // 15: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
+	31, // 16: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	30, // 17: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	30, // 18: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	30, // 19: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	30, // 20: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	31, // 21: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	31, // 22: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	23, // 23: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	31, // 24: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	7,  // 25: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	4,  // 26: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	8,  // 27: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	10, // 28: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	6,  // 29: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	12, // 30: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	14, // 31: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	17, // 32: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	21, // 33: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	24, // 34: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	26, // 35: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	5,  // 36: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	9,  // 37: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	11, // 38: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 39: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	13, // 40: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	15, // 41: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	18, // 42: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	22, // 43: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	25, // 44: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	27, // 45: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	36, // [36:46] is the sub-list for method output_type
+	26, // [26:36] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }
@@ -1982,7 +2133,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -99,6 +99,7 @@ type RenewRequest struct {
 	LockId                 string                 `protobuf:"bytes,15,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	Weight                 uint32                 `protobuf:"varint,16,opt,name=weight,proto3" json:"weight,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
+	LacksSnapshots         bool                   `protobuf:"varint,30,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *RenewRequest) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *RenewRequest) GetLacksSnapshots() bool {
+	if x != nil {
+		return x.LacksSnapshots
+	}
+	return false
 }
 
 type RenewResponse struct {
@@ -897,7 +905,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xb8\x04\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xe1\x04\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -916,7 +924,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\x17conflicting_incarnation\x18\f \x01(\x03R\x16conflictingIncarnation\x12\x17\n" +
 	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x16\n" +
 	"\x06weight\x18\x10 \x01(\rR\x06weight\x12\x18\n" +
-	"\aproblem\x18\x14 \x01(\tR\aproblem\"\x8c\x02\n" +
+	"\aproblem\x18\x14 \x01(\tR\aproblem\x12'\n" +
+	"\x0flacks_snapshots\x18\x1e \x01(\bR\x0elacksSnapshots\"\x8c\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x03R\vincarnation\x12\x1a\n" +

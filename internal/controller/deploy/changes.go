@@ -30,6 +30,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		if err != nil {
 			return 0, err
 		}
+		isRedeploy := !a.record.Deleted && request.ArtifactDigest != ""
 		if a.record.Deleted {
 			a.record.ServiceId, a.record.ProjectId, a.record.FirstRevision = newServiceID, a.projectID, a.getNextRevision()
 		}
@@ -45,13 +46,15 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		}
 		revision := appendRevision(a.record, spec, boot.SnapshotKey)
 		if boot.SnapshotKey != preparedSnapshotKey {
-			start, err = d.prepareSnapshot(ctx, a, revision, boot)
+			boot.ChecksSystemFiles = isRedeploy && spec.Settings.GetShareSnapshot()
+			start, err = d.prepareCurrentSnapshot(ctx, a, revision, spec, boot)
 			if err != nil {
 				return 0, err
 			}
-			preparedSnapshotKey = boot.SnapshotKey
+			preparedSnapshotKey = FindRevision(a.record, revision).SnapshotKey
 		}
 		spec.StartMode, spec.StartModeReason = start.GetMode(), start.GetReason()
+		spec.WakeNanos = int64(start.GetWakeDuration().AsDuration())
 		if request.NoTraffic {
 			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
 		} else {

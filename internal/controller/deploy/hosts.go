@@ -50,7 +50,9 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 		result, err := d.waitForBuild(ctx, request, a.progress)
 		if err == nil {
 			start = result.start
-			d.replicateSnapshot(ctx, request, result.builder)
+			if !start.GetIsOutdated() {
+				d.replicateSnapshot(ctx, request, result.builder)
+			}
 		} else if errors.Is(err, errNoReplica) && !slices.ContainsFunc(d.config.Store.Nodes.List(), isEligibleHost) {
 			return rpcerror.NewFailedPrecondition("the cluster has no host in service; an operator must start or join one, or cancel a drain (see cirrus nodes)")
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,6 +23,9 @@ const (
 	startModeBoot  = "boot"
 
 	describeSnapshotTimeout = time.Second
+
+	// sharedScopePrefix precedes the generation of a project's scope. Generation 0 is the empty scope.
+	sharedScopePrefix = "shared:"
 )
 
 func checkStartMode(mode string) error {
@@ -73,12 +78,33 @@ func (d *Deployer) planBoot(record *clusterv1.ServiceRecord, spec *controllerv1.
 		return nil, err
 	}
 	currentKey := FindRevision(record, FindPrimaryRevision(record.Traffic)).GetSnapshotKey()
-	isOwnSnapshotCurrent := spec.SnapshotScope != "" && request.ArtifactDigest == "" && boot.SnapshotKey == currentKey
+	isOwnSnapshotCurrent := !isSharedScope(spec.SnapshotScope) && request.ArtifactDigest == "" && boot.SnapshotKey == currentKey
 	if !request.Restart && (spec.Settings.GetShareSnapshot() || isOwnSnapshotCurrent) {
 		return boot, nil
 	}
 	spec.SnapshotScope = newScope
 	return d.buildBootSpec(record, spec)
+}
+
+func isSharedScope(scope string) bool {
+	return scope == "" || strings.HasPrefix(scope, sharedScopePrefix)
+}
+
+// prepareCurrentSnapshot is prepareSnapshot for a new revision. While its snapshot predates a change of the host's
+// system files, it moves the revision to the next generation of the project's scope, which equal services then share.
+func (d *Deployer) prepareCurrentSnapshot(ctx context.Context, a *attempt, revision uint64, spec *controllerv1.RevisionSpec, boot *hostv1.BootSpec) (*hostv1.StartDecision, error) {
+	for {
+		start, err := d.prepareSnapshot(ctx, a, revision, boot)
+		if err != nil || !start.GetIsOutdated() {
+			return start, err
+		}
+		generation, _ := strconv.Atoi(strings.TrimPrefix(spec.SnapshotScope, sharedScopePrefix)) // zero for any other scope
+		spec.SnapshotScope = sharedScopePrefix + strconv.Itoa(generation+1)
+		if boot, err = d.buildBootSpec(a.record, spec); err != nil {
+			return nil, err
+		}
+		boot.ChecksSystemFiles, FindRevision(a.record, revision).SnapshotKey = true, boot.SnapshotKey
+	}
 }
 
 // QueryStartDecision asks a replica how the instances of a revision start now. That

@@ -44,7 +44,7 @@ func (h *hostHistory) describeHost(record membership.Record, now time.Time) plac
 		host.Condition = placement.Draining
 	case record.State == membership.Suspect:
 		host.Condition = placement.Suspect
-	case now.Sub(h.recoveredAt) < rebalanceDelay:
+	case now.Sub(h.recoveredAt) < rebalanceDelay || record.LacksSnapshots:
 		host.Condition = placement.Recovering
 	}
 

@@ -2,8 +2,10 @@ package publicapi
 
 import (
 	"context"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
@@ -49,10 +51,14 @@ func (s *Server) deployRevision(ctx context.Context, request *cirrusv1.DeployReq
 func (s *Server) describeResult(ctx context.Context, key string, revision uint64) *cirrusv1.DeployResponse {
 	_, name := naming.SplitKey(key)
 	spec, _ := s.Store.Specs.Read(ctx, store.FormatSpecKey(key, revision)) // The change is acknowledged even without its start mode.
-	return &cirrusv1.DeployResponse{
+	result := &cirrusv1.DeployResponse{
 		Service: name, Revision: formatRevision(revision), Url: s.formatURL(key, 0), PreviewUrl: s.formatURL(key, revision),
 		StartMode: spec.GetStartMode(), StartModeReason: spec.GetStartModeReason(),
 	}
+	if spec.GetWakeNanos() > 0 {
+		result.WakeDuration = durationpb.New(time.Duration(spec.WakeNanos))
+	}
+	return result
 }
 
 // Rollback gives all traffic to an earlier revision.

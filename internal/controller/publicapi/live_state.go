@@ -71,6 +71,7 @@ func sortByTime[T any](items []T, getTime func(T) *timestamppb.Timestamp) {
 type liveState struct {
 	instances        []*cirrusv1.Instance
 	unreachableHosts []string
+	wakesByHost      map[string][]*hostv1.Wake // set only for a query of one service
 }
 
 // collectLiveStates makes one call to each host that has any of the services.
@@ -95,6 +96,12 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 			states[key].unreachableHosts = append(states[key].unreachableHosts, host)
 		}
 	}
+	if len(keys) == 1 {
+		states[keys[0]].wakesByHost = map[string][]*hostv1.Wake{}
+		for host, response := range responses {
+			states[keys[0]].wakesByHost[host] = response.Msg.Wakes
+		}
+	}
 	for host, response := range responses {
 		for _, instance := range response.Msg.Instances {
 			if state := states[instance.ServiceKey]; state != nil {
@@ -106,6 +113,22 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 		sortByTime(state.instances, (*cirrusv1.Instance).GetStartTime)
 	}
 	return states
+}
+
+// listRecentWakes omits the wakes of a deleted service with the same name.
+func (s *liveState) listRecentWakes(serviceIdentity string) (wakes []*cirrusv1.Wake) {
+	const maxWakeCount = 5
+	for host, hostWakes := range s.wakesByHost {
+		for _, wake := range hostWakes {
+			if wake.ServiceIdentity == serviceIdentity {
+				wakes = append(wakes, &cirrusv1.Wake{
+					Host: host, Revision: formatRevision(wake.Revision), StartTime: wake.StartTime, Queue: wake.Queue, Disk: wake.Disk, Restore: wake.Restore, App: wake.App,
+				})
+			}
+		}
+	}
+	sortByTime(wakes, (*cirrusv1.Wake).GetStartTime)
+	return wakes[max(0, len(wakes)-maxWakeCount):]
 }
 
 func describeInstance(host string, instance *hostv1.Instance) *cirrusv1.Instance {

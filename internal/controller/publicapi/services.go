@@ -83,6 +83,7 @@ func (s *Server) GetService(ctx context.Context, request *cirrusv1.GetServiceReq
 		Service:          s.describeService(record, state),
 		Revision:         revision,
 		Instances:        state.instances,
+		RecentWakes:      state.listRecentWakes(string(store.GetServiceIdentity(record))),
 		Suspension:       suspension,
 		Home:             shard.GetHome(),
 		Replicas:         shard.GetReplicas(),

@@ -14,8 +14,8 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
-// cpuIdleTimeout bounds the wait for the code that follows listen() in an app that is never quiescent.
-const cpuIdleTimeout = 250 * time.Millisecond
+// minQuiescenceTimeout bounds the wait for the code that follows listen() in an app that is never quiescent.
+const minQuiescenceTimeout = 250 * time.Millisecond
 
 // startFromBootPlan returns a booted instance that is ready for requests.
 func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
@@ -104,12 +104,8 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 		_, _ = app.newClient().requestUntilAvailable(ctx, p.LoadingPath)
 		return nil
 	}
-	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, cpuIdleTimeout))
+	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout))
 	defer cancel()
-	if p.QuiescenceTimeout == 0 {
-		pollUntil(ctx, func() bool { return !app.IsBusy() })
-	} else {
-		_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
-	}
+	_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
 	return nil
 }

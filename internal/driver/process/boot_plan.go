@@ -36,6 +36,8 @@ type bootPlan struct {
 	// QuiescenceTimeout bounds the wait for work that continues after the app
 	// listens. It is zero if the build took that work for background work.
 	QuiescenceTimeout time.Duration
+	// FootprintBytes is the result of measureFootprint.
+	FootprintBytes int64
 }
 
 // hasProbePath reports whether a request shows when a booted instance can serve.

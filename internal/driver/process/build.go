@@ -12,6 +12,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +34,8 @@ type build struct {
 	output         outputTail
 	plan           bootPlan
 	hazard         error // see reportHazard
+	// bootDuration is the time until the latest boot could have received a request.
+	bootDuration time.Duration
 	// isTrialUnavailable means that the tested instance answered defaultProbePath with status 503.
 	isTrialUnavailable bool
 }
@@ -118,12 +121,18 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	if b.spec.StartMode == driver.StartBoot {
 		b.hazard = errors.New(cmp.Or(b.spec.BootReason, "start_mode is boot"))
 	}
+	releaseMemory, err := b.driver.capacity.reserveMemory(applyDefaultLimits(b.spec.Limits).MemoryBytes / unmeasuredFootprintDivisor)
+	if err != nil {
+		return err
+	}
 	app, upper, err := b.bootWithOptionalPreload(ctx)
+	releaseMemory()
 	if err != nil {
 		return err
 	}
 	defer upper.Close()
 	defer app.killAndWait()
+	b.plan.FootprintBytes = measureFootprint(app.sandbox)
 	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
 		return b.writeBootOutput(ctx, app, hazard)
 	}
@@ -131,6 +140,9 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	app.killAndWait()
 	if err == nil {
 		err = b.writeOutput(ctx, b.checkpointPath)
+	}
+	if err == nil {
+		err = b.measureWake(ctx)
 	}
 	if err != nil && b.canFallBackToBoot(ctx, err) {
 		return b.writeBootOutput(ctx, nil, err)
@@ -158,7 +170,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		return err
 	}
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
-	manifest.IsForkingServer = detectForkingServer(box)
+	manifest.IsForkingServer, manifest.FootprintBytes = detectForkingServer(box), b.plan.FootprintBytes
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,

@@ -5,11 +5,14 @@ package process
 import (
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 const (
@@ -17,10 +20,14 @@ const (
 	// than maxSampleAge is refreshed before it is used.
 	refreshAge   = 50 * time.Millisecond
 	maxSampleAge = time.Second
+	// minSampleAge bounds the rate of samples while memory is scarce.
+	minSampleAge = 2 * time.Millisecond
 	// refreshDelay keeps a background refresh from competing with the wake that caused it.
 	refreshDelay = 25 * time.Millisecond
-	// restoreEstimateBytes is charged for each restore until the next sample shows its real use.
-	restoreEstimateBytes = 8 << 20
+	// footprintUnit is coarse, so that the snapshots of similar apps share one manifest.
+	footprintUnit = 8 << 20
+	// The first boot of a build is charged this fraction of its memory limit.
+	unmeasuredFootprintDivisor = 8
 	// The memory reserve is for the host, the page cache and the growth of running instances.
 	memoryReserveDivisor = 20
 	minimumMemoryReserve = 128 << 20
@@ -34,6 +41,8 @@ type capacityMonitor struct {
 	memory       driver.Memory
 	sampledAt    time.Time
 	isRefreshing bool
+	// reservedBytes is the footprint of the instances that are starting.
+	reservedBytes int64
 }
 
 func newCapacityMonitor() *capacityMonitor {
@@ -46,17 +55,33 @@ func (m *capacityMonitor) takeSample() driver.Memory {
 	return driver.Memory{TotalBytes: total, HeadroomBytes: max(available-reserve, 0)}
 }
 
-func (m *capacityMonitor) readMemory() driver.Memory { return m.chargeMemory(0) }
-
-func (m *capacityMonitor) admitRestore() bool {
-	return m.chargeMemory(restoreEstimateBytes).HeadroomBytes > 0
-}
-
-// chargeMemory returns the memory before the charge.
-func (m *capacityMonitor) chargeMemory(chargeBytes int64) driver.Memory {
+func (m *capacityMonitor) readMemory() driver.Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if age := time.Since(m.sampledAt); age > maxSampleAge || (age > refreshAge && m.memory.HeadroomBytes == 0) {
+	m.refreshLocked(0)
+	return m.memory
+}
+
+// reserveMemory charges footprintBytes until the first sample after the one call of release.
+func (m *capacityMonitor) reserveMemory(footprintBytes int64) (release func(), err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.refreshLocked(m.reservedBytes + footprintBytes)
+	if freeBytes := m.memory.HeadroomBytes - m.reservedBytes; freeBytes < footprintBytes {
+		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
+	}
+	m.reservedBytes += footprintBytes
+	return func() {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.reservedBytes -= footprintBytes
+		m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-footprintBytes, 0)
+	}, nil
+}
+
+// refreshLocked waits for a new sample only if the last is very old, or would refuse requiredBytes.
+func (m *capacityMonitor) refreshLocked(requiredBytes int64) {
+	if age := time.Since(m.sampledAt); age > maxSampleAge || (age > minSampleAge && m.memory.HeadroomBytes <= requiredBytes) {
 		m.memory, m.sampledAt = m.takeSample(), time.Now()
 	} else if age > refreshAge && !m.isRefreshing {
 		m.isRefreshing = true
@@ -67,9 +92,29 @@ func (m *capacityMonitor) chargeMemory(chargeBytes int64) driver.Memory {
 			m.memory, m.sampledAt, m.isRefreshing = sample, time.Now(), false
 		})
 	}
-	before := m.memory
-	m.memory.HeadroomBytes = max(before.HeadroomBytes-chargeBytes, 0)
-	return before
+}
+
+// measureFootprint returns the memory of an app that is not page cache, rounded up to footprintUnit.
+// A boot allocates that much, and a clone does once it has used all its pages.
+func measureFootprint(box *sandbox.Sandbox) int64 {
+	var totalBytes int64
+	visitProcesses(box, func(process appProcess) bool {
+		rollup, _ := procfs.ReadText(process.pid, "smaps_rollup") // fails if the process has ended
+		for line := range strings.Lines(rollup) {
+			var name string
+			var kibibytes int64
+			if _, err := fmt.Sscan(line, &name, &kibibytes); err == nil && (name == "Pss_Anon:" || name == "Pss_Shmem:") {
+				totalBytes += kibibytes << 10
+			}
+		}
+		return true
+	})
+	return (totalBytes/footprintUnit + 1) * footprintUnit
+}
+
+func (m *capacityMonitor) hasRoomForCaches() bool {
+	memory := m.readMemory()
+	return memory.HeadroomBytes > memory.TotalBytes/10
 }
 
 // hasRoomForReserve keeps the idle sandboxes of all the machine's hosts from
@@ -82,6 +127,5 @@ func (m *capacityMonitor) hasRoomForReserve() bool {
 		runningCount, taskCount, maximum int
 	)
 	_, err := fmt.Sscanf(string(pidMax)+string(loadAverage), "%d\n%f %f %f %d/%d", &maximum, &average, &average, &average, &runningCount, &taskCount)
-	memory := m.readMemory()
-	return err == nil && taskCount < maximum/2 && memory.HeadroomBytes > memory.TotalBytes/10
+	return err == nil && taskCount < maximum/2 && m.hasRoomForCaches()
 }

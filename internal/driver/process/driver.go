@@ -4,6 +4,7 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/residency"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
@@ -63,6 +65,11 @@ type Driver struct {
 	gaps       []driver.IsolationGap
 	capacity   *capacityMonitor
 	layers     *layerStore
+	system     systemScanner
+
+	residency           *residency.Cache
+	stopResidency       context.CancelFunc
+	isSamplingResidency atomic.Bool
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex
@@ -77,10 +84,13 @@ var _ driver.Driver = (*Driver)(nil)
 // New starts a driver. It returns only when no instance of an earlier driver
 // with the same StateDirectory is running.
 func New(config Config) (*Driver, error) {
-	d := &Driver{capacity: newCapacityMonitor()}
+	ctx, stopResidency := context.WithCancel(context.Background())
+	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency}
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
+	d.residency = residency.New(min(d.ReadMemory().TotalBytes/residentMemoryDivisor, maxResidentBytes))
+	go d.residency.Run(ctx, d.capacity.hasRoomForCaches)
 	return d, nil
 }
 
@@ -203,6 +213,7 @@ func (d *Driver) Close() (err error) {
 	d.poolMutex.Lock()
 	defer d.poolMutex.Unlock()
 	d.isClosed = true
+	d.stopResidency()
 	if pool := d.pool.Load(); pool != nil {
 		pool.Close()
 	}

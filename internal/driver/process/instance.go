@@ -31,6 +31,8 @@ type instance struct {
 	log              *instanceLog
 	address          netip.AddrPort // of the app's listener; constant once restored is closed
 	restored, exited chan struct{}
+	wakeEnded        chan struct{}
+	createTime       time.Time
 	// waitForSandbox is Sandbox.Wait for several callers.
 	waitForSandbox func() error
 	workers        workerHistory
@@ -50,6 +52,7 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	return &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
+		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
 }
 

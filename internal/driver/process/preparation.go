@@ -60,6 +60,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 			return err
 		}
 	}
+	b.bootDuration = time.Since(app.createTime)
 	if b.spec.StartMode == driver.StartClone {
 		ctx, cancel = context.WithTimeout(ctx, forcedCloneQuiescenceTimeout)
 		defer cancel()

@@ -40,16 +40,21 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 	if !isOwn {
 		return nil, fmt.Errorf("snapshot of type %T was not opened by this driver", spec.Snapshot)
 	}
+	releaseMemory, err := d.capacity.reserveMemory(source.manifest.FootprintBytes)
+	if err != nil {
+		return nil, err
+	}
 	var restored *instance
-	var err error
 	if source.manifest.Start.Mode == driver.StartBoot {
 		restored, err = d.startFromBootPlan(ctx, spec)
 	} else {
 		restored, err = d.startFromImage(ctx, source, spec, options)
 	}
 	if err != nil {
+		releaseMemory()
 		return nil, err
 	}
+	go d.finishWake(restored, releaseMemory)
 	if err := restored.runAfterRestoreHook(ctx); err != nil {
 		restored.Stop(0)
 		if !errors.Is(err, driver.ErrRestoreFailed) {
@@ -98,7 +103,7 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 
 // admitSandbox returns the pool if the machine has room for one more app.
 func (d *Driver) admitSandbox() (*sandbox.Pool, error) {
-	if !d.capacity.admitRestore() {
+	if d.capacity.readMemory().HeadroomBytes == 0 {
 		return nil, fmt.Errorf("%w: available memory is below the reserve", driver.ErrNoCapacity)
 	}
 	return d.getPool()

@@ -54,6 +54,20 @@ func (s *suspendedInstance) takeKey() (key driver.EncryptionKey, isTaken bool) {
 
 // Resume implements driver.Suspended.
 func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.Suspender, error) {
+	releaseMemory, err := s.driver.capacity.reserveMemory(s.snapshot.manifest.FootprintBytes)
+	if err != nil {
+		return nil, err
+	}
+	resumed, err := s.restoreImage(ctx, spec)
+	if err != nil {
+		releaseMemory()
+		return nil, err
+	}
+	go s.driver.finishWake(resumed, releaseMemory)
+	return resumed, nil
+}
+
+func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
 	box, err := s.driver.acquireSandbox(ctx, spec.Limits)
 	if err != nil {
 		return nil, classifyError(err)

@@ -32,6 +32,8 @@ type manifest struct {
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
 	// IsLayerConfidential means that the boot layer may contain secrets.
 	IsLayerConfidential bool `json:"is_layer_confidential,omitempty"`
+	// FootprintBytes is the result of measureFootprint.
+	FootprintBytes int64 `json:"footprint_bytes,omitempty"`
 }
 
 // storedManifest adds what snapshots cannot share.
@@ -74,7 +76,7 @@ func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Sna
 func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot, error) {
 	if plan, err := readBootPlan(path, key); err == nil {
 		start := driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason, BootTimeout: plan.BootTimeout}
-		return &snapshot{manifest: intern.ShareValue(manifest{Start: start}), secrets: newSecretList(plan.Secrets)}, nil
+		return &snapshot{manifest: intern.ShareValue(manifest{Start: start, FootprintBytes: plan.FootprintBytes}), secrets: newSecretList(plan.Secrets)}, nil
 	} else if !errors.Is(err, errNotBootPlan) {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
@@ -70,6 +71,10 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 			return attributeToApp(err)
 		}
 		defer app.killAndWait()
+		b.bootDuration = time.Since(app.createTime)
+	}
+	if b.spec.OnWakeMeasured != nil {
+		b.spec.OnWakeMeasured(b.bootDuration)
 	}
 	if err := app.runAfterRestoreHook(ctx); err != nil {
 		return attributeToApp(err)

@@ -2,6 +2,7 @@ package fakedriver
 
 import (
 	"syscall"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver"
 )
@@ -15,3 +16,9 @@ func (*Instance) Connect() (int, error) {
 func (*Instance) CountConnections() (driver.ConnectionCounts, error) {
 	return driver.ConnectionCounts{ListenerCount: 1}, nil
 }
+
+// EndWake implements driver.Inspector.
+func (*Instance) EndWake() {}
+
+// ReadDiskTime implements driver.Inspector.
+func (*Instance) ReadDiskTime() time.Duration { return 0 }

@@ -55,7 +55,7 @@ type Endpoint struct {
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
 func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, silence: silenceTracker{started: make(chan struct{}, 1)}}
+	return &Endpoint{instance: instance, protocol: protocol, silence: silenceTracker{started: make(chan struct{}, 1), firstResponse: make(chan time.Time, 1)}}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.

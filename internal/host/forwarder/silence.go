@@ -34,10 +34,15 @@ type silenceTracker struct {
 	// ignoredNumber is the number of the latest silence whose abandonedConn is open.
 	ignoredNumber atomic.Int64
 	started       chan struct{}
+	// firstResponse has a capacity of one.
+	firstResponse chan time.Time
 }
 
 // HasResponded reports whether the instance has ever sent a response head.
 func (e *Endpoint) HasResponded() bool { return e.silence.hasResponded.Load() }
+
+// FirstResponse delivers the time of the instance's first response head, once.
+func (e *Endpoint) FirstResponse() <-chan time.Time { return e.silence.firstResponse }
 
 // SilenceStarted delivers a signal after the first timeout of a Silence.
 func (e *Endpoint) SilenceStarted() <-chan struct{} { return e.silence.started }
@@ -50,7 +55,9 @@ func (e *Endpoint) GetSilence() Silence {
 
 func (s *silenceTracker) recordResponse() {
 	if !s.hasResponded.Load() || s.timeoutCount.Load() != 0 {
-		s.hasResponded.Store(true)
+		if !s.hasResponded.Swap(true) {
+			s.firstResponse <- time.Now()
+		}
 		s.timeoutCount.Store(0)
 	}
 }

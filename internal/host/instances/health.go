@@ -57,6 +57,8 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 				i.files.Snapshot.HasLastRestoreFailed.Store(true)
 			}
 			return
+		case responseTime := <-i.endpoint.FirstResponse():
+			s.recordWake(i, responseTime)
 		case <-i.endpoint.SilenceStarted():
 		case <-timer.C:
 			isTimerActive = false

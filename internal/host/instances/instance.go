@@ -22,6 +22,7 @@ import (
 // takes it from restore to exit.
 type instance struct {
 	sampler cpuSampler
+	wake    wakeTimes
 
 	id         gate.InstanceID
 	serviceKey string
@@ -52,6 +53,7 @@ func (s *Shell) formatInstanceName(id gate.InstanceID) string {
 func (s *Shell) startInstanceLocked(action gate.InstanceAction) {
 	ctx, stop := context.WithCancel(s.ctx)
 	started := &instance{id: action.Instance, serviceKey: action.Service, revision: action.Revision, stop: stop}
+	started.wake.startTime = time.Now()
 	s.instances[started.id] = started
 	if !s.isMonitoringLoad {
 		s.isMonitoringLoad = true
@@ -73,14 +75,17 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	defer i.stop()
 	startTime := s.config.ReadClock()
 	i.name = s.formatInstanceName(i.id)
+	stopWatchingDisk := s.watchDisk(ctx, i)
 	err := s.restoreInstance(ctx, i)
 	if errors.Is(err, driver.ErrCorruptSnapshot) && !i.isLeasable {
 		err = s.restoreInstance(ctx, i) // The file has been deleted, so this attempt obtains another.
 	}
+	stopWatchingDisk()
 	if err != nil {
 		s.removeInstance(i, s.recordRestoreFailure(ctx, i, err))
 		return
 	}
+	i.wake.restoredTime, i.wake.restoreDiskTime = time.Now(), i.process.ReadDiskTime()
 	restoreDuration := s.config.ReadClock() - startTime
 	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())

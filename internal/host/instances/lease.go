@@ -76,6 +76,9 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 	case gate.Leased:
 		leased := s.instances[decision.Instance]
 		leased.unmeteredRequestCount++
+		if decision.Woke {
+			leased.wake.recordLease(decision.Waited)
+		}
 		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased.Instance = leased.name
 	case gate.Rejected:

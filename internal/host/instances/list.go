@@ -63,6 +63,9 @@ func (s *Shell) ListInstances(serviceKeys []string) *hostv1.ListInstancesRespons
 		}
 	})
 	response, origin := &hostv1.ListInstancesResponse{}, s.computeClockOrigin()
+	if len(serviceKeys) == 1 {
+		response.Wakes = s.wakes.listWakes(serviceKeys[0])
+	}
 	for _, info := range instances {
 		response.Instances = append(response.Instances, &hostv1.Instance{
 			Id:         s.formatInstanceName(info.Instance),

@@ -20,6 +20,7 @@ type metrics struct {
 	restores        *prometheus.CounterVec
 	restoreDuration prometheus.Histogram
 	crashes, hangs  prometheus.Counter
+	diversions      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) metrics {
@@ -42,6 +43,9 @@ func newMetrics(registerer prometheus.Registerer, getTotals func() gate.Totals) 
 			Name:    "cirrus_host_restore_duration_seconds",
 			Help:    "Time from the start of a restore until the instance is ready.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		}),
+		diversions: factory.NewCounter(prometheus.CounterOpts{
+			Name: "cirrus_host_diverted_requests_total", Help: "Waking requests that were sent to another replica because reads from the disk were slow.",
 		}),
 		hangs: factory.NewCounter(prometheus.CounterOpts{
 			Name: "cirrus_host_instance_hangs_total", Help: "Instances that were retired because they did not respond.",

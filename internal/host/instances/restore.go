@@ -21,6 +21,9 @@ var errRevisionRemoved = errors.New("the revision has been removed")
 
 // restoreInstance returns nil when the app runs. After an error no process and no handle remains.
 func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
 	settings, isFound := s.config.Catalog.FindRevision(i.serviceKey, i.revision)
 	if !isFound {
 		return errRevisionRemoved
@@ -33,6 +36,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if err != nil {
 		return err
 	}
+	i.wake.filesTime = time.Now()
 	if start := i.files.Snapshot.Snapshot.GetStartDecision(); start.Mode == driver.StartBoot {
 		now := s.lockCore()
 		s.core.ReportBoot(i.id, start.BootTimeout)
@@ -92,10 +96,7 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 	s.markLeasable(i)
 	// After a pause of this process the app may be serving although Restored is not
 	// closed yet, so only the driver can decide whether the timeout ends the instance.
-	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, func() {
-		i.files.Snapshot.HasLastRestoreFailed.Store(true) // This must precede the retry.
-		i.process.AbortRestore()
-	}).Stop()
+	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, i.abortOverlappedRestore).Stop()
 	err := waitUntilRestored(ctx, i.process)
 	i.endpoint.EndOverlap()
 	return err

@@ -40,6 +40,7 @@ type Config struct {
 	Suspensions *suspension.Manager
 	Logs        *logs.Store
 	Usage       *usage.Meter
+	Disk        DiskProber // optional
 	// ReadClock returns the time on the clock of the admission deadline.
 	ReadClock func() time.Duration
 	// SendMessage and UpdateHolders run under the mutex and must not block.
@@ -56,6 +57,7 @@ type Shell struct {
 	instancePrefix string
 	metrics        metrics
 	overlapSlots   *semaphore.Weighted
+	wakes          wakeHistory
 	goroutines     sync.WaitGroup
 
 	timerMutex sync.Mutex

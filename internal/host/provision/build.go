@@ -61,6 +61,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			StartMode:         driver.StartMode(spec.StartMode),
 			BootReason:        spec.BootReason,
 			Log:               output.WriteChunk,
+			OnWakeMeasured:    request.OnWakeMeasured,
 		})
 	})
 	if buildError, ok := errors.AsType[*driver.BuildError](err); ok {

@@ -11,7 +11,7 @@ func (p *Provisioner) IsHomeWithReplica(serviceKey string) bool {
 	_, shard := p.config.Catalog.FindService(serviceKey)
 	return p.config.Catalog.IsHome(shard) && slices.ContainsFunc(shard.GetReplicas(), func(name string) bool {
 		record := p.config.FindNode(name)
-		isHealthy := record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE && !record.Draining && record.Problem == ""
+		isHealthy := record.GetState() == clusterv1.NodeState_NODE_STATE_ACTIVE && !record.Draining && record.Problem == "" && !record.LacksSnapshots
 		return name != p.config.HostName && isHealthy && !slices.Contains(shard.Joining, name)
 	})
 }

@@ -39,6 +39,8 @@ type Config struct {
 	OnStatus func(Status)
 	// GetProblem, if set, returns the value for membership.Record.Problem. It must not block.
 	GetProblem func() string
+	// LacksSnapshots, if set, returns the value for membership.Record.LacksSnapshots. It must not block.
+	LacksSnapshots func() bool
 	// Timing defaults to membership.DefaultTiming.
 	Timing membership.Timing
 }

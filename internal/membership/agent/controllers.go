@@ -62,6 +62,7 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 	if a.config.GetProblem != nil {
 		request.Problem = a.config.GetProblem()
 	}
+	request.LacksSnapshots = a.config.LacksSnapshots != nil && a.config.LacksSnapshots()
 	sentAt := a.readClock()
 	var reply membership.RenewReply
 	err := a.callController(ctx, timeout, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {

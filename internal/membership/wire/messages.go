@@ -40,6 +40,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		Incarnation:      request.Incarnation,
 		Phase:            clusterv1.NodePhase(request.Phase),
 		Problem:          request.Problem,
+		LacksSnapshots:   request.LacksSnapshots,
 		WitnessVersion:   request.WitnessVersion,
 
 		ConflictingIncarnation: request.ConflictingIncarnation,
@@ -68,6 +69,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 		Incarnation:            message.GetIncarnation(),
 		Phase:                  membership.Phase(message.GetPhase()),
 		Problem:                message.GetProblem(),
+		LacksSnapshots:         message.GetLacksSnapshots(),
 		WitnessVersion:         message.GetWitnessVersion(),
 		ConflictingIncarnation: message.GetConflictingIncarnation(),
 	}
