@@ -3,6 +3,7 @@ package catalog
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
@@ -17,10 +18,15 @@ import (
 type Catalog struct {
 	mutex    sync.RWMutex
 	projects map[string]*nameSet
-	// artifactReferences counts revisions by store.FormatArtifactKey.
-	artifactReferences map[string]int
-	snapshots          map[string]snapshotUse
+	// These maps count revisions by the hash of store.FormatArtifactKey and of the snapshot key, since the
+	// strings would take most of the memory. A collision only retains an artifact, or names a source without the snapshot.
+	artifactReferences map[uint64]int
+	snapshots          map[uint64]snapshotUse
 }
+
+var hashSeed = maphash.MakeSeed()
+
+func hashKey(key string) uint64 { return maphash.String(hashSeed, key) }
 
 type snapshotUse struct {
 	referenceCount int
@@ -35,7 +41,7 @@ type nameSet struct {
 
 // New returns a catalog that follows s.
 func New(s *store.Store) *Catalog {
-	c := &Catalog{projects: map[string]*nameSet{}, artifactReferences: map[string]int{}, snapshots: map[string]snapshotUse{}}
+	c := &Catalog{projects: map[string]*nameSet{}, artifactReferences: map[uint64]int{}, snapshots: map[uint64]snapshotUse{}}
 	s.Services.Observe(func(key string, previous, current store.EncodedRecord[*clusterv1.ServiceRecord]) {
 		c.observeService(key, previous.Decode(), current.Decode())
 	})
@@ -85,18 +91,18 @@ func (c *Catalog) observeService(key string, previous, current *clusterv1.Servic
 func (c *Catalog) countReferencesLocked(key string, record *clusterv1.ServiceRecord, delta int) {
 	projectID := naming.ResolveProjectID(key, record.GetProjectId())
 	for _, revision := range record.GetRevisions() {
-		artifactKey := store.FormatArtifactKey(projectID, revision.ArtifactDigest)
-		if c.artifactReferences[artifactKey] += delta; c.artifactReferences[artifactKey] == 0 {
-			delete(c.artifactReferences, artifactKey)
+		artifactHash, snapshotHash := hashKey(store.FormatArtifactKey(projectID, revision.ArtifactDigest)), hashKey(revision.SnapshotKey)
+		if c.artifactReferences[artifactHash] += delta; c.artifactReferences[artifactHash] == 0 {
+			delete(c.artifactReferences, artifactHash)
 		}
-		use := c.snapshots[revision.SnapshotKey]
+		use := c.snapshots[snapshotHash]
 		if delta > 0 {
 			use.serviceKey = key
 		}
 		if use.referenceCount += delta; use.referenceCount == 0 {
-			delete(c.snapshots, revision.SnapshotKey)
+			delete(c.snapshots, snapshotHash)
 		} else {
-			c.snapshots[revision.SnapshotKey] = use
+			c.snapshots[snapshotHash] = use
 		}
 	}
 }
@@ -105,14 +111,14 @@ func (c *Catalog) countReferencesLocked(key string, record *clusterv1.ServiceRec
 func (c *Catalog) IsArtifactReferenced(artifactKey string) bool {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.artifactReferences[artifactKey] > 0
+	return c.artifactReferences[hashKey(artifactKey)] > 0
 }
 
 // FindSnapshotUser returns the key of a service whose replicas probably have the snapshot, or "".
 func (c *Catalog) FindSnapshotUser(snapshotKey string) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	return c.snapshots[snapshotKey].serviceKey
+	return c.snapshots[hashKey(snapshotKey)].serviceKey
 }
 
 // CountServices counts the services of project, or of all projects if it is empty.

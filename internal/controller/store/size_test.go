@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ var (
 	isUnpacked           = flag.Bool("unpacked", false, "write each spec under its own key, as the first release did, and measure the migration")
 )
 
-// putDeployedService writes a service with 10 revisions, each with 2 KiB of environment whose values are random.
+// putDeployedService writes a service with 10 revisions, each with its own artifact and 2 KiB of environment whose values are random.
 func putDeployedService(s *store.Store, txn *store.Transaction, key string) {
 	drawDigest := func() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(rand.Text()))) }
 	record := &clusterv1.ServiceRecord{Key: key, MaxConcurrency: 1000, LastRevision: 10, Traffic: []*clusterv1.TrafficTarget{{Revision: 10, Percent: 100}}}
@@ -46,6 +47,7 @@ func putDeployedService(s *store.Store, txn *store.Transaction, key string) {
 			}
 		}
 		spec.ArtifactDigest = drawDigest()
+		s.Artifacts.Put(txn, store.FormatArtifactKey("default", spec.ArtifactDigest), &controllerv1.ArtifactRecord{StorageId: rand.Text(), Durable: true, SizeBytes: 50 << 20})
 		if *isUnpacked {
 			value, _ := proto.Marshal(spec)
 			txn.Import("specs/"+store.FormatSpecKey(key, revision), value)
@@ -61,6 +63,12 @@ func putDeployedService(s *store.Store, txn *store.Transaction, key string) {
 	s.Services.Put(txn, key, record)
 	s.Operations.Put(txn, key, log)
 	s.Usage.Put(txn, key, &controllerv1.UsageRecord{RequestCount: 1000, WakeCount: 10})
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // Run it with -benchtime 1x.
@@ -88,6 +96,15 @@ func BenchmarkStoreSize(b *testing.B) {
 			return err
 		})
 	}
+	// etcd keeps its latest log entries in memory and reads them at its start. In a cluster they are small.
+	for range 12_000 {
+		writers.Go(func() error {
+			txn := s.Begin()
+			s.UsageCursors.Put(txn, "host", &controllerv1.UsageCursor{})
+			_, err := txn.Commit(b.Context())
+			return err
+		})
+	}
 	require.NoError(b, writers.Wait())
 	closeStore()
 	require.NoError(b, filepath.Walk(dataDir, func(_ string, file fs.FileInfo, err error) error {
@@ -97,12 +114,14 @@ func BenchmarkStoreSize(b *testing.B) {
 		return err
 	}))
 
-	startTime := time.Now()
+	runtime.GC()
+	startTime, startCPU := time.Now(), readCPUTime(b)
 	s, closeStore = openStore()
 	defer closeStore()
 	feed.NewHub(s, nil, func() []string { return nil })
 	catalog.New(s)
 	b.ReportMetric(time.Since(startTime).Seconds(), "restart-s")
+	b.ReportMetric((readCPUTime(b) - startCPU).Seconds(), "restart-cpu-s")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
