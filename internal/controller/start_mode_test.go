@@ -1,12 +1,16 @@
 package controller_test
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/controllertest"
 )
 
 func TestWhichRevisionsShareASnapshot(t *testing.T) {
@@ -57,4 +61,32 @@ func TestWhichRevisionsShareASnapshot(t *testing.T) {
 	}
 	_, err := c.api.Deploy(t.Context(), &cirrusv1.DeployRequest{Service: "a", Settings: &cirrusv1.Settings{StartMode: new("fork")}})
 	requireError(t, err, connect.CodeInvalidArgument, `start_mode "fork"`)
+}
+
+func TestRedeploysShareANewSnapshotAfterSystemFilesChange(t *testing.T) {
+	var systemVersion atomic.Int64
+	var versionsAtBoot sync.Map
+	c := startCluster(t, clusterOptions{hooks: controllertest.Hooks{DescribeStart: func(spec *hostv1.BootSpec) *hostv1.StartDecision {
+		version, _ := versionsAtBoot.LoadOrStore(spec.SnapshotKey, systemVersion.Load())
+		return &hostv1.StartDecision{IsOutdated: spec.ChecksSystemFiles && version != systemVersion.Load()}
+	}}})
+	digest, err := c.api.UploadDirectory(t.Context(), "", writeApp(t, "one"), nil)
+	require.NoError(t, err)
+	deployService := func(service string) (snapshotKey string) {
+		request := newDeployRequest(service)
+		request.ArtifactDigest, request.Settings = digest, &cirrusv1.Settings{ShareSnapshot: new(true)}
+		require.NoError(t, getError(c.api.DeployRevision(t.Context(), request, nil)))
+		revisions := c.hosts[0].GetService(service).Revisions
+		return revisions[len(revisions)-1].SnapshotKey
+	}
+	usedKeys := []string{deployService("a")}
+	require.Equal(t, usedKeys[0], deployService("b"))
+	for range 2 {
+		systemVersion.Add(1)
+		key := deployService("a")
+		require.NotContains(t, usedKeys, key)
+		require.Equal(t, key, deployService("a"))
+		usedKeys = append(usedKeys, key)
+	}
+	require.Equal(t, usedKeys[2], deployService("b"))
 }

@@ -39,6 +39,8 @@ type Hooks struct {
 	OnShard func(host *Host, shard *clusterv1.ShardRecord)
 	OnBuild func(ctx context.Context, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
 	OnApply func(ctx context.Context) error
+	// DescribeStart returns the start decision of a build.
+	DescribeStart func(spec *hostv1.BootSpec) *hostv1.StartDecision
 }
 
 // Host registers, renews its lease and follows its feed with the production code.
@@ -138,6 +140,9 @@ func (h *Host) CountServices() int {
 // BuildSnapshot calls Hooks.OnBuild.
 func (h *Host) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (_ *connect.Response[hostv1.BuildSnapshotResponse], err error) {
 	response := &hostv1.BuildSnapshotResponse{}
+	if h.hooks.DescribeStart != nil {
+		response.Start = h.hooks.DescribeStart(request.Msg.Spec)
+	}
 	if h.hooks.OnBuild != nil {
 		response.Failure, err = h.hooks.OnBuild(ctx, request.Msg)
 	}
