@@ -173,6 +173,9 @@ type BuildSpec struct {
 	StartMode StartMode
 	// BootReason, if set, is the StartDecision.Reason for the mode StartBoot.
 	BootReason string
+	// OfferInstance, if set, may be called in the mode StartBoot with an instance that has
+	// had only the requests in this spec. The build kills it unless the call suspends it.
+	OfferInstance func(Suspender, RestoreSpec)
 
 	Log LogSink // optional
 	// OnWakeMeasured, if set, gets the duration of a trial wake. The last call applies to the snapshot.

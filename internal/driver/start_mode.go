@@ -19,6 +19,8 @@ type StartDecision struct {
 	Mode StartMode `json:"mode"`
 	// Reason can quote text that the app chose, including secrets.
 	Reason string `json:"reason"`
+	// FailsAfterSleep means that the app misbehaved in a trial of a long sleep.
+	FailsAfterSleep bool `json:"-"`
 	// BootTimeout bounds the boot of an instance. It is zero in the mode StartClone.
 	BootTimeout time.Duration `json:"-"`
 }

@@ -61,7 +61,7 @@ func (s *controlService) DescribeSnapshot(ctx context.Context, request *connect.
 	}
 	defer handle.Release()
 	start := provision.DescribeStart(handle)
-	start.Suspension = s.suspensions.DescribeService(request.Msg.ServiceKey, naming.Revision(request.Msg.Revision), handle.Snapshot.GetStartDecision().Mode)
+	start.Suspension = s.suspensions.DescribeService(request.Msg.ServiceKey, naming.Revision(request.Msg.Revision), handle.Snapshot.GetStartDecision())
 	return connect.NewResponse(start), nil
 }
 
@@ -78,7 +78,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("spec is required"))
 	}
 	var wakeDuration atomic.Pointer[durationpb.Duration]
-	files, err := s.provisioner.Acquire(ctx, provision.Request{
+	filesRequest := provision.Request{
 		ServiceKey:     request.GetServiceKey(),
 		Revision:       naming.Revision(request.GetRevision()),
 		SnapshotKey:    spec.SnapshotKey,
@@ -86,7 +86,11 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 		Spec:           spec,
 		Sources:        request.GetSources(),
 		OnWakeMeasured: func(measured time.Duration) { wakeDuration.Store(durationpb.New(measured)) },
-	})
+	}
+	if build, isBuild := request.(*hostv1.BuildSnapshotRequest); isBuild {
+		filesRequest.OfferInstance = s.suspensions.NewBuildCallback(build)
+	}
+	files, err := s.provisioner.Acquire(ctx, filesRequest)
 	if provision.IsDiskFull(err) {
 		err = connect.NewError(connect.CodeResourceExhausted, err)
 	}

@@ -79,6 +79,8 @@ func TestRequestsRaceWithSuspension(t *testing.T) {
 	if s == nil {
 		return
 	}
+	require.True(t, s.cluster.GetStatus(t, "web").GetSuspension().GetIsSuspended(), "the deploy's instance is suspended")
+	connectionCount := s.server.GetState().ConnectionCount
 	const requestCount = 60
 	for count := range requestCount {
 		s.requireCount(count + 1)
@@ -87,6 +89,7 @@ func TestRequestsRaceWithSuspension(t *testing.T) {
 	s.waitUntilSuspended()
 	require.Regexp(t, `Suspended +yes.*\nKept connection +`+sandboxtest.LockServerAddress, s.cluster.RunCommand(t, "status", "web"))
 	s.requireCount(requestCount + 1)
+	require.Equal(t, connectionCount, s.server.GetState().ConnectionCount)
 }
 
 func TestSuspendedInstanceStopsGracefully(t *testing.T) {

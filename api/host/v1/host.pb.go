@@ -440,9 +440,13 @@ type BuildSnapshotRequest struct {
 	Revision   uint64    `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Spec       *BootSpec `protobuf:"bytes,3,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Hosts that may have the snapshot already.
-	Sources       []*Peer `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sources []*Peer `protobuf:"bytes,4,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Lets the service's home suspend the instance that it boots for the build.
+	SuspendsBoot bool `protobuf:"varint,10,opt,name=suspends_boot,json=suspendsBoot,proto3" json:"suspends_boot,omitempty"`
+	// Applies to that instance.
+	ShutdownTimeout *durationpb.Duration `protobuf:"bytes,11,opt,name=shutdown_timeout,json=shutdownTimeout,proto3" json:"shutdown_timeout,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BuildSnapshotRequest) Reset() {
@@ -499,6 +503,20 @@ func (x *BuildSnapshotRequest) GetSpec() *BootSpec {
 func (x *BuildSnapshotRequest) GetSources() []*Peer {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *BuildSnapshotRequest) GetSuspendsBoot() bool {
+	if x != nil {
+		return x.SuspendsBoot
+	}
+	return false
+}
+
+func (x *BuildSnapshotRequest) GetShutdownTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.ShutdownTimeout
 	}
 	return nil
 }
@@ -1898,13 +1916,16 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"imageBytes\"C\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x0fcluster_address\x18\x02 \x01(\tR\x0eclusterAddress\"\xb1\x01\n" +
+	"\x0fcluster_address\x18\x02 \x01(\tR\x0eclusterAddress\"\x9c\x02\n" +
 	"\x14BuildSnapshotRequest\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12,\n" +
 	"\x04spec\x18\x03 \x01(\v2\x18.cirrus.host.v1.BootSpecR\x04spec\x12.\n" +
-	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\"\xd4\x01\n" +
+	"\asources\x18\x04 \x03(\v2\x14.cirrus.host.v1.PeerR\asources\x12#\n" +
+	"\rsuspends_boot\x18\n" +
+	" \x01(\bR\fsuspendsBoot\x12D\n" +
+	"\x10shutdown_timeout\x18\v \x01(\v2\x19.google.protobuf.DurationR\x0fshutdownTimeout\"\xd4\x01\n" +
 	"\x15BuildSnapshotResponse\x126\n" +
 	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure\x12/\n" +
 	"\x13compatibility_class\x18\x02 \x01(\tR\x12compatibilityClass\x12\x1d\n" +
@@ -2076,50 +2097,51 @@ var file_host_v1_host_proto_depIdxs = []int32{
 	2,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
 	0,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	3,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	7,  // 7: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	1,  // 8: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
-	0,  // 9: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	3,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	16, // 11: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	31, // 12: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	31, // 13: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	20, // 14: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	19, // 15: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
-	31, // 16: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	30, // 17: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
-	30, // 18: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
-	30, // 19: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
-	30, // 20: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
-	31, // 21: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	31, // 22: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	23, // 23: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	31, // 24: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	7,  // 25: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	4,  // 26: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	8,  // 27: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	10, // 28: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	6,  // 29: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	12, // 30: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	14, // 31: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	17, // 32: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	21, // 33: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	24, // 34: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	26, // 35: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	5,  // 36: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	9,  // 37: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	11, // 38: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 39: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	13, // 40: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	15, // 41: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	18, // 42: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	22, // 43: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	25, // 44: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	27, // 45: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	36, // [36:46] is the sub-list for method output_type
-	26, // [26:36] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	30, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	7,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	1,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	0,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	3,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	16, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	31, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	31, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	20, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	19, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
+	31, // 17: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	30, // 18: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	30, // 19: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	30, // 20: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	30, // 21: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	31, // 22: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	31, // 23: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	23, // 24: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	31, // 25: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	7,  // 26: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	4,  // 27: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	8,  // 28: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	10, // 29: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	6,  // 30: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	12, // 31: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	14, // 32: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	17, // 33: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	21, // 34: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	24, // 35: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	26, // 36: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	5,  // 37: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	9,  // 38: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	11, // 39: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 40: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	13, // 41: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	15, // 42: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	18, // 43: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	22, // 44: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	25, // 45: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	27, // 46: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	37, // [37:47] is the sub-list for method output_type
+	27, // [27:37] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
@@ -44,6 +45,9 @@ func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uin
 		ctx, cancel := context.WithTimeout(ctx, maxBootTimeoutCount*boot.BootTimeout.AsDuration()+transferTimeout)
 		defer cancel()
 		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}
+		settings := FindRevision(a.record, revision)
+		request.SuspendsBoot = settings.GetSuspendMode() != clusterv1.SuspendMode_SUSPEND_MODE_NEVER
+		request.ShutdownTimeout = durationpb.New(time.Duration(settings.GetShutdownTimeoutNanos()))
 		if d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == "" {
 			d.startArtifactPrefetch(ctx, &hostv1.PrefetchArtifactRequest{ServiceKey: a.record.Key, ArtifactDigest: boot.ArtifactDigest})
 		}

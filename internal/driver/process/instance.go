@@ -35,6 +35,7 @@ type instance struct {
 	createTime       time.Time
 	// waitForSandbox is Sandbox.Wait for several callers.
 	waitForSandbox func() error
+	wakeEndOnce    sync.Once
 	workers        workerHistory
 
 	mutex         sync.Mutex

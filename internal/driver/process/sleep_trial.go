@@ -28,6 +28,8 @@ const (
 	sleepTrialTimeout     = 30 * time.Second
 )
 
+var errExitsAfterSleep = errors.New("exits when the app wakes from a long sleep")
+
 var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a timer that replays its missed ticks does")
 
 // checkLongSleep restores the snapshot as if it had slept for trialTimeAsleep. It
@@ -70,7 +72,7 @@ func (i *instance) findWakeHazard(ctx context.Context) error {
 	processes := i.sandbox.ListProcesses()
 	for _, pid := range i.snapshot.manifest.PIDs {
 		if process, exists := processes[pid]; !exists || process.IsExiting {
-			return fmt.Errorf("process %d exits when the app wakes from a long sleep", pid)
+			return fmt.Errorf("process %d %w", pid, errExitsAfterSleep)
 		}
 	}
 	return nil

@@ -14,6 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
+// maxRepeatedBootTime bounds how much longer a deploy takes so that its first wake is a resume.
+const maxRepeatedBootTime = 3 * time.Second
+
 // reportHazard records a reason why clones could behave differently from booted
 // instances; hazard may be nil. It returns the build's first hazard, or nil if
 // the user has asked for clones regardless.
@@ -58,6 +61,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		reason = appFailure.Cause
 	}
 	b.plan.Reason = reason.Error()
+	b.plan.FailsAfterSleep = errors.Is(reason, errReplaysTicks) || errors.Is(reason, errExitsAfterSleep)
 	if err := writeBootPlan(b.spec.OutputPath, b.spec.EncryptionKey, &b.plan); err != nil {
 		return err
 	}
@@ -66,6 +70,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		app.killAndWait()
 		app = nil
 	}
+	trialStartTime := time.Now()
 	if app == nil {
 		if app, err = b.driver.startFromBootPlan(ctx, b.newTrialSpec(b.spec.OutputPath)); err != nil {
 			return attributeToApp(err)
@@ -79,8 +84,33 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := app.runAfterRestoreHook(ctx); err != nil {
 		return attributeToApp(err)
 	}
+	isBootShort := time.Since(trialStartTime) <= maxRepeatedBootTime
 	b.isTrialUnavailable = !b.plan.hasProbePath() && probeUnavailable(ctx, app)
+	if b.spec.OfferInstance != nil && !b.isTrialUnavailable && !b.plan.FailsAfterSleep && (b.plan.hasProbePath() || isBootShort) {
+		b.offerInstance(ctx, app)
+	}
 	return nil
+}
+
+// offerInstance takes the build's last instance. It replaces one that probeUnavailable has
+// used, which could otherwise flush the effects of that request after it is resumed.
+func (b *build) offerInstance(ctx context.Context, app *instance) {
+	spec := b.newTrialSpec(b.spec.OutputPath)
+	if !b.plan.hasProbePath() {
+		app.sandbox.DisableEgress() // A blocked upload would keep its connection open.
+		app.killAndWait()
+		var err error
+		app, err = b.driver.startFromBootPlan(ctx, spec)
+		if err != nil {
+			return // The first wake boots, and reports its own failure.
+		}
+		defer app.killAndWait()
+		if app.runAfterRestoreHook(ctx) != nil {
+			return
+		}
+	}
+	spec.Log = b.spec.Log
+	b.spec.OfferInstance(app, spec)
 }
 
 // probeUnavailable reports whether app answers defaultProbePath with status 503.

@@ -27,7 +27,7 @@ const (
 
 // EndWake implements driver.Inspector.
 func (i *instance) EndWake() {
-	close(i.wakeEnded)
+	i.wakeEndOnce.Do(func() { close(i.wakeEnded) }) // An aborted suspension gives the instance another wake.
 	if memory := i.sandbox.Memory(); memory != nil {
 		memory.EndWake()
 	}

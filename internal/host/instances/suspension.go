@@ -7,7 +7,10 @@ import (
 )
 
 func (i *instance) describeIdentity() suspension.Identity {
-	return suspension.Identity{ServiceKey: i.serviceKey, ServiceIdentity: i.serviceIdentity, Revision: i.revision, Name: i.name, ShutdownTimeout: i.shutdownTimeout}
+	return suspension.Identity{
+		ServiceKey: i.serviceKey, ServiceIdentity: i.serviceIdentity, Revision: i.revision,
+		Name: i.name, SnapshotKey: i.files.Snapshot.Key, ShutdownTimeout: i.shutdownTimeout,
+	}
 }
 
 // markIfIdleLocked offers a healthy instance for suspension before the gate can ask for its successor.

@@ -43,6 +43,14 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 	redactor := logs.NewRedactor(secrets)
 	output := p.config.Logs.NewWriter(naming.FormatIdentity(request.ServiceKey, spec.ServiceId), request.Revision, logs.BootSource, redactor)
 	defer output.Close()
+	var offerInstance func(driver.Suspender, driver.RestoreSpec)
+	if request.OfferInstance != nil {
+		offerInstance = func(process driver.Suspender, spec driver.RestoreSpec) {
+			if retained, err := p.acquireVerifiedArtifact(p.ctx, request, false); err == nil {
+				request.OfferInstance(process, spec, redactor, retained.Release)
+			}
+		}
+	}
 	err = p.config.Snapshots.Create(request.SnapshotKey, func(outputPath string, encryptionKey driver.EncryptionKey) error {
 		return p.config.Driver.BuildSnapshot(p.ctx, driver.BuildSpec{
 			Project:           spec.Project,
@@ -61,6 +69,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			StartMode:         driver.StartMode(spec.StartMode),
 			BootReason:        spec.BootReason,
 			Log:               output.WriteChunk,
+			OfferInstance:     offerInstance,
 			OnWakeMeasured:    request.OnWakeMeasured,
 		})
 	})

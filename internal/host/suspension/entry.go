@@ -24,7 +24,10 @@ var errNoBenefit = errors.New("a clone is as fast")
 // entry is an instance that is being saved or is suspended.
 type entry struct {
 	Identity
-	spec driver.RestoreSpec // resumes the instance in order to stop it
+	spec     driver.RestoreSpec // resumes the instance in order to stop it
+	redactor logs.Redactor
+	// commitTimer is set while the deploy that booted the instance has not committed. Guarded by Manager.mutex.
+	commitTimer *time.Timer
 	// ctx ends when the entry leaves the table, which aborts a save in progress.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -76,21 +79,23 @@ func (m *Manager) saveEntry(e *entry, process driver.Suspender) bool {
 		m.abandonEntry(e)
 		return false
 	}
+	m.updateService(e.ServiceKey, func(row *service) { m.completeEntryLocked(row, e, suspended) })
+	return true
+}
+
+func (m *Manager) completeEntryLocked(row *service, e *entry, suspended driver.Suspended) {
 	m.countEvent("suspended")
 	m.writtenBytes.Add(float64(e.cost.WrittenBytes))
 	sleepLimit := maxSleep
 	if e.cost.ConnectionCount > 0 {
 		sleepLimit = maxConnectedSleep
 	}
-	m.updateService(e.ServiceKey, func(row *service) {
-		e.suspended = suspended
-		if row.entry == e {
-			row.refusal = refusal{}
-			e.sleepTimer = time.AfterFunc(sleepLimit, func() { m.stopIfPresent(e, fmt.Errorf("it has slept for %v", sleepLimit)) })
-		}
-	})
+	e.suspended = suspended
+	if row.entry == e {
+		row.refusal = refusal{}
+		e.sleepTimer = time.AfterFunc(sleepLimit, func() { m.stopIfPresent(e, fmt.Errorf("it has slept for %v", sleepLimit)) })
+	}
 	close(e.saved)
-	return true
 }
 
 func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
@@ -141,7 +146,7 @@ func (m *Manager) releaseEntry(e *entry) {
 
 // formatError removes secrets, since err can quote names that the app chose.
 func (e *entry) formatError(err error) string {
-	text := logs.NewRedactor(e.spec.Snapshot.ListSecrets()).Redact(err.Error())
+	text := e.redactor.Redact(err.Error())
 	return fmt.Sprintf("%.*s", maxReasonLength, strings.ToValidUTF8(text, "\uFFFD"))
 }
 

@@ -8,6 +8,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/logs"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -21,7 +22,13 @@ type Identity struct {
 	ServiceIdentity naming.ServiceIdentity
 	Revision        naming.Revision
 	Name            string
+	SnapshotKey     string
 	ShutdownTimeout time.Duration
+}
+
+// hasSameRevision does not rely on the number alone, which the next deploy reuses after a failed one.
+func (i *Identity) hasSameRevision(other Identity) bool {
+	return i.ServiceIdentity == other.ServiceIdentity && i.Revision == other.Revision && i.SnapshotKey == other.SnapshotKey
 }
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
@@ -61,11 +68,13 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 			return i.process, nil
 		}
 	}
-	isBoot := spec.Snapshot.GetStartDecision().Mode == driver.StartBoot
+	start := spec.Snapshot.GetStartDecision()
 	switch {
 	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS:
 		i.benefit.Store(new("suspend is always"))
-	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && isBoot:
+	case start.FailsAfterSleep:
+		i.mode = clusterv1.SuspendMode_SUSPEND_MODE_NEVER
+	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && start.Mode == driver.StartBoot:
 		i.benefit.Store(new(benefitOfBoot))
 	}
 	m.waitForConnections(ctx, i.identity.ServiceKey)
@@ -78,7 +87,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 func (m *Manager) takeEntry(starting Identity) (found *entry) {
 	err := m.checkRevision(starting.ServiceKey, starting.Revision)
 	m.updateService(starting.ServiceKey, func(row *service) {
-		if row.entry != nil && row.entry.Revision == starting.Revision && err == nil && !m.isFencedLocked() {
+		if row.entry != nil && row.entry.hasSameRevision(starting) && err == nil && !m.isFencedLocked() {
 			found = row.removeEntry()
 		} else {
 			m.stopEntryLocked(row, errOtherStart)
@@ -167,6 +176,7 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 		return false
 	}
 	i.entry.benefit, i.entry.releaseFiles = i.findBenefit(), releaseFiles
+	i.entry.redactor = logs.NewRedactor(i.spec.Snapshot.ListSecrets())
 	err := m.checkRevision(i.identity.ServiceKey, i.identity.Revision)
 	if err == nil && i.entry.benefit == "" {
 		err = errNoBenefit

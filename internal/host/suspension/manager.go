@@ -119,10 +119,12 @@ func (m *Manager) updateService(key string, update func(*service)) {
 	}
 }
 
-// DescribeService returns the status of a revision whose instances start in mode.
-func (m *Manager) DescribeService(key string, revision naming.Revision, mode driver.StartMode) *hostv1.Suspension {
+// DescribeService returns the status of a revision whose snapshot has the decision start.
+func (m *Manager) DescribeService(key string, revision naming.Revision, start driver.StartDecision) *hostv1.Suspension {
 	status := &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
-	if mode == driver.StartClone {
+	if start.FailsAfterSleep {
+		status.Reason = "the app misbehaves after a long sleep"
+	} else if start.Mode == driver.StartClone {
 		status.Reason = "no clone has become idle after a slow first request"
 	}
 	if err := m.checkRevision(key, revision); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -39,7 +38,7 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	for _, key := range keys {
 		m.updateService(key, func(row *service) {
 			if row.entry != nil {
-				m.stopIfDisallowedLocked(row, key, row.entry.Revision)
+				m.stopIfDisallowedLocked(row)
 			}
 			if row.refusal.reason != "" && m.checkRevision(key, row.refusal.revision) != nil {
 				row.refusal = refusal{}
@@ -48,8 +47,15 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	}
 }
 
-func (m *Manager) stopIfDisallowedLocked(row *service, key string, revision naming.Revision) {
-	if err := m.checkRevision(key, revision); err != nil {
+func (m *Manager) stopIfDisallowedLocked(row *service) {
+	e := row.entry
+	if e.commitTimer != nil {
+		if _, isCommitted := m.config.Catalog.FindRevision(e.ServiceKey, e.Revision); isCommitted {
+			e.commitTimer.Stop()
+			e.commitTimer = nil
+		}
+	}
+	if err := m.checkRevision(e.ServiceKey, e.Revision); err != nil && (e.commitTimer == nil || errors.Is(err, errNotHome)) {
 		m.stopEntryLocked(row, err)
 	}
 }
@@ -138,6 +144,7 @@ func (m *Manager) waitForConnections(ctx context.Context, key string) {
 }
 
 func (m *Manager) stopIfPresent(e *entry, cause error) {
+	<-e.saved // The entry of a build enters the table after its peers are watched.
 	m.updateService(e.ServiceKey, func(row *service) {
 		if row.entry == e {
 			m.stopEntryLocked(row, cause)

@@ -1,0 +1,236 @@
+package suspension
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/catalog"
+	"cirrus.example/cirrus/internal/host/logs"
+	"cirrus.example/cirrus/internal/util/quota"
+)
+
+const (
+	serviceKey = "project/web"
+	digest     = "0000000000000000000000000000000000000000000000000000000000000000"
+)
+
+// fakeApp is the driver, snapshot and suspended instance of one service. It records their calls.
+type fakeApp struct {
+	driver.Driver
+	driver.Suspended
+	start                     driver.StartDecision
+	cost                      driver.SuspensionCost
+	suspendError, resumeError error
+
+	mutex sync.Mutex
+	calls []string
+}
+
+type fakeSnapshot struct {
+	driver.Snapshot
+	app *fakeApp
+}
+
+func (s fakeSnapshot) GetStartDecision() driver.StartDecision { return s.app.start }
+func (fakeSnapshot) ListSecrets() []string                    { return []string{"hunter2"} }
+
+type fakeProcess struct {
+	driver.Suspender
+	app       *fakeApp
+	exited    chan struct{}
+	startTime time.Time
+}
+
+func (a *fakeApp) recordCall(name string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.calls = append(a.calls, name)
+}
+
+func (a *fakeApp) startProcess(call string) *fakeProcess {
+	a.recordCall(call)
+	return &fakeProcess{app: a, exited: make(chan struct{}), startTime: time.Now()}
+}
+
+func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance, error) {
+	return a.startProcess("start"), nil
+}
+
+func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Suspender, error) {
+	if err := errors.Join(a.resumeError, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return a.startProcess("resume"), nil
+}
+
+func (*fakeApp) ListConnections() []string { return nil }
+func (*fakeApp) Discard()                  {}
+
+func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
+	time.Sleep(100 * time.Millisecond)
+	if ctx.Err() != nil {
+		return nil, driver.ErrSuspensionAborted
+	}
+	if err := errors.Join(p.app.suspendError, spec.Admit(p.app.cost)); err != nil {
+		return nil, err
+	}
+	p.app.recordCall("suspend")
+	return p.app, nil
+}
+
+func (p *fakeProcess) Stop(gracePeriod time.Duration) {
+	p.app.recordCall("stop within " + gracePeriod.String())
+	close(p.exited)
+}
+
+func (p *fakeProcess) Reassign(driver.RestoreSpec)   { p.app.recordCall("reassign") }
+func (p *fakeProcess) WaitUntilIdle(context.Context) { p.app.recordCall("deliver") }
+func (p *fakeProcess) Exited() <-chan struct{}       { return p.exited }
+func (p *fakeProcess) ReadCPUTime() time.Duration    { return time.Since(p.startTime) }
+
+// fakeRequests is one request whose response arrives at responseTime.
+type fakeRequests struct{ responseTime time.Time }
+
+func (r fakeRequests) HasResponded() bool { return !time.Now().Before(r.responseTime) }
+func (fakeRequests) CountRequests() int64 { return 1 }
+
+type fixture struct {
+	*testing.T
+	*Manager
+	app *fakeApp
+}
+
+func runTest(t *testing.T, name string, test func(*fixture)) {
+	t.Run(name, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			logStore, err := logs.Open(t.TempDir())
+			require.NoError(t, err)
+			app := &fakeApp{start: driver.StartDecision{Mode: driver.StartBoot}, cost: driver.SuspensionCost{DiskBytes: 60, ConnectionCount: 6}}
+			startTime := time.Now()
+			f := &fixture{t, New(Config{
+				Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
+				ReadClock:     func() time.Duration { return time.Since(startTime) },
+				ReadDiskSpace: func() (int64, int64, error) { return 0, 1, nil },
+			}), app}
+			defer logStore.Flush()
+			defer f.Close()
+			f.SetAdmissionDeadline(2*maxSleep, true)
+			f.applyRecords("host", 1)
+			test(f)
+		})
+	})
+}
+
+func (f *fixture) applyRecords(home string, servingRevision uint64) {
+	update := &clusterclient.Update{
+		Cluster: &clusterv1.ClusterRecord{ShardCount: 1},
+		Shards:  []*clusterv1.ShardRecord{{Home: home}},
+		Services: []*clusterv1.ServiceRecord{{
+			Key: serviceKey, Traffic: []*clusterv1.TrafficTarget{{Revision: servingRevision}},
+			Revisions: []*clusterv1.RevisionRecord{{Revision: 1, SnapshotKey: digest, ArtifactDigest: digest}},
+		}},
+	}
+	f.config.Catalog.Apply(update)
+	f.ApplyUpdate(update)
+}
+
+func (f *fixture) startInstance() *Instance {
+	instance := f.Track(Identity{ServiceKey: serviceKey, ServiceIdentity: "web", Revision: 1, ShutdownTimeout: time.Second}, clusterv1.SuspendMode_SUSPEND_MODE_AUTO)
+	_, err := instance.Start(f.Context(), driver.RestoreSpec{Snapshot: fakeSnapshot{app: f.app}})
+	require.NoError(f, err)
+	return instance
+}
+
+func endIdleInstance(instance *Instance) (isTakenOver bool) {
+	instance.MarkIdle()
+	return instance.End(func() {})
+}
+
+func (f *fixture) requireCalls(expected ...string) {
+	f.Helper()
+	synctest.Wait()
+	require.Equal(f, expected, f.app.calls)
+}
+
+func (f *fixture) getReason() string { return f.DescribeService(serviceKey, 1, f.app.start).Reason }
+
+func TestEachCauseStopsASuspendedInstanceGracefully(t *testing.T) {
+	for name, cause := range map[string]func(*fixture){
+		"new home":        func(f *fixture) { f.applyRecords("other", 1) },
+		"new revision":    func(f *fixture) { f.applyRecords("host", 2) },
+		"build":           func(f *fixture) { f.BeginBoot(serviceKey)() },
+		"remote start":    func(f *fixture) { f.RecordRemoteStart(serviceKey) },
+		"drain":           func(f *fixture) { f.Drain(f.Context()) },
+		"maximum sleep":   func(*fixture) { time.Sleep(maxConnectedSleep) },
+		"new incarnation": func(f *fixture) { f.SetAdmissionDeadline(maxSleep, true) },
+		"expired lease": func(f *fixture) {
+			f.SetAdmissionDeadline(time.Second, false)
+			time.Sleep(time.Second)
+		},
+	} {
+		runTest(t, name, func(f *fixture) {
+			for range 2 { // The budgets hold one instance.
+				require.True(f, endIdleInstance(f.startInstance()))
+			}
+			cause(f)
+			synctest.Wait()
+			f.startInstance()
+			f.requireCalls("start", "suspend", "resume", "suspend", "resume", "deliver", "stop within 1s", "start")
+		})
+	}
+}
+
+func TestRefusedInstanceIsLeftToItsOwner(t *testing.T) {
+	for expectedReason, prepare := range map[string]func(*fixture){
+		"share of the host's disk":   func(f *fixture) { f.app.cost.DiskBytes = 90 },
+		"host's kept connections":    func(f *fixture) { f.app.cost.ConnectionCount = 9 },
+		"file [redacted]":            func(f *fixture) { f.app.suspendError = errors.New("file hunter2") },
+		"the service is awake":       func(f *fixture) { f.startInstance() },
+		"after a slow first request": func(f *fixture) { f.app.start.Mode = driver.StartClone },
+		"after a long sleep":         func(f *fixture) { f.app.start.FailsAfterSleep = true },
+		"not the service's home":     func(f *fixture) { f.applyRecords("other", 1) },
+		"no instance has":            func(f *fixture) { f.BeginBoot(serviceKey) },
+	} {
+		runTest(t, expectedReason, func(f *fixture) {
+			prepare(f)
+			require.False(f, endIdleInstance(f.startInstance()))
+			require.Contains(f, f.getReason(), expectedReason)
+		})
+	}
+}
+
+func TestWake(t *testing.T) {
+	runTest(t, "takes over an instance that is being saved", func(f *fixture) {
+		idle := f.startInstance()
+		idle.MarkIdle()
+		go idle.End(func() {})
+		f.startInstance().process.Stop(0)
+		f.requireCalls("start", "reassign", "stop within 0s")
+	})
+	runTest(t, "starts a new instance after a failed resume", func(f *fixture) {
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.resumeError = driver.ErrRestoreFailed
+		require.False(f, endIdleInstance(f.startInstance()))
+		time.Sleep(resumeFailureBackoff)
+		require.True(f, endIdleInstance(f.startInstance()))
+	})
+	runTest(t, "resumes a clone only after a costly first request", func(f *fixture) {
+		f.app.start.Mode = driver.StartClone
+		for _, cost := range []time.Duration{slowRequestTime / 2, 2 * slowRequestTime} {
+			clone := f.startInstance()
+			clone.MeasureFirstRequest(fakeRequests{time.Now().Add(cost)})
+			require.Equal(f, cost > slowRequestTime, endIdleInstance(clone))
+		}
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.requireCalls("start", "start", "suspend", "resume", "suspend")
+	})
+}
