@@ -17,6 +17,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
@@ -142,4 +144,26 @@ func TestTruncationIsDetected(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(logPaths[0], 4096))
 	require.ErrorIs(t, dbcheck.Verify(directory), dbcheck.ErrCorruptLog)
+}
+
+// A power loss undoes etcd's rename, and leaves the previous database with the received one's applied index.
+func TestReceivedDatabaseReplacesOneWithTheSameIndex(t *testing.T) {
+	t.Parallel()
+	directory := createStore(t, 20)
+	require.NoError(t, dbcheck.RebuildLog(directory, directory+"-discarded")) // The log now starts at the applied index.
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
+	require.NoError(t, err)
+	path := datadir.ToBackendFileName(directory)
+	received, err := os.ReadFile(path)
+	require.NoError(t, err)
+	receivedName := fmt.Sprintf("%016x.snap.db", snapshots[len(snapshots)-1].GetIndex())
+	require.NoError(t, os.WriteFile(filepath.Join(datadir.ToSnapDir(directory), receivedName), received, 0o600))
+	expected := readRows(t, path)
+	previous, err := bbolt.Open(path, 0, nil)
+	require.NoError(t, err)
+	require.NoError(t, previous.Update(func(tx *bbolt.Tx) error { return tx.DeleteBucket([]byte("members")) }))
+	require.NoError(t, previous.Close())
+
+	require.NoError(t, dbcheck.Verify(directory))
+	require.Equal(t, expected, readRows(t, path))
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -14,12 +15,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
 // ErrCorruptLog means that the Raft log is unreadable or has lost entries that the database includes.
 var ErrCorruptLog = errors.New("the controller's Raft log is corrupt")
 
-// Verify checks the files of a stopped member. Its error wraps store.ErrCorrupt or ErrCorruptLog.
+// Verify checks the files of a stopped member, after it has installed a database that the
+// leader sent. Its error wraps store.ErrCorrupt or ErrCorruptLog.
 func Verify(directory string) error {
 	expected := loadChecksum(directory)
 	log, err := readLogSuffix(directory)
@@ -29,21 +32,31 @@ func Verify(directory string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 	}
+	if err := installReceivedDatabase(directory, log.start.GetIndex()); err != nil {
+		return wrapCorruption(err)
+	}
 	result, err := scanFile(datadir.ToBackendFileName(directory), expected)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil // etcd creates the file and applies the log, which checkProgress allows if that loses nothing.
-	}
-	if err == nil && result.appliedIndex < log.start.GetIndex() {
-		// The member stopped before it installed a database that the leader had sent.
-		var path string
-		if path, err = snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(log.start.GetIndex()); err == nil {
-			result, err = scanFile(path, expected)
-		}
 	}
 	if err == nil {
 		err = result.checkProgress(log)
 	}
 	return wrapCorruption(err)
+}
+
+// installReceivedDatabase replaces the database with the one that the leader sent for index, if that file still exists.
+//
+// etcd renames it without a sync of the directory, and then writes the new applied index to the
+// previous database as it closes that. After a power loss it would take the previous one as current.
+func installReceivedDatabase(directory string, index uint64) error {
+	path, err := snap.New(zap.NewNop(), datadir.ToSnapDir(directory)).DBFilePath(index)
+	if errors.Is(err, snap.ErrNoDBSnapshot) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(path, datadir.ToBackendFileName(directory)), atomicfile.SyncDirectory(datadir.ToSnapDir(directory)))
 }
 
 func wrapCorruption(err error) error {
