@@ -30,7 +30,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		// Either the router or this host is stale. The router retries, and resolves the domain again.
 		return g.rejectLease(lease, failure.Unavailable, now)
 	}
-	lease.applyRamp(now)
+	g.applyRamp(lease, now)
 	revision := lease.chooseRevision()
 	if revision == nil {
 		return g.rejectLease(lease, failure.ServiceNotFound, now)

@@ -49,24 +49,27 @@ func (g *Gate) startRamp(service *Service, now time.Duration) {
 }
 
 // applyRamp assigns the request to the previous revision, unless the current ones have an instance and lack requests.
-func (l *lease) applyRamp(now time.Duration) {
-	service := l.service
-	if !service.IsRamping(now) || l.isPreview {
+func (g *Gate) applyRamp(lease *lease, now time.Duration) {
+	service := lease.service
+	if !service.IsRamping(now) || lease.isPreview {
 		return
 	}
-	ramp := &service.activity.ramp
+	ramp, isWarm := &service.activity.ramp, service.IsWarm()
 	share := 1 - float64(ramp.endsAt-now)/float64(rampDuration)
 	ramp.deficit = min(ramp.deficit+share, maxRampLead)
 	switch {
 	case service.findRevision(ramp.previous) == nil:
-	case l.requestedRevision == 0:
-		l.isRamped = ramp.deficit < 1-maxRampLead || !service.IsWarm()
-	case l.requestedRevision == ramp.previous:
-		l.isRamped = ramp.deficit < 1 || !service.IsWarm()
+	case lease.requestedRevision == 0:
+		lease.isRamped = ramp.deficit < 1-maxRampLead || !isWarm
+	case lease.requestedRevision == ramp.previous:
+		lease.isRamped = ramp.deficit < 1 || !isWarm
 	}
-	if l.isRamped {
-		l.requestedRevision = ramp.previous
+	if lease.isRamped {
+		lease.requestedRevision = ramp.previous
 	} else {
 		ramp.deficit = max(ramp.deficit-1, -maxRampLead)
+	}
+	if !isWarm { // The first instance may have reached its idle timeout before any client reconnected.
+		g.WarmUp(service, now)
 	}
 }

@@ -68,3 +68,13 @@ func TestRampEndsWithTheLastSlot(t *testing.T) {
 	f.SetGrant(f.service, Grant{Slots: 10, IsSpread: true}, f.now)
 	require.EqualValues(t, 2, f.acquireLease(Request{}).Revision)
 }
+
+func TestRampReplacesANewInstanceThatHasStopped(t *testing.T) {
+	f := startRampFixture(t)
+	started := f.output.Restores[0].Instance
+	f.finishRestores(failure.None)
+	f.RemoveInstance(started, f.now)
+	require.EqualValues(t, 1, f.acquireOne().Revision)
+	require.Equal(t, 1, f.finishRestores(failure.None))
+	require.EqualValues(t, 2, f.acquireOne().Revision)
+}
