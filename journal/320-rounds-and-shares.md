@@ -31,7 +31,7 @@ from a working home by a quarter, and with thirds the second request of a cap-2 
 **500 ms without the home is not enough to refuse.** The first version did what the model does. At a load average of 350, `TestHostsDrainInTurn` had 63 unexplained 503s and `TestHomeGoesSilent` 6,
 after 1 to 3 s: homes were alive and short of CPU. A longer timeout would miss the 1 s target. A kernel accepts a TCP connection for a stalled process, and not for a crashed one or after a power loss,
 so a holder with waiters dials its silent home. Unreachable means 500 ms, and reachable 3 s. Both tests then passed (one run, load average 30 to 60).
-Cap 8 with a dead home: the last of 16 requests had its result after 530 ms, measured before this check was added; the test requires 1 s.
+Cap 8 and 16 slow requests on real processes, one run each: 3 started and 13 were refused after 505 ms with a killed home, and after 606 ms with a power loss.
 
 Only that refusal is final. When the home reports that it cannot collect a failed predecessor, the router tries the other replicas, which answer at once because the 500 ms count from the request's arrival.
 

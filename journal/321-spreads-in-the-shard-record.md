@@ -30,6 +30,10 @@ Simulated, 3,000 requests/s and a restore of 30 ms of CPU: p99 of the worst seco
 Clients' connections are pinned, which the model ignores. Closing each with the ramp's probability would move all of them within a few requests, and most would return to the old revision.
 The gate instead tracks the new revision's deficit of requests, closes a connection only while it is positive, and lets new connections run 8 requests ahead.
 
+On real processes (6 hosts, 350 requests/s of 200 ms, one request per instance, idle timeout 1 s) the first version shifted nothing for 4 s and then everything: p99 408 and 231 ms in two runs, from about 213.
+Requests moved only while the new revision had an instance, and it was started only once. It probably reached its idle timeout before a pooling client reconnected. The simulator's clients have no pins, so it missed this.
+With a repeated warm-up, the new revision had 0, 34, 59 and 81% of the four seconds, and p99 stayed at or below 213 ms (one run).
+
 ## A home that pauses after a first deploy
 
 The home often loaded the record before its replicas, which ignored its first grant until the retransmission. A pause in between left them without slots.
