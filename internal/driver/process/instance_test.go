@@ -138,12 +138,3 @@ func TestUnprivilegedHost(t *testing.T) {
 	t.Run("suspension", TestSuspensionKeepsChangesToTheAppDirectory)
 	t.Run("survival", TestDriverRecoversAfterSurvivalExpiry)
 }
-
-func TestAppExecutableIsReadInLargeFolios(t *testing.T) {
-	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
-		t.Skip("needs transparent huge pages")
-	}
-	d := startDriver(t, Config{})
-	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{}))
-	require.Regexp(t, `r-xp .* /app/probe\n([^V].*\n)+VmFlags:.* hg`, callApp(t, restored, "/shell", "cat /proc/$PPID/smaps"))
-}

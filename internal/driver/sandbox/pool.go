@@ -98,7 +98,9 @@ func NewPool(config Config) (*Pool, error) {
 		return nil, addRemedy(err)
 	}
 	p := &Pool{config: config, host: host, supervisor: supervisor, access: delegatedAccess{supervisor}, scarceDescriptor: config.DescriptorLimit * 9 / 10}
-	p.pager = pager.Start(pager.Config{IsPrivileged: config.IsPrivileged, WatchedPID: supervisor.watchdogProcess.Pid, Logger: config.Logger})
+	p.pager = pager.Start(pager.Config{
+		IsPrivileged: config.IsPrivileged, WatchedPID: supervisor.watchdogProcess.Pid, OnFailure: supervisor.killWatchdog, Logger: config.Logger,
+	})
 	p.buildForkPrograms()
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
 	p.context, p.cancel = context.WithCancel(context.Background())

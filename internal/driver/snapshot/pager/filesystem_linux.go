@@ -34,10 +34,10 @@ type filesystem struct {
 	firstLookup  sync.Once
 }
 
-func startFilesystem(isPrivileged bool, watchedPID int, logger *slog.Logger) (f *filesystem, err error) {
+func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err error) {
 	f = &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
 	f.lastNodeID.Store(fuse.FUSE_ROOT_ID)
-	if f.sentinel, f.device, f.root, err = mountFilesystem(isPrivileged, watchedPID); err != nil {
+	if f.sentinel, f.device, f.root, err = mountFilesystem(config.IsPrivileged, config.WatchedPID); err != nil {
 		return nil, err
 	}
 	f.server, err = fuse.NewServer(f, fmt.Sprintf("/dev/fd/%d", f.device), &fuse.MountOptions{
@@ -48,8 +48,12 @@ func startFilesystem(isPrivileged bool, watchedPID int, logger *slog.Logger) (f 
 		DisableSplice:            true,
 		Logger:                   slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	})
+	served := make(chan struct{})
 	if err == nil {
-		go f.server.Serve()
+		go func() {
+			defer close(served)
+			f.server.Serve()
+		}()
 		// The replies to this open and close make the kernel omit both requests from now on.
 		var descriptor int
 		if descriptor, err = f.openNode(f.lastNodeID.Add(1)); err == nil {
@@ -59,6 +63,12 @@ func startFilesystem(isPrivileged bool, watchedPID int, logger *slog.Logger) (f 
 	if err != nil {
 		f.close()
 		return nil, fmt.Errorf("start the FUSE server: %w", err)
+	}
+	if config.OnFailure != nil {
+		go func() {
+			<-served
+			config.OnFailure()
+		}()
 	}
 	return f, nil
 }
@@ -87,9 +97,10 @@ func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) err
 	return nil
 }
 
-// removeNode makes the kernel free the node's pages when its last mapping ends.
+// removeNode frees the node's pages, and lets the kernel free its inode with the last reference.
 func (f *filesystem) removeNode(nodeID uint64) {
 	f.sessions.Delete(nodeID)
+	f.server.InodeNotify(nodeID, 0, 0)
 	f.server.EntryNotify(fuse.FUSE_ROOT_ID, formatNodeName(nodeID))
 }
 

@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -9,40 +10,18 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 )
 
-// Prefetching follows the ski-rental rule: a region of the image is loaded once its misses
-// have cost about as much as loading it would.
 const (
-	regionPageCount = 32 // the kernel's largest read request
-	// readaheadMissCount misses start the disk read of a region.
-	readaheadMissCount = 2
-	// prefetchMissCount misses load a region into the page cache. During the wake the
-	// threshold is wakePrefetchMissCount, because every later wake loads those pages too.
-	prefetchMissCount, wakePrefetchMissCount = 2, 8
-
 	// killTimeout bounds the wait for killed instances, which cannot exit if a thread waits unkillably for the reply.
 	killTimeout = 2 * time.Second
 	// maxWakeDuration ends a wake for which Memory.EndWake is not called.
 	maxWakeDuration = time.Second
 )
 
-// missTracker is guarded by session.mutex.
-type missTracker struct {
-	regions map[uint32]regionState
-	// wakePages were read on demand or prefetched during the wake.
-	wakePages    pagefile.PageSet
-	hasWakeEnded bool
-}
-
-type regionState struct {
-	missCount    uint8
-	isPrefetched bool
-}
-
 // serveRead answers a read request of the kernel. An app could handle the SIGBUS or EFAULT of
 // a failed read and continue, so the error is returned only after the instances were killed.
 func (s *session) serveRead(buffer []byte, offset int64) error {
-	err := s.readPages(buffer, offset)
-	if err != nil {
+	err := s.runWhileOpen(func(reader *pagefile.Reader) error { return s.readPages(reader, buffer, offset) })
+	if err != nil && !errors.Is(err, errClosed) {
 		s.fail(err)
 		select {
 		case <-s.closed:
@@ -52,62 +31,70 @@ func (s *session) serveRead(buffer []byte, offset int64) error {
 	return err
 }
 
-func (s *session) readPages(buffer []byte, offset int64) error {
-	s.closeMutex.RLock()
-	defer s.closeMutex.RUnlock()
-	select {
-	case <-s.closed:
-		return errClosed
-	default:
-	}
+func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64) error {
 	startTime := time.Now()
-	reader, err := s.openReader()
-	if err == nil {
-		_, err = reader.ReadAt(buffer, offset)
-	}
-	if err != nil {
+	if _, err := reader.ReadAt(buffer, offset); err != nil || uint64(offset) >= reader.Size() {
 		return err
 	}
-	if uint64(offset) >= reader.Size() {
-		return nil
-	}
 	firstPage := uint32(offset / pagefile.PageSize)
-	regionStart := firstPage &^ (regionPageCount - 1)
-	needsReadahead, needsPrefetch := s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize), time.Since(startTime))
-	if needsReadahead {
-		reader.StartReadahead(regionStart, regionPageCount)
+	decision := s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize), time.Since(startTime))
+	if decision.readsRegion {
+		reader.StartReadahead(firstPage&^(regionPageCount-1), regionPageCount)
 	}
-	if needsPrefetch {
-		// Unlike storePages this never waits: the kernel queues requests for the absent pages.
-		_ = unix.Fadvise(s.file, int64(regionStart)*pagefile.PageSize, regionPageCount*pagefile.PageSize, unix.FADV_WILLNEED)
+	if decision.readsFile {
+		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
+	}
+	if len(decision.regions) > 0 {
+		s.prefetchRegions(reader, decision.regions[:1])
+	}
+	if len(decision.regions) > 1 {
+		go func() {
+			_ = s.runWhileOpen(func(*pagefile.Reader) error {
+				s.prefetchRegions(reader, decision.regions[1:])
+				return nil
+			})
+		}()
 	}
 	return nil
 }
 
-func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration) (needsReadahead, needsPrefetch bool) {
+func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration) prefetchDecision {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
-	var threshold uint8 = prefetchMissCount
-	if !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration {
-		threshold = wakePrefetchMissCount
-		for index := range pageCount {
-			s.wakePages.Add(firstPage + index)
-		}
+	isWaking := !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration
+	for index := uint32(0); isWaking && index < pageCount; index++ {
+		s.wakePages.Add(firstPage + index)
 	}
-	region := s.regions[firstPage/regionPageCount]
-	if region.isPrefetched {
-		return false, false
+	if s.prefetcher.hasPrefetched(firstPage) {
+		return prefetchDecision{}
 	}
 	s.statistics.MissCount++
 	s.statistics.DiskTime += duration
-	region.missCount++
-	region.isPrefetched = region.missCount >= threshold && !s.source.DisablesPrefetch
-	if s.regions == nil {
-		s.regions = map[uint32]regionState{}
+	return s.prefetcher.recordMiss(firstPage, isWaking)
+}
+
+// prefetchRegions makes the kernel queue read requests for the absent pages. Unlike storePages, it never waits for one.
+func (s *session) prefetchRegions(reader *pagefile.Reader, regions []uint32) {
+	const regionSize = regionPageCount * pagefile.PageSize
+	for _, region := range regions {
+		if offset := int64(region) * regionSize; uint64(offset) < reader.Size() {
+			reader.StartReadahead(region*regionPageCount, regionPageCount)
+			_ = unix.Fadvise(s.file, offset, min(regionSize, int64(reader.Size())-offset), unix.FADV_WILLNEED)
+		}
 	}
-	s.regions[firstPage/regionPageCount] = region
-	return region.missCount == readaheadMissCount, region.isPrefetched
+}
+
+// readFileAhead reads the Cold chunks into the page cache, still encrypted.
+func (s *session) readFileAhead(pageCount uint32) {
+	const stepPageCount, maxPageCount = 64, 256 << 20 / pagefile.PageSize
+	var err error
+	for page := uint32(0); page < min(pageCount, maxPageCount) && err == nil; page += stepPageCount {
+		err = s.runWhileOpen(func(reader *pagefile.Reader) error {
+			reader.StartReadahead(page, stepPageCount)
+			return nil
+		})
+	}
 }
 
 func (s *session) endWake() {

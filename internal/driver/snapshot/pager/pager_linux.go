@@ -28,6 +28,9 @@ type Config struct {
 	// WatchedPID is a process whose exit kills every user of the pager. The pager then fails all
 	// reads, even if this process is stopped, so that no killed thread waits for it.
 	WatchedPID int
+	// OnFailure, if set, is called when the FUSE connection has ended, for example by an operator's abort.
+	// The pager is then unusable.
+	OnFailure func()
 	// DisablesFUSE selects what a machine without /dev/fuse does. It is for tests.
 	DisablesFUSE bool
 	Logger       *slog.Logger
@@ -67,7 +70,7 @@ func Start(config Config) *Pager {
 		return p
 	}
 	var err error
-	if p.filesystem, err = startFilesystem(config.IsPrivileged, config.WatchedPID, p.logger); err != nil {
+	if p.filesystem, err = startFilesystem(config, p.logger); err != nil {
 		p.logger.Warn("FUSE is unavailable, so each wake decodes its whole snapshot; give the host access to /dev/fuse", "error", err)
 	}
 	return p

@@ -224,3 +224,41 @@ func TestDamagedWorkingSetOfTheImageKeepsTheGateClosed(t *testing.T) {
 		memory.Close()
 	}
 }
+
+func TestScanAfterTheWakeMissesFewPages(t *testing.T) {
+	const pageCount = 25_000
+	for name, pages := range map[string][]int{"random": rand.New(rand.NewPCG(1, 0)).Perm(pageCount), "sequential": slices.Sorted(slices.Values(rand.Perm(pageCount)))} {
+		var policy prefetcher
+		for _, page := range pages {
+			if !policy.hasPrefetched(uint32(page)) {
+				policy.recordMiss(uint32(page), false)
+			}
+		}
+		require.Less(t, policy.missCount, pageCount/100, name)
+	}
+}
+
+func countCachedPages(t *testing.T, descriptor int) uint64 {
+	var status unix.Cachestat_t
+	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &status, 0)
+	if errors.Is(err, unix.ENOSYS) {
+		t.Skip("cachestat needs Linux 6.5")
+	}
+	require.NoError(t, err)
+	return status.Cache
+}
+
+func TestLastCloseFreesThePlaintext(t *testing.T) {
+	t.Parallel()
+	source, content := writeImage(t, 1)
+	p := startPager(t, true)
+	first, second := openMemory(t, p, source, func() {}), openMemory(t, p, source, func() {})
+	checkPages(t, first, content, []int{firstColdPage})
+	plain, err := unix.FcntlInt(uintptr(first.Descriptor()), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(plain)
+	first.Close()
+	require.EqualValues(t, firstColdPage+1, countCachedPages(t, plain))
+	second.Close()
+	require.Zero(t, countCachedPages(t, plain))
+}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
@@ -41,7 +42,10 @@ type session struct {
 	preloaded   pagefile.PageSet
 	generation  uint32 // of the learned working set; zero for the image's own
 	needsRepair bool   // the learned working set has an intact index, but did not load
-	missTracker
+	// wakePages were read on demand or prefetched during the wake.
+	wakePages    pagefile.PageSet
+	hasWakeEnded bool
+	prefetcher   prefetcher
 }
 
 func newSession(p *Pager, source Source) *session {
@@ -49,6 +53,7 @@ func newSession(p *Pager, source Source) *session {
 		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, gate: -1, startTime: time.Now(),
 		fileOpened: make(chan struct{}), startupLoaded: make(chan struct{}), loaded: make(chan struct{}), closed: make(chan struct{}),
 	}
+	s.prefetcher.isDisabled = source.DisablesPrefetch
 	s.startOnce = sync.OnceValue(s.start)
 	s.openReader = sync.OnceValues(func() (*pagefile.Reader, error) { return pagefile.OpenWithID(source.Path, source.Key, source.ID) })
 	return s
@@ -153,14 +158,19 @@ func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
-	if err != nil {
+	var hotTime time.Duration
+	var hotLoad errgroup.Group
+	hotLoad.Go(func() (err error) {
+		hotTime, err = reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
 		return err
+	})
+	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
+	if err == nil {
+		endStartup()
 	}
-	endStartup()
-	hotTime, err := reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
+	err = cmp.Or(err, hotLoad.Wait())
 	<-s.fileOpened
-	s.recordLoad(reader, indexTime+startupTime+hotTime)
+	s.recordLoad(reader, indexTime+max(startupTime, hotTime))
 	return err
 }
 
@@ -177,6 +187,22 @@ func (s *session) recordLoad(reader *pagefile.Reader, diskTime time.Duration) {
 	if s.pager.filesystem == nil {
 		s.statistics.LoadedBytes = int64(reader.Size())
 	}
+}
+
+// runWhileOpen calls use unless the session is closed, and keeps it open meanwhile.
+func (s *session) runWhileOpen(use func(*pagefile.Reader) error) error {
+	s.closeMutex.RLock()
+	defer s.closeMutex.RUnlock()
+	select {
+	case <-s.closed:
+		return errClosed
+	default:
+	}
+	reader, err := s.openReader()
+	if err != nil {
+		return err
+	}
+	return use(reader)
 }
 
 // fail kills the session's instances. Later instances get a new session.

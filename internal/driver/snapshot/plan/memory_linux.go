@@ -47,10 +47,10 @@ func (c *compiler) restoreMemory(process *image.Process) {
 		for _, mapping := range mappingsBySource[key] {
 			c.restoreMapping(mapping, 0, descriptor)
 		}
-		c.closeDescriptor(descriptor)
 		if c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting {
-			c.limitFileReadahead(mappingsBySource[key], process.ReadSet)
+			c.startFileReadahead(descriptor, mappingsBySource[key], process.ReadSet)
 		}
+		c.closeDescriptor(descriptor)
 	}
 	c.restoreAdvice(process.Mappings)
 	for index := range process.Mappings {

@@ -4,33 +4,32 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// requestLargeFolios makes a fault in a large, evicted range read 2 MiB folios. It
-// would otherwise wait while the device's whole readahead window is allocated
-// page by page (journal 152).
-func (c *compiler) requestLargeFolios(pages image.Range) {
-	const minRangeSize = 2 << 20 // a call for each smaller range would slow cached wakes
-	if pages.Size() >= minRangeSize {
-		c.CallOptional("read large folios", unix.SYS_MADVISE, pages.Start, pages.Size(), unix.MADV_HUGEPAGE)
+// startFileReadahead takes the mappings of one of the app's own files, which is not cached after a
+// long sleep. It starts to read their used parts, so that the disk works while the pager loads memory.
+func (c *compiler) startFileReadahead(descriptor syscallvm.Value, mappings []*image.Mapping, readSet []image.Range) {
+	const maxStepSize = 128 << 10 // The kernel truncates a request that exceeds the device's limits.
+	for _, part := range listUsedFileRanges(mappings, readSet) {
+		for start := part.Start; start < part.End; start += maxStepSize {
+			c.CallOptional("read a file ahead", unix.SYS_FADVISE64, descriptor, start, min(part.End-start, maxStepSize), unix.FADV_WILLNEED)
+		}
 	}
 }
 
-// limitFileReadahead takes the mappings of one of the app's own files. It skips
-// sparsely used ranges, for which large folios would multiply the bytes read.
-func (c *compiler) limitFileReadahead(mappings []*image.Mapping, readSet []image.Range) {
-	const maxReadAmplification = 4
-	var ranges []image.Range
+// listUsedFileRanges returns the file positions of the pages in readSet that the image does not replace.
+func listUsedFileRanges(mappings []*image.Mapping, readSet []image.Range) []image.Range {
+	var used []image.Range
 	for _, mapping := range mappings {
-		ranges = image.AppendRange(ranges, mapping.Range, 0)
-	}
-	for _, pages := range ranges {
-		usedSize := pages.Size()
-		for _, unused := range pages.Subtract(readSet) {
-			usedSize -= unused.Size()
+		excluded := mapping.Subtract(readSet)
+		for _, segment := range mapping.Segments {
+			excluded = append(excluded, segment.Range)
 		}
-		if usedSize*maxReadAmplification >= pages.Size() {
-			c.requestLargeFolios(pages)
+		for _, pages := range mapping.Subtract(image.MergeRanges(0, excluded)) {
+			start := mapping.FileOffset + pages.Start - mapping.Start
+			used = append(used, image.Range{Start: start, End: start + pages.Size()})
 		}
 	}
+	return image.MergeRanges(0, used)
 }
