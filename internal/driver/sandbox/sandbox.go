@@ -52,8 +52,6 @@ type Sandbox struct {
 	releaseEndpoint   func()
 	hasExplicitWeight atomic.Bool // SetCPUWeight has been called
 
-	threadDirectories []string // as HasRunnableThread last listed them
-
 	// mutex keeps Connect and SendSignal from reaching the slot's next sandbox.
 	mutex     sync.RWMutex
 	hasExited bool

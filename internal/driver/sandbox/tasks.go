@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,27 +26,14 @@ func (s *Sandbox) ListProcesses() map[int]TaskStatus { return s.listTasks("[0-9]
 // ListThreads is ListProcesses for threads.
 func (s *Sandbox) ListThreads() map[int]TaskStatus { return s.listTasks("[0-9]*/task/*") }
 
-// HasRunnableThread reports whether a thread runs or waits for a CPU. Calls must not overlap.
+// HasRunnableThread reports whether a thread runs, or waits for a CPU, a disk or the pager.
 func (s *Sandbox) HasRunnableThread() bool {
-	isRunnable := func(directory string) bool {
-		stat, err := readTaskStat(directory)
-		return err == nil && stat[0] == "R"
+	for _, thread := range s.ListThreads() {
+		if thread.IsRunnable {
+			return true
+		}
 	}
-	// Listing costs more than reading, and the thread that was found last time is the most likely.
-	index := slices.IndexFunc(s.threadDirectories, isRunnable)
-	if index < 0 {
-		previous := s.threadDirectories
-		slices.Sort(previous)
-		s.threadDirectories = s.listTaskDirectories("[0-9]*/task/*")
-		index = slices.IndexFunc(s.threadDirectories, func(directory string) bool {
-			_, wasRead := slices.BinarySearch(previous, directory)
-			return !wasRead && isRunnable(directory)
-		})
-	}
-	if index > 0 {
-		s.threadDirectories[0], s.threadDirectories[index] = s.threadDirectories[index], s.threadDirectories[0]
-	}
-	return index >= 0
+	return false
 }
 
 // ReadCPUTime returns the CPU time of the sandbox's current processes.
