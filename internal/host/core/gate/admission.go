@@ -117,7 +117,7 @@ func (g *Gate) Release(id LeaseID, outcome Outcome, now time.Duration) {
 	}
 	service, instance := lease.service, lease.instance
 	if instance != nil {
-		lease.markAnswered(outcome == Completed)
+		lease.leaveLimiter(outcome == Aborted)
 	}
 	g.detachLease(lease)
 	g.leases.recycle(lease)

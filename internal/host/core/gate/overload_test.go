@@ -43,6 +43,16 @@ func TestStolenTimeDoesNotLiftTheLimit(t *testing.T) {
 	require.Less(t, computeQuantile(m.served, 0.9), 700*time.Millisecond)
 }
 
+// Requests that have queued in a router for most of their timeout are abandoned just after their delivery.
+func TestAbandonedRequestsBuildNoBacklog(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.requestCost, m.clientTimeout = cost{cpuTime: 50 * time.Millisecond}, 20*time.Millisecond
+	m.sendPoisson(200, 2*time.Second, false)
+	m.clientTimeout = time.Second
+	m.sendPoisson(60, 3*time.Second, false)
+	require.GreaterOrEqual(t, m.computeGoodput(m.now-2*time.Second, m.now), 18.0)
+}
+
 func TestLongPollsAreNotLimited(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
 	m.requestCost = cost{time.Millisecond, 4 * time.Second}

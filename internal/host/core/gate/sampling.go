@@ -42,16 +42,16 @@ type samplingState struct {
 // MarkAnswered reports the response head of a lease that stays open. Release implies it.
 func (g *Gate) MarkAnswered(id LeaseID, now time.Duration) {
 	if lease := g.leases.find(id); lease != nil && lease.instance != nil {
-		lease.markAnswered(true)
+		lease.leaveLimiter(false)
 		g.endWake(lease.instance)
 		g.updateService(lease.service, now)
 	}
 }
 
-func (l *lease) markAnswered(hasResponse bool) {
+func (l *lease) leaveLimiter(isAbandoned bool) {
 	if !l.isAnswered {
 		l.isAnswered = true
-		l.instance.limiter.EndRequest(hasResponse)
+		l.instance.limiter.EndRequest(isAbandoned)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // on arrival. As in CoDel, a burst may build a longer queue than a lasting overload.
 const (
 	maxBurstWakeDelay    = 500 * time.Millisecond
-	maxOverloadWakeDelay = 100 * time.Millisecond
+	maxOverloadWakeDelay = limiter.TargetDelay
 	// wakeOverloadDuration is how long maxOverloadWakeDelay applies after a refusal.
 	wakeOverloadDuration = time.Second
 )

@@ -26,6 +26,8 @@ const (
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
 	refillFactor = 3
+	// An abandoned request counts until the instance is not busy, or has run for maxAbandonedWork.
+	maxAbandonedWork = time.Second
 	// averagingTime is the time constant of the mean CPU use. A longer sample is no evidence of the present load.
 	averagingTime = 200 * time.Millisecond
 )
@@ -47,6 +49,8 @@ type Limiter struct {
 	// It doubles with each, but not before growthTime, which is TargetDelay after the latest busy one.
 	headroom   int
 	growthTime time.Duration
+	// abandonedCount estimates the requests on which the app still works although their clients have left.
+	abandonedCount float64
 	// recentAnswers decays with the time constant TargetDelay.
 	recentAnswers float64
 	meanCores     float64
@@ -63,7 +67,7 @@ func New(burstSize int) Limiter {
 }
 
 // HasRoom reports whether the instance may get a further request.
-func (l *Limiter) HasRoom() bool { return l.unansweredCount < l.limit }
+func (l *Limiter) HasRoom() bool { return l.unansweredCount+int(math.Ceil(l.abandonedCount)) < l.limit }
 
 // CountUnanswered returns the requests between BeginRequest and EndRequest.
 func (l *Limiter) CountUnanswered() int { return l.unansweredCount }
@@ -71,10 +75,12 @@ func (l *Limiter) CountUnanswered() int { return l.unansweredCount }
 // BeginRequest counts a request that the instance has been given.
 func (l *Limiter) BeginRequest() { l.unansweredCount++ }
 
-// EndRequest counts a request's response head, or its end without one.
-func (l *Limiter) EndRequest(hasResponse bool) {
+// EndRequest counts a request's response head or failure, or that its client has left before those.
+func (l *Limiter) EndRequest(isAbandoned bool) {
 	l.unansweredCount--
-	if hasResponse {
+	if isAbandoned {
+		l.abandonedCount++
+	} else {
 		l.recentAnswers++
 	}
 }
@@ -120,6 +126,10 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 		l.idleDuration = 0
 	}
 	l.isBusy = runnableCores >= busyFraction
+	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxAbandonedWork))
+	if !l.isBusy {
+		l.abandonedCount = 0
+	}
 	l.meanCores += (usedCores - l.meanCores) * min(1, float64(elapsed)/float64(averagingTime))
 	l.recentAnswers *= float64(TargetDelay) / float64(TargetDelay+elapsed)
 
