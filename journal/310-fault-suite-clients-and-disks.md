@@ -29,7 +29,7 @@ A running clone explains no error to the checker. The app reports no open times 
    still a learner. No random schedule found this, because none isolates a clone's original; `TestCloneReplacesIsolatedNode` does.
 3. **503 after 0.5 s far below the cap**: 21 requests in seed 8, on a standby whose home stalled and then lost power. A load average above 100 caused the stall, but the
    refusals lasted for 13 s, at the delay of `StalledSlotTimeout`. The change "Refuse no waiter while its slot is in transit or its home only stalls" addresses that timeout; seed 8 has passed once since.
-4. **A controller panicked at its start with "member unknown"**, in seed 3 of the crash schedule. It had lost power just after it received the leader's database.
+4. **A controller panicked at its start with "member unknown"**, in 2 of 7 crash schedules (seeds 3 and 18). It had lost power just after it received the leader's database.
    etcd 3.7.4 renames that file without a sync of the directory. It then closes the previous database, whose commit hook writes the new applied index into it. The power loss undid the rename:
    the disk had the received file, and a database without members at the snapshot's index 152, which etcd and `dbcheck.Verify` took as current. By our reading, a lagging voter would
    have skipped entries in the same way. `Verify` now completes the rename whenever the received file exists. On the failed disk, that restored all three members.
