@@ -30,7 +30,7 @@ func findNewestImage(clusterDirectory, instanceName string) (newestPath string, 
 	}
 	var newestTime time.Time
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
-		paths, _ := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "*", "[0-9a-f]*")) // fails only for a malformed pattern
+		paths, _ := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "[^.]*", "[0-9a-f]*")) // fails only for a malformed pattern
 		for _, path := range paths {
 			if info, err := os.Stat(path); err == nil && strings.HasPrefix(instanceName, host.Name+"-") && info.ModTime().After(newestTime) {
 				newestPath, newestTime = path, info.ModTime()

@@ -2,6 +2,7 @@ package pager
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -82,7 +83,7 @@ func formatNodeName(nodeID uint64) string { return strconv.FormatUint(nodeID, 10
 
 func (f *filesystem) openNode(nodeID uint64) (int, error) {
 	for {
-		if descriptor, err := unix.Openat(f.root, formatNodeName(nodeID), unix.O_RDONLY|unix.O_CLOEXEC, 0); err != unix.EINTR { //nolint:errorlint // a plain errno
+		if descriptor, err := unix.Openat(f.root, formatNodeName(nodeID), unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
 			return descriptor, err
 		}
 	}
