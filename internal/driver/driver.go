@@ -72,6 +72,9 @@ type Snapshot interface {
 	// ListSecrets returns BuildSpec.Secrets.
 	ListSecrets() []string
 
+	// GetExtractedBytes returns the disk space of what the driver derived from the file.
+	GetExtractedBytes() int64
+
 	// Close releases what the driver derived from the file, once the last
 	// instance of the snapshot has exited.
 	Close() error

@@ -18,6 +18,12 @@ func TestProjectCannotFillAHostsDisk(t *testing.T) {
 		t.Skip("mounting a small file system needs root")
 	}
 	t.Parallel()
+	t.Run("memory images", func(t *testing.T) { requireDiskLimit(t, "HEAP_MB=24 exec ./testapp") })
+	t.Run("compressible files written during boot", func(t *testing.T) { requireDiskLimit(t, "head -c 40M /dev/zero >data; exec ./testapp") })
+}
+
+func requireDiskLimit(t *testing.T, script string) {
+	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
 	directory := cluster.GetNode("host-0").DataDir
 	cluster.Stop(syscall.SIGTERM)
@@ -31,7 +37,7 @@ func TestProjectCannotFillAHostsDisk(t *testing.T) {
 	cluster.Start()
 
 	for index := 0; err == nil; index++ {
-		_, err = cluster.TryCommand("deploy", fmt.Sprint("large-", index), harness.BuildTestApp(t), fmt.Sprint("--env=VERSION=", index), "--env=HEAP_MB=24", "--", "./testapp")
+		_, err = cluster.TryCommand("deploy", fmt.Sprint("large-", index), harness.BuildTestApp(t), fmt.Sprint("--env=VERSION=", index), "--", "sh", "-c", script)
 	}
 	require.ErrorContains(t, err, `project "default" needs`)
 	cluster.RunCommand(t, "project", "create", "other")

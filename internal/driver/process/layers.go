@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -49,7 +50,10 @@ func newLayerStore(stateDirectory string) (*layerStore, error) {
 // extractToDisk returns a new directory with the content of archive.
 func (s *layerStore) extractToDisk(archive io.Reader) (*extractedLayer, error) {
 	extracted := &extractedLayer{parent: unique.Make(s.diskDirectory), number: s.layerCount.Add(1)}
-	return extracted, extracted.extractArchive(archive)
+	counter := &io.LimitedReader{R: archive, N: math.MaxInt64}
+	err := extracted.extractArchive(counter)
+	extracted.diskBytes = math.MaxInt64 - counter.N
+	return extracted, err
 }
 
 // newConfidentialLayer returns a layer that may contain secrets. It is never on a disk, and is
@@ -89,6 +93,8 @@ func (s *layerStore) removeAll() (err error) {
 type extractedLayer struct {
 	parent unique.Handle[string]
 	number uint64
+	// diskBytes is estimated as the size of the uncompressed archive.
+	diskBytes int64
 
 	mutex          sync.Mutex
 	instanceCount  int32

@@ -151,5 +151,13 @@ func (s *snapshot) ListSecrets() []string {
 	return values[:len(values)-1]
 }
 
+// GetExtractedBytes implements driver.Snapshot.
+func (s *snapshot) GetExtractedBytes() int64 {
+	if s.layer == nil {
+		return 0
+	}
+	return s.layer.diskBytes
+}
+
 // Close implements driver.Snapshot.
 func (s *snapshot) Close() error { return s.layer.close() }

@@ -68,6 +68,8 @@ type snapshot struct {
 	secrets []string
 }
 
+func (snapshot) GetExtractedBytes() int64 { return 0 }
+
 func (s snapshot) ListSecrets() []string { return s.secrets }
 
 func (s snapshot) GetStartDecision() driver.StartDecision { return s.driver.Start }

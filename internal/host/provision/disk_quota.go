@@ -104,7 +104,7 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 		})
 		total := p.config.Artifacts.MeasureDiskUsage(project + ".")
 		for key := range snapshots {
-			total += p.config.Snapshots.ReadFileSize(key)
+			total += p.config.Snapshots.MeasureDiskUsage(key)
 		}
 		p.disk.updateAccount(project, func(account *diskAccount) {
 			account.storedBytes += total
@@ -182,8 +182,12 @@ func (p *Provisioner) storeWithinQuota(request Request, store func() error) erro
 	if err := store(); err != nil {
 		return err
 	}
+	// Opening the snapshot extracts its files. The caller's Acquire handles any other error.
+	if err := p.verifySnapshot(request.SnapshotKey); IsDiskFull(err) {
+		return errors.Join(err, p.config.Snapshots.RemoveUnused(request.SnapshotKey))
+	}
 	project, _ := naming.SplitKey(request.ServiceKey)
-	size := p.config.Snapshots.ReadFileSize(request.SnapshotKey)
+	size := p.config.Snapshots.MeasureDiskUsage(request.SnapshotKey)
 	p.disk.updateAccount(project, func(account *diskAccount) {
 		account.storedBytes += size
 		account.recentSnapshots[request.SnapshotKey] = time.Now()

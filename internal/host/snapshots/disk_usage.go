@@ -11,6 +11,18 @@ func (s *Store) ReadFileSize(key string) int64 {
 	return info.Size()
 }
 
+// MeasureDiskUsage is ReadFileSize plus what the driver has extracted from the file, which can be far more.
+func (s *Store) MeasureDiskUsage(key string) int64 {
+	total := s.ReadFileSize(key)
+	parsedKey, _ := parseKey(key) // An invalid key has no entry.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.verified[parsedKey]; found != nil {
+		total += found.Snapshot.GetExtractedBytes()
+	}
+	return total
+}
+
 // RemoveUnused deletes the snapshot of key, unless a handle to it is open.
 func (s *Store) RemoveUnused(key string) error {
 	return s.removeIf(key, func(found *entry) bool { return found == nil || found.referenceCount == 0 })

@@ -41,6 +41,7 @@ type fakeSnapshot struct {
 }
 
 func (s fakeSnapshot) GetStartDecision() driver.StartDecision { return s.app.start }
+func (fakeSnapshot) GetExtractedBytes() int64                 { return 0 }
 func (fakeSnapshot) ListSecrets() []string                    { return []string{"hunter2"} }
 
 type fakeProcess struct {
