@@ -30,7 +30,7 @@ func requireExitStatusInPidfd(t *testing.T) {
 func TestCrashOfAForkedWorkerIsNeverACompleteBody(t *testing.T) {
 	requireExitStatusInPidfd(t)
 	cluster := startCluster(t)
-	for _, reaping := range []string{"ignore", "handler"} {
+	for _, reaping := range []string{"ignore", "handler", "wait"} {
 		t.Run(reaping, func(t *testing.T) {
 			t.Parallel()
 			deployServer(t, cluster, reaping, "python3 forking.py "+reaping)

@@ -58,7 +58,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		box.Discard()
 		return nil, nil, classifyError(err)
 	}
-	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C}}, spec, nil)
+	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, nil)
 	var bootError error
 	go booted.supervise(func() error {
 		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {
@@ -85,7 +85,6 @@ func (i *instance) completeBoot(ctx context.Context, prepare func(context.Contex
 	if running.Err() != nil {
 		return fmt.Errorf("%w before it was ready", context.Cause(running))
 	}
-	i.snapshot.manifest.IsForkingServer = detectForkingServer(i.sandbox)
 	for pid := range i.sandbox.ListProcesses() {
 		i.snapshot.manifest.PIDs = append(i.snapshot.manifest.PIDs, pid)
 	}

@@ -39,6 +39,8 @@ type bootPlan struct {
 	QuiescenceTimeout time.Duration
 	// FootprintBytes is the result of measureFootprint.
 	FootprintBytes int64
+	// IsForkingServer is the result of detectForkingServer.
+	IsForkingServer bool
 }
 
 // hasProbePath reports whether a request shows when a booted instance can serve.

@@ -170,7 +170,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		return err
 	}
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
-	manifest.IsForkingServer, manifest.FootprintBytes = detectForkingServer(box), b.plan.FootprintBytes
+	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,

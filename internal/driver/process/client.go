@@ -135,13 +135,16 @@ func checkStatus(response *http.Response) error {
 // end-of-file and waits, until ctx ends, for the app to close the connection: a
 // pre-fork server listens long before its workers have started. Only an orderly close proves
 // that the app has accepted the connection: a listener that closes resets those in its queue.
-func (c appClient) probeListener(ctx context.Context) (isListening, isAccepted bool) {
+// onConnected runs before the end-of-file.
+func (c appClient) probeListener(ctx context.Context, onConnected func(clientPort int)) (isListening, isAccepted bool) {
 	err := c.useConnection(ctx, func(connection *os.File) error {
 		raw, err := connection.SyscallConn()
 		if err != nil {
 			return err
 		}
 		err = raw.Control(func(socket uintptr) {
+			local, _ := unix.Getsockname(int(socket))
+			onConnected(getPort(local))
 			_, err := unix.Getpeername(int(socket))
 			isListening = err == nil && unix.Shutdown(int(socket), unix.SHUT_WR) == nil
 		})

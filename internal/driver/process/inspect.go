@@ -22,9 +22,7 @@ import (
 // Field numbers of proc_pid_stat(5).
 const (
 	flagsField          = 9
-	threadCountField    = 20
 	ignoredSignalsField = 33
-	caughtSignalsField  = 34
 	exitCodeField       = 52
 )
 

@@ -16,9 +16,9 @@ const (
 	// long as the build did, plus quiescenceTimeoutMargin: its host can be busier.
 	quiescenceTimeoutFactor = 4
 	quiescenceTimeoutMargin = time.Second
-	// maxRepeatedQuiescenceWait is the longest wait of a build that booted instances repeat.
-	// A longer one is typical of background work, such as the 10 s long poll of a MongoDB client.
-	maxRepeatedQuiescenceWait = 3 * time.Second
+	// minLongPollDuration is the egress.Activity.LongestPossiblePoll from which booted instances
+	// do not wait for quiescence. A MongoDB client that uses TLS would delay every wake by 10 s.
+	minLongPollDuration = 3 * time.Second
 )
 
 // forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
@@ -39,6 +39,7 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	}
 	ctx, cancel := b.plan.applyBootTimeout(ctx)
 	defer cancel()
+	b.plan.IsForkingServer = app.detectForkingServer(ctx)
 	if err := b.warmUpApp(ctx, app); err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 		defer cancel()
 	}
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
-	if waitTime := time.Since(readyTime); work == nil && waitTime <= maxRepeatedQuiescenceWait {
+	if waitTime := time.Since(readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
 		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*waitTime + quiescenceTimeoutMargin
 	}
 	b.recordUnfinishedWork(work)

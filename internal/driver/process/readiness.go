@@ -40,7 +40,7 @@ func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, p.BootTimeout/2))
 		defer cancel()
 		for _, app.address = range loopbackAddresses {
-			if isListening, isAccepted = app.newClient().probeListener(ctx); isListening {
+			if isListening, isAccepted = app.newClient().probeListener(ctx, func(int) {}); isListening {
 				return true
 			}
 		}

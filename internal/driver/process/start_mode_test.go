@@ -122,6 +122,12 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 		require.Zero(t, plan.QuiescenceTimeout)
 		require.Empty(t, plan.LoadingPath)
 	})
+	startSubtest("wakes wait for long work that no probe shows", func(t *testing.T) {
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: directory, Command: []string{"./loading", "compute"}, Environment: []string{environment[0], "HAS_ONE_ROUTE=1"}, StartMode: driver.StartBoot,
+		})
+		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
+	})
 	startSubtest("endless 503", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "sleep forever"}, BootTimeout: shortTimeout.BootTimeout})
 		require.Equal(t, driver.StartBoot, spec.Snapshot.GetStartDecision().Mode)

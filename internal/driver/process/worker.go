@@ -3,6 +3,7 @@
 package process
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -23,16 +23,28 @@ const (
 	maxSearchedDescriptors = 64
 )
 
-// detectForkingServer reports whether a process is prepared to reap children at once:
-// it ignores SIGCHLD, or it has a handler for that signal, but no child and no other thread.
-func detectForkingServer(box *sandbox.Sandbox) (isFound bool) {
+// detectForkingServer reports whether the app can reap a worker before the host has seen its
+// exit status: it starts a process for a test connection, or it ignores SIGCHLD.
+func (i *instance) detectForkingServer(ctx context.Context) (isFound bool) {
 	const childSignalBit = 1 << (unix.SIGCHLD - 1)
-	visitProcesses(box, func(process appProcess) bool {
-		if stat, err := procfs.ReadStat(process.pid); err == nil {
-			isAlone := !process.hasChildren && stat.Numbers[threadCountField] == 1 && !process.isPoolWorker()
-			isFound = stat.Numbers[ignoredSignalsField]&childSignalBit != 0 || isAlone && stat.Numbers[caughtSignalsField]&childSignalBit != 0
-		}
+	var earlierPIDs []int
+	visitProcesses(i.sandbox, func(process appProcess) bool {
+		earlierPIDs = append(earlierPIDs, process.pid)
+		stat, err := procfs.ReadStat(process.pid)
+		isFound = err == nil && stat.Numbers[ignoredSignalsField]&childSignalBit != 0
 		return !isFound
+	})
+	ctx, cancel := context.WithTimeout(ctx, forkTimeout)
+	defer cancel()
+	i.newClient().probeListener(ctx, func(clientPort int) {
+		// The connection closes when ctx ends, so the wait for a busy app must end earlier.
+		ctx, cancel := context.WithTimeout(ctx, forkTimeout*3/4)
+		defer cancel()
+		pollUntil(ctx, func() bool { return !i.IsBusy() })
+		if holder := i.findHolder(clientPort); holder != nil {
+			isFound = isFound || !slices.Contains(earlierPIDs, holder.pid)
+			holder.Close()
+		}
 	})
 	return isFound
 }
@@ -130,11 +142,16 @@ func (w *worker) readPeerPort(descriptor int) int {
 	}
 	defer unix.Close(socket)
 	peer, _ := unix.Getpeername(socket)
-	switch peer := peer.(type) {
+	return getPort(peer)
+}
+
+// getPort returns -1 unless address is an IP address.
+func getPort(address unix.Sockaddr) int {
+	switch address := address.(type) {
 	case *unix.SockaddrInet4:
-		return peer.Port
+		return address.Port
 	case *unix.SockaddrInet6:
-		return peer.Port
+		return address.Port
 	}
 	return -1
 }

@@ -24,14 +24,17 @@ type Activity struct {
 	AwaitedDestinations []netip.AddrPort
 	// EventCount increases whenever a transfer starts, carries data or ends.
 	EventCount uint64
+	// LongestPossiblePoll is the longest ended wait for a reply, except on connections to SQL servers.
+	LongestPossiblePoll time.Duration
 }
 
 // activityTracker records the transfers of one Endpoint. The zero value is ready for use.
 type activityTracker struct {
-	mutex           sync.Mutex
-	transfers       map[*trackedTransfer]struct{}
-	eventCount      uint64
-	isUploadBlocked bool
+	mutex               sync.Mutex
+	transfers           map[*trackedTransfer]struct{}
+	eventCount          uint64
+	isUploadBlocked     bool
+	longestPossiblePoll time.Duration
 }
 
 // trackedTransfer is one connection or DNS query.
@@ -41,6 +44,8 @@ type trackedTransfer struct {
 
 	// Guarded by tracker.mutex.
 	isAwaitingReply  bool
+	isSQL            bool
+	lastDataTime     time.Time
 	greetingDeadline time.Time // zero once data has been transferred
 }
 
@@ -53,7 +58,7 @@ func (e *Endpoint) ReadActivity() Activity {
 	if hasUnhandledPacket || e.transferCount.Load() > int64(len(tracker.transfers)) {
 		tracker.eventCount++
 	}
-	activity, now := Activity{EventCount: tracker.eventCount}, time.Now()
+	activity, now := Activity{EventCount: tracker.eventCount, LongestPossiblePoll: tracker.longestPossiblePoll}, time.Now()
 	for transfer := range tracker.transfers {
 		activity.Destinations = append(activity.Destinations, transfer.destination)
 		if transfer.isAwaitingReply || now.Before(transfer.greetingDeadline) {
@@ -90,7 +95,19 @@ func (t *activityTracker) addTransfer(destination netip.AddrPort) *trackedTransf
 }
 
 func (t *trackedTransfer) recordEnd() {
-	t.tracker.recordEvent(func() { delete(t.tracker.transfers, t) })
+	t.tracker.recordEvent(func() {
+		t.recordWaitLocked()
+		delete(t.tracker.transfers, t)
+	})
+}
+
+// recordWaitLocked ends the interval that began at lastDataTime.
+func (t *trackedTransfer) recordWaitLocked() {
+	now := time.Now()
+	if t.isAwaitingReply && !t.isSQL && !t.lastDataTime.IsZero() {
+		t.tracker.longestPossiblePoll = max(t.tracker.longestPossiblePoll, now.Sub(t.lastDataTime))
+	}
+	t.lastDataTime = now
 }
 
 // recordConnected counts the transfer as waiting for the server during timeout.
@@ -104,6 +121,10 @@ func (t *trackedTransfer) recordData(ctx context.Context, data []byte, isUpload 
 	var isBlocked bool
 	isQuery := isUpload && !isLongPoll(data)
 	t.tracker.recordEvent(func() {
+		if t.lastDataTime.IsZero() {
+			t.isSQL = isSQLHandshake(data)
+		}
+		t.recordWaitLocked()
 		t.isAwaitingReply, t.greetingDeadline = isQuery || isUpload && t.isAwaitingReply, time.Time{}
 		isBlocked = isUpload && t.tracker.isUploadBlocked
 	})

@@ -32,3 +32,15 @@ func isRedisBlockingCommand(data []byte) bool {
 	isSingleCommand := bytes.HasPrefix(data, []byte("*")) && !bytes.Contains(data, []byte("\r\n*"))
 	return isSingleCommand && redisBlockingCommand.Match(data)
 }
+
+// isSQLHandshake reports whether the first data of a connection is that of PostgreSQL or MySQL, which have no long poll.
+func isSQLHandshake(data []byte) bool {
+	const lengthBytes = 4 // in MySQL, with the sequence number 0
+	const postgresVersion, postgresRequestCode, mysqlVersion = 3, 1234, 10
+	if len(data) < 2*lengthBytes {
+		return false
+	}
+	code := binary.BigEndian.Uint16(data[lengthBytes:])
+	isPostgres := int(binary.BigEndian.Uint32(data)) == len(data) && (code == postgresVersion || code == postgresRequestCode)
+	return isPostgres || int(binary.LittleEndian.Uint32(data)) == len(data)-lengthBytes && data[lengthBytes] == mysqlVersion
+}

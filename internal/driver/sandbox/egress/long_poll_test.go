@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -55,5 +57,22 @@ func TestLongPollIsNotAnOutstandingReply(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.Equal(t, test.isAwaited, transfer.isAwaitingReply, "%q", test.writes)
+	}
+}
+
+func TestSlowSQLQueryIsNoPossiblePoll(t *testing.T) {
+	for firstData, expected := range map[string]time.Duration{
+		"\x00\x00\x00\x08\x04\xd2\x16\x2f":     0, // PostgreSQL's SSLRequest
+		"\x00\x00\x00\x09\x00\x03\x00\x00\x00": 0, // its StartupMessage
+		"\x05\x00\x00\x00\x0a8.0\x00":          0, // MySQL's greeting
+		"GET / HTTP/1.1\r\n\r\n":               time.Minute,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			transfer := (&activityTracker{}).addTransfer(netip.AddrPort{})
+			require.NoError(t, transfer.recordData(t.Context(), []byte(firstData), true))
+			time.Sleep(time.Minute)
+			require.NoError(t, transfer.recordData(t.Context(), []byte("reply"), false))
+			require.Equal(t, expected, transfer.tracker.longestPossiblePoll, "%q", firstData)
+		})
 	}
 }

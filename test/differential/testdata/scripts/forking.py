@@ -14,7 +14,7 @@ def reap_children(*_):
         pass
 
 
-signal.signal(signal.SIGCHLD, signal.SIG_IGN if sys.argv[1] == "ignore" else reap_children)
+signal.signal(signal.SIGCHLD, {"ignore": signal.SIG_IGN, "handler": reap_children, "wait": signal.SIG_DFL}[sys.argv[1]])
 listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
 while True:
     connection, _ = listener.accept()
@@ -26,3 +26,5 @@ while True:
             os.kill(os.getpid(), signal.SIGKILL)
         os._exit(1 if b"/fail" in request else 0)
     connection.close()
+    if sys.argv[1] == "wait":
+        os.wait()

@@ -69,6 +69,8 @@ func main() {
 	}()
 	log.Fatal(http.ListenAndServe(":"+os.Getenv("PORT"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
+		case r.URL.Path != "/query" && os.Getenv("HAS_ONE_ROUTE") != "":
+			http.NotFound(w, r)
 		case !isLoaded.Load():
 			http.Error(w, "loading", http.StatusServiceUnavailable)
 		case r.URL.Path == "/boot-id":
