@@ -23,7 +23,19 @@ func (r *Repository) Persist(ctx context.Context, project, digest string) error 
 	if err := validateBlobName(project, digest); err != nil {
 		return err
 	}
-	err := store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest) })
+	persist := func() error {
+		return store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest) })
+	}
+	// Concurrent deploys of one artifact share a success, since it reads every byte. They do
+	// not share a failure, which may stem from another caller's ctx or precede this one's upload.
+	isOwnResult := false
+	_, err, _ := r.persistCalls.Do(store.FormatArtifactKey(project, digest), func() (any, error) {
+		isOwnResult = true
+		return nil, persist()
+	})
+	if err != nil && !isOwnResult {
+		err = persist()
+	}
 	if errors.Is(err, errBlobMissing) {
 		return rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
@@ -67,6 +68,8 @@ type Repository struct {
 	repairErrors map[string]error
 	// hasRepairedAll is set by the first pass over all artifacts.
 	hasRepairedAll bool
+
+	persistCalls singleflight.Group
 }
 
 // New returns a repository. Its background work starts with Run.
