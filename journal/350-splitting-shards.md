@@ -39,3 +39,7 @@ Spill groups were derived from the count at the controller's start. They are now
 would make most hosts follow most others, because a stream never stops following a node.
 
 In the planner alone, 2,000 hosts that go from 1,024 to 16,384 shards end with 7 to 10 homes each, after 7,558 copies and 8,748 home moves.
+
+One run of a modified `BenchmarkIdleCluster` (real etcd, planner and 2,000 agents in one process; copies are instant and there is no feed) placed 1,024 shards
+on 200 hosts and then started 1,800 more. After 161 s there were 16,384 shards, every host had a home and none more than 10. That took 172,644 writes of shard
+records, each of which every router would receive. The machine's load average was above 100.
