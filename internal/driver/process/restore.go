@@ -92,13 +92,16 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 	}
 	clone.address = source.metadata.ListenAddress()
 	go clone.supervise(func() error { return clone.sandbox.WaitRestored(restoreTimeout) })
-	select {
-	case <-clone.sandbox.Settled():
-		return clone, nil
-	case <-ctx.Done():
-		clone.Stop(0)
-		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, context.Cause(ctx))
+	// A request in the app's socket could not leave a slow disk, since even a killed process waits for its reads.
+	for _, condition := range []<-chan struct{}{box.Memory().Loaded(), box.Settled()} {
+		select {
+		case <-condition:
+		case <-ctx.Done():
+			clone.Stop(0)
+			return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, context.Cause(ctx))
+		}
 	}
+	return clone, nil
 }
 
 // admitSandbox returns the pool if the machine has room for one more app.

@@ -96,7 +96,10 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 	s.markLeasable(i)
 	// After a pause of this process the app may be serving although Restored is not
 	// closed yet, so only the driver can decide whether the timeout ends the instance.
-	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, i.abortOverlappedRestore).Stop()
+	defer time.AfterFunc(s.config.Core.Gate.SlowRestoreTimeout, func() {
+		i.files.Snapshot.HasLastRestoreFailed.Store(true) // This must precede the retry.
+		i.process.AbortRestore()
+	}).Stop()
 	err := waitUntilRestored(ctx, i.process)
 	i.endpoint.EndOverlap()
 	return err

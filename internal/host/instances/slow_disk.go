@@ -50,17 +50,6 @@ func (s *Shell) watchDisk(ctx context.Context, i *instance) (stop func()) {
 
 func (s *Shell) divertRequests(i *instance) {
 	now := s.lockCore()
-	isOverlapped := i.isLeasable
-	divertedCount := s.core.DivertWaiters(i.id, now)
-	s.unlockCore(now)
-	s.metrics.diversions.Add(float64(divertedCount))
-	if isOverlapped {
-		// Only a failed restore proves that the requests in its sockets are undelivered. Their retries are diverted.
-		i.abortOverlappedRestore()
-	}
-}
-
-func (i *instance) abortOverlappedRestore() {
-	i.files.Snapshot.HasLastRestoreFailed.Store(true) // This must precede the retry.
-	i.process.AbortRestore()
+	defer s.unlockCore(now)
+	s.metrics.diversions.Add(float64(s.core.DivertWaiters(i.id, now)))
 }
