@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 var errRevisionRemoved = errors.New("the revision has been removed")
@@ -36,7 +37,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	if err != nil {
 		return err
 	}
-	i.wake.filesTime = time.Now()
+	i.wake.filesTime, i.wake.resumeBackground = time.Now(), background.Pause()
 	if start := i.files.Snapshot.Snapshot.GetStartDecision(); start.Mode == driver.StartBoot {
 		now := s.lockCore()
 		s.core.ReportBoot(i.id, start.BootTimeout)

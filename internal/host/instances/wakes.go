@@ -22,7 +22,8 @@ const (
 type wakeTimes struct {
 	startTime, filesTime, restoredTime time.Time
 	restoreDiskTime                    time.Duration // the result of ReadDiskTime at restoredTime
-	queueNanos                         atomic.Int64  // positive once a request that waited for the instance has a lease
+	resumeBackground                   func()
+	queueNanos                         atomic.Int64 // positive once a request that waited for the instance has a lease
 }
 
 // recordLease takes the time for which a request has waited on this host. It runs under Shell.mutex.
@@ -60,6 +61,7 @@ type wakeHistory struct {
 
 func (s *Shell) recordWake(i *instance, responseTime time.Time) {
 	i.process.EndWake()
+	i.wake.resumeBackground()
 	if i.wake.queueNanos.Load() == 0 {
 		return // The instance was started ahead of its first request.
 	}

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // A download has no total timeout, because a snapshot can have any size. The
@@ -54,6 +55,7 @@ type streamReader struct {
 
 func (r *streamReader) Read(buffer []byte) (int, error) {
 	for len(r.unread) == 0 {
+		background.Yield()
 		if !r.stream.Receive() {
 			if err := r.stream.Err(); err != nil {
 				return 0, err

@@ -9,6 +9,7 @@ import (
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/host/snapshots"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // Service implements hostv1connect.PeerServiceHandler.
@@ -52,6 +53,7 @@ type streamWriter struct {
 }
 
 func (w streamWriter) Write(data []byte) (int, error) {
+	background.Yield()
 	if err := w.stream.Send(&hostv1.FetchSnapshotResponse{Data: data}); err != nil {
 		return 0, err
 	}

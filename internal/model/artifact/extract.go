@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // extraction is one call of Extract.
@@ -159,6 +161,7 @@ func (e Entry) getFileMode() fs.FileMode {
 }
 
 func writeSegment(directory string, part segment, content []byte) error {
+	background.Yield()
 	mode := part.entry.getFileMode()
 	file, err := os.OpenFile(filepath.Join(directory, part.entry.Path), os.O_WRONLY|os.O_CREATE, mode)
 	if err != nil {

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // Verify returns nil if directory has exactly the entries, modes and content that Extract wrote.
@@ -28,6 +30,7 @@ func Verify(ctx context.Context, manifest *Manifest, directory string) error {
 }
 
 func verifyBlob(directory string, blob Blob, parts []segment) error {
+	background.Yield()
 	digest, err := hashSegments(directory, parts)
 	if err == nil && digest != blob.Digest {
 		err = fmt.Errorf("the content of the files from %q to %q differs from the manifest", parts[0].entry.Path, parts[len(parts)-1].entry.Path)

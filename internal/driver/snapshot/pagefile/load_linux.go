@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // chunkRange is the chunks [first, end) of one tier.
@@ -153,6 +155,7 @@ func (r *Reader) LoadAll(workerCount int, store func(offset int64, content []byt
 func (r *Reader) Verify() error {
 	for tier := range tierCount {
 		if _, err := r.visitChunks(tier, 1, func(chunkNumber uint32, sealed, _ []byte) error {
+			background.Yield()
 			_, err := r.decryptChunk(tier, chunkNumber, sealed)
 			return err
 		}); err != nil {

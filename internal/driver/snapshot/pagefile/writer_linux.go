@@ -13,6 +13,8 @@ import (
 
 	"github.com/pierrec/lz4/v4"
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 const (
@@ -226,6 +228,7 @@ func (b *sealedBatch) sealChunks(aead cipher.AEAD, tier Tier, chunkNumber uint32
 	compressed := make([]byte, lz4.CompressBlockBound(chunkSize))
 	b.content = make([]byte, 0, len(plain)/2)
 	for chunk := range slices.Chunk(plain, chunkSize) {
+		background.Yield()
 		if size, err := compressor.CompressBlock(chunk, compressed); err == nil && size > 0 && size < len(chunk) {
 			chunk = compressed[:size]
 		}

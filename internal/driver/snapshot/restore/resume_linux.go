@@ -89,7 +89,9 @@ func (d threadDirectory) waitForLockRelease(stageStartTime time.Time) {
 	}
 	// The run time of a running thread lags by up to one tick, so the elapsed time counts too.
 	startTime, initialRunTime := time.Now(), readRunTime()
-	pollWhile(func() bool { return d.isBusy() && min(time.Since(startTime), readRunTime()-initialRunTime) < maxLockHoldTime }, stageStartTime)
+	pollWhile(func() bool {
+		return d.isBusy() && min(time.Since(startTime), readRunTime()-initialRunTime) < maxLockHoldTime
+	}, stageStartTime)
 }
 
 // scanThreads returns a function that polls the first busy thread. If there is
