@@ -20,7 +20,6 @@ const (
 	// maxUnprovenScanCount bounds the scans of an app that wakes more often than it can be scanned.
 	maxUnprovenScanCount = 8
 
-	maxLockHoldTime = time.Millisecond
 	minPollInterval = 50 * time.Microsecond
 )
 
@@ -55,48 +54,26 @@ func (t *Target) resumeStages(releasePipe, procDirectory int) {
 func (t *Target) waitUntilIdle(procDirectory int) {
 	startTime, previousEventCount := time.Now(), -1
 	for unprovenCount := 0; unprovenCount < maxUnprovenScanCount && time.Since(startTime) < stageTimeout; {
-		eventCount, compilers, isBusy := t.scanThreads(procDirectory)
+		eventCount, isBusy := t.scanThreads(procDirectory)
 		switch {
 		case isBusy != nil:
-			pollWhile(isBusy, startTime)
+			for isBusy() && time.Since(startTime) < stageTimeout {
+				interval := unix.NsecToTimespec(int64(max(time.Since(startTime)/16, minPollInterval)))
+				_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
+			}
 			previousEventCount, unprovenCount = -1, 0
 		case eventCount == previousEventCount:
 			return
 		default:
 			previousEventCount = eventCount
 			unprovenCount++
-			for _, compiler := range compilers {
-				compiler.waitForLockRelease(startTime)
-			}
 		}
 	}
 }
 
-func pollWhile(condition func() bool, stageStartTime time.Time) {
-	for condition() && time.Since(stageStartTime) < stageTimeout {
-		interval := unix.NsecToTimespec(int64(max(time.Since(stageStartTime)/16, minPollInterval)))
-		_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
-	}
-}
-
-// waitForLockRelease lets a JIT compiler's thread run for maxLockHoldTime. It runs none of the app's
-// code, so its work is not awaited, but a timer thread that seems idle may be waiting for one of its locks.
-func (d threadDirectory) waitForLockRelease(stageStartTime time.Time) {
-	readRunTime := func() time.Duration {
-		field, _, _ := strings.Cut(d.readFile("schedstat"), " ")
-		nanoseconds, _ := strconv.ParseInt(field, 10, 64) // Without a value, the whole compilation is awaited.
-		return time.Duration(nanoseconds)
-	}
-	// The run time of a running thread lags by up to one tick, so the elapsed time counts too.
-	startTime, initialRunTime := time.Now(), readRunTime()
-	pollWhile(func() bool {
-		return d.isBusy() && min(time.Since(startTime), readRunTime()-initialRunTime) < maxLockHoldTime
-	}, stageStartTime)
-}
-
 // scanThreads returns a function that polls the first busy thread. If there is
-// none, it returns a count that changes whenever a sleeping thread runs, and HotSpot's compiler threads.
-func (t *Target) scanThreads(procDirectory int) (eventCount int, compilers []threadDirectory, isBusy func() bool) {
+// none, it returns a count that changes whenever a sleeping thread runs.
+func (t *Target) scanThreads(procDirectory int) (eventCount int, isBusy func() bool) {
 	for _, pid := range listDirectory(procDirectory, ".") {
 		if isNumber := pid[0] >= '1' && pid[0] <= '9'; !isNumber || pid == "1" {
 			continue
@@ -104,21 +81,19 @@ func (t *Target) scanThreads(procDirectory int) (eventCount int, compilers []thr
 		for _, threadID := range listDirectory(procDirectory, pid+"/task") {
 			thread := threadDirectory{procDirectory, pid + "/task/" + threadID}
 			status := thread.readFile("status")
-			if strings.HasSuffix(strings.SplitN(status, "\n", 2)[0], " CompilerThre") {
-				compilers = append(compilers, thread)
-			} else if findValue(status, "State") == "S (sleeping)" {
+			if findValue(status, "State") == "S (sleeping)" {
 				switchCount, _ := strconv.Atoi(findValue(status, "voluntary_ctxt_switches"))
 				eventCount += switchCount
 			} else if thread.isBusy() {
-				return 0, nil, thread.isBusy
+				return 0, thread.isBusy
 			}
 		}
 	}
 	// A thread whose call the guard has not yet received appears to sleep.
 	if t.isGuardBusy != nil && t.isGuardBusy() {
-		return 0, nil, t.isGuardBusy
+		return 0, t.isGuardBusy
 	}
-	return eventCount, compilers, nil
+	return eventCount, nil
 }
 
 // findValue reads one line of a status file. procfs.ParseFields is too slow for the wake path.
