@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/controller"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -177,4 +179,23 @@ func TestStorePortAcceptsOnlyControllers(t *testing.T) {
 		_, err := harness.Fetch(&http.Client{Transport: transport}, "https://"+c.configs[0].StoreListen+"/members")
 		require.Equal(t, isAllowed, err == nil, "role %s: %v", role, err)
 	}
+}
+
+// cirrus join stores the controllers of that moment, and a later one may lead.
+func TestEmptyDiskFindsLeaderThroughFollower(t *testing.T) {
+	c := startCluster(t, clusterOptions{controllerCount: 3})
+	leaderIndex := -1
+	harness.WaitUntil(t, "a controller leads", func() bool {
+		listing, _ := c.api.ListNodes(t.Context(), &cirrusv1.ListNodesRequest{})
+		leaderIndex = slices.IndexFunc(c.configs, func(config controller.Config) bool {
+			return slices.ContainsFunc(listing.GetNodes(), func(node *cirrusv1.Node) bool { return node.Leader && node.Name == config.Name })
+		})
+		return leaderIndex >= 0
+	})
+	followerIndex, erasedIndex := (leaderIndex+1)%3, (leaderIndex+2)%3
+	c.stops[erasedIndex]()
+	require.NoError(t, os.RemoveAll(c.configs[erasedIndex].DataDir))
+	c.configs[erasedIndex].Controllers, c.configs[erasedIndex].InitialCluster = []string{c.configs[followerIndex].ClusterListen}, nil
+	c.startController(erasedIndex)
+	c.waitForController(erasedIndex)
 }

@@ -25,7 +25,7 @@ const (
 	unstartedTimeout = 30 * time.Second
 )
 
-var errNoLeader = errors.New("no controller in --controllers leads the store")
+var errNoLeader = errors.New("neither the controllers in --controllers nor their peers lead the store")
 
 // createOrJoin starts a member that has no log. Every member but the first joins
 // as a learner, in a new cluster too, so an empty disk never has a vote.

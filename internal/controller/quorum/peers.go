@@ -151,15 +151,33 @@ func (m *Member) PollPeers(ctx context.Context, confirmLeadership bool) map[stri
 	return m.requestStatuses(ctx, &controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership})
 }
 
+// requestStatuses polls the known controllers and, if none of them leads, the members that they
+// list. The leader may have joined after --controllers and the stored member list were written.
 func (m *Member) requestStatuses(ctx context.Context, request *controllerv1.GetStatusRequest) map[string]*PeerStatus {
+	knownAddresses := slices.Concat(m.ListPeerAddresses(), m.config.Controllers, []string{m.config.ClusterAddress})
+	statuses := map[string]*PeerStatus{}
+	m.addStatuses(ctx, statuses, knownAddresses, request)
+	if findLeader(statuses) != nil {
+		return statuses
+	}
+	var listedAddresses []string
+	for _, status := range statuses {
+		for _, member := range status.State.GetMembers() {
+			if member.ClusterAddress != "" && !slices.Contains(knownAddresses, member.ClusterAddress) {
+				listedAddresses = append(listedAddresses, member.ClusterAddress)
+			}
+		}
+	}
+	m.addStatuses(ctx, statuses, listedAddresses, request)
+	return statuses
+}
+
+func (m *Member) addStatuses(ctx context.Context, statuses map[string]*PeerStatus, addresses []string, request *controllerv1.GetStatusRequest) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	addresses := slices.Concat(m.ListPeerAddresses(), m.config.Controllers, []string{m.config.ClusterAddress})
-	slices.Sort(addresses)
-	statuses := map[string]*PeerStatus{}
 	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for _, address := range slices.Compact(addresses) {
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		group.Go(func() {
 			response, err := m.newClient(address).GetStatus(ctx, connect.NewRequest(request))
 			if err != nil {
@@ -174,7 +192,6 @@ func (m *Member) requestStatuses(ctx context.Context, request *controllerv1.GetS
 		})
 	}
 	group.Wait()
-	return statuses
 }
 
 func (m *Member) newClient(address string) controllerv1connect.QuorumServiceClient {
