@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -59,6 +60,15 @@ func (t *failoverTransport) learnControllers(response *http.Response) {
 }
 
 func (t *failoverTransport) Do(request *http.Request) (*http.Response, error) {
+	response, err := t.sendToAnyController(request)
+	// The library would report these errors as a cancellation by the caller.
+	if request.Context().Err() == nil && (errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)) {
+		err = connect.NewError(connect.CodeUnavailable, err)
+	}
+	return response, err
+}
+
+func (t *failoverTransport) sendToAnyController(request *http.Request) (*http.Response, error) {
 	endpoints, firstIndex := t.endpoints.Load().all, int(t.currentIndex.Load())
 	var failure error
 	for offset, body := 0, request.Body; ; offset++ {

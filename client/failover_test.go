@@ -1,11 +1,13 @@
 package client
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
@@ -63,4 +65,19 @@ func TestDiscoveredPlainHTTPURLGetsNoToken(t *testing.T) {
 	_, err := newClient(t, Config{URLs: []string{stopped.URL}, DiscoveredURLs: []string{url}}).ListNodes(t.Context(), &cirrusv1.ListNodesRequest{})
 	require.ErrorContains(t, err, "no controller is reachable")
 	require.Zero(t, callCount.Load())
+}
+
+func TestResetConnectionIsUnavailable(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if connection, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			_ = connection.(*net.TCPConn).SetLinger(0)
+			_ = connection.Close()
+		}
+	}))
+	defer server.Close()
+	api := newClient(t, Config{URLs: []string{server.URL}})
+	_, err := api.ListNodes(t.Context(), &cirrusv1.ListNodesRequest{})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
+	_, err = api.CreateToken(t.Context(), &cirrusv1.CreateTokenRequest{})
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), err)
 }
