@@ -4,6 +4,7 @@
 package blobdisk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -86,10 +87,20 @@ func (d *Disk) Get(project, digest string) (data, content []byte, err error) {
 		return nil, nil, err
 	}
 	if content, err = artifact.DecodeBlob(digest, data); err != nil {
-		slog.Error("deleting a corrupt blob", "path", path, "error", errors.Join(err, os.Remove(path)))
+		slog.Error("deleting a corrupt blob", "path", path, "error", errors.Join(err, d.removeIfUnchanged(path, data)))
 		return nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return data, content, nil
+}
+
+// removeIfUnchanged keeps the file that a Put has stored after another Get deleted corruptData.
+func (d *Disk) removeIfUnchanged(path string, corruptData []byte) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if data, err := os.ReadFile(path); err != nil || !bytes.Equal(data, corruptData) {
+		return err
+	}
+	return os.Remove(path)
 }
 
 // Contains reports whether the blob's file exists.
