@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import sys
+from collections.abc import Callable
 
 
 def reap_children(*_):
@@ -14,7 +15,8 @@ def reap_children(*_):
         pass
 
 
-signal.signal(signal.SIGCHLD, {"ignore": signal.SIG_IGN, "handler": reap_children, "wait": signal.SIG_DFL}[sys.argv[1]])
+handlers: dict[str, signal.Handlers | Callable[..., None]] = {"ignore": signal.SIG_IGN, "handler": reap_children, "wait": signal.SIG_DFL}
+signal.signal(signal.SIGCHLD, handlers[sys.argv[1]])
 listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
 while True:
     connection, _ = listener.accept()
