@@ -23,7 +23,7 @@ func IsChild(t *testing.T) bool { return os.Getenv(childVariable) == t.Name() }
 
 // NewChildCommand returns a command that runs only the top-level test t.
 func NewChildCommand(t *testing.T) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m", "-test.v="+strconv.FormatBool(testing.Verbose()))
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
 	command.Env = append(os.Environ(), childVariable+"="+t.Name())
 	return command
 }
@@ -38,6 +38,7 @@ func AddUserNamespace(attributes *syscall.SysProcAttr) {
 // RunChild runs command, and fails t with its output if it fails.
 func RunChild(t *testing.T, command *exec.Cmd) {
 	t.Helper()
+	command.Args = append(command.Args, "-test.v="+strconv.FormatBool(testing.Verbose()))
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	t.Logf("%s", output)
