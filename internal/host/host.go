@@ -84,8 +84,8 @@ func readClock() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-// assemble creates the components. Their background work ends with ctx.
-func (h *host) assemble(ctx context.Context, dataKey *seal.Key) error {
+// createComponents creates the components. Their background work ends with ctx.
+func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	h.follower = clusterclient.NewFollower(h.controllers, clusterclient.FollowerConfig{
 		ObserveMessage: h.nodeAddresses.applyMessage,
 		HostName:       h.config.Name,

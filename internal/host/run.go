@@ -113,7 +113,7 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	if dataKey == nil {
 		return nil
 	}
-	if err := h.assemble(componentContext, dataKey); err != nil {
+	if err := h.createComponents(componentContext, dataKey); err != nil {
 		return err
 	}
 	close(componentsCreated)

@@ -118,7 +118,7 @@ func canReplaceProcess(request RenewRequest, record Record) bool {
 	case request.hasLockOf(record):
 		return true
 	case record.Role == RoleRouter:
-		// Two running routers with one name must not replace each other in turns.
+		// Two running routers with one name must not replace each other repeatedly.
 		return request.Incarnation == 0 || record.State != Active
 	case record.DiskID == request.DiskID && request.hasAddressOf(record):
 		// The machine has rebooted. Behind NAT a clone has the same addresses, but its original stays Active.

@@ -18,7 +18,7 @@ const maxServiceCount = 8
 // reachabilityTimeout repeats the constant of package peers.
 const reachabilityTimeout = 150 * time.Millisecond
 
-// host models the I/O around the production hostcore.Core and membership.Lease.
+// host models the I/O around the production core.Core and membership.Lease.
 type host struct {
 	member
 	hostProcess

@@ -1,7 +1,7 @@
 // Package sandbox keeps a pool of isolated environments, each ready to boot or
 // restore one app. It runs on Linux only.
 //
-// Every process below the host is a stub (see package stub):
+// Every process below the host is a stub (see package syscallvm):
 //
 //	host
 //	└─ watchdog         holds the survival timer; exits when the host does

@@ -22,7 +22,7 @@ const (
 
 // backlog holds the requests that a loop has had no time to start, so that each
 // iteration stays short and pings, responses and open streams never wait for
-// them. Services take turns.
+// them. Services are served in round-robin order.
 type backlog struct {
 	loop            *reactor.Loop
 	queues          map[string]*serviceQueue

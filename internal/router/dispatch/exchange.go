@@ -149,7 +149,7 @@ func (e *Exchange) Cancel() {
 	if e.IsActive() {
 		e.dispatcher.counters.canceledRequests++
 		e.abandonStream()
-		e.finish("client_closed")
+		e.finishExchange("client_closed")
 	}
 }
 
@@ -161,7 +161,7 @@ func (e *Exchange) RejectBody(refusal rewrite.Refusal) {
 		refusal.Delivery = failure.DeliveryUnknown
 	}
 	if e.admission == nil {
-		e.finish(refusal.Name).OnAborted(&refusal)
+		e.finishExchange(refusal.Name).OnAborted(&refusal)
 		return
 	}
 	e.sendRefusal(refusal)
@@ -202,7 +202,7 @@ func (e *Exchange) refuse(code failure.Code) {
 func (e *Exchange) sendRefusal(refusal rewrite.Refusal) {
 	refusal.GRPCContentType = rewrite.FindGRPCContentType(e.admission.request.head.Text)
 	e.recordStatus(refusal.Status)
-	e.finish(refusal.Name).OnRefused(&refusal)
+	e.finishExchange(refusal.Name).OnRefused(&refusal)
 }
 
 func (e *Exchange) recordStatus(status int) {
@@ -212,8 +212,8 @@ func (e *Exchange) recordStatus(status int) {
 	}
 }
 
-// finish releases everything and returns the client, for the last callback.
-func (e *Exchange) finish(outcome string) Client {
+// finishExchange releases everything and returns the client, for the last callback.
+func (e *Exchange) finishExchange(outcome string) Client {
 	e.closeStream()
 	e.endAdmission()
 	e.dispatcher.counters.openRequests--

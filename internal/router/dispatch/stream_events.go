@@ -49,7 +49,7 @@ func (h *streamHandler) OnCause(cause string) {
 }
 
 func (h *streamHandler) OnEnd(trailers []byte) {
-	(*Exchange)(h).finish("complete").OnResponseEnd(trailers)
+	(*Exchange)(h).finishExchange("complete").OnResponseEnd(trailers)
 }
 
 func (h *streamHandler) OnWritable() {
@@ -67,7 +67,7 @@ func (h *streamHandler) OnReset(code failure.Code) {
 		e.dispatcher.counters.recordFailure(code)
 		cause := rewrite.NewRefusal(code)
 		cause.Delivery = failure.DeliveryUnknown
-		e.finish(cause.Name).OnAborted(&cause)
+		e.finishExchange(cause.Name).OnAborted(&cause)
 	case !e.isSent && code != failure.DeadlineExceeded:
 		e.admission.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
 	case code.Describe().Delivery == failure.DeliveryNone:

@@ -134,7 +134,7 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 	handler := target.handler.(ClientStreamHandler)
 	switch {
 	case received.kind == frameEnd && target.acceptsData:
-		target.finish().OnEnd(received.payload)
+		target.finishStream().OnEnd(received.payload)
 	case received.kind == frameEarlyEnd && target.acceptsData:
 		handler.OnEarlyEnd(received.payload)
 	case received.kind == frameCause:
@@ -147,7 +147,7 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 		}
 		handler.OnLeased(&c.leased)
 	case received.kind == frameRejected && c.rejection.decode(received.payload):
-		target.finish()
+		target.finishStream()
 		handler.OnRejected(&c.rejection)
 	case received.kind == frameHead && !target.isAwaitingLease && c.head.decode(received.payload):
 		target.acceptsData = !c.head.IsInterim()
@@ -165,7 +165,7 @@ func (c *Client) handleClose(err error, streams map[uint32]*stream) {
 	c.handler.OnClosed(err)
 	for _, open := range streams {
 		if c.IsConnected() {
-			open.finish().OnReset(failure.HostLost)
+			open.finishStream().OnReset(failure.HostLost)
 		} else {
 			rejectUnsent(open)
 		}
@@ -173,7 +173,7 @@ func (c *Client) handleClose(err error, streams map[uint32]*stream) {
 }
 
 func rejectUnsent(unsent *stream) {
-	if handler, ok := unsent.finish().(ClientStreamHandler); ok {
+	if handler, ok := unsent.finishStream().(ClientStreamHandler); ok {
 		handler.OnRejected(&Rejection{Code: failure.Unavailable, Retry: RetryElsewhere})
 	}
 }

@@ -152,7 +152,7 @@ func (l *link) dispatch(received frame) (ok bool) {
 		}
 	case frameReset:
 		if code := failure.Code(reader.readUint()); target != nil && !reader.isMalformed {
-			target.finish().OnReset(code)
+			target.finishStream().OnReset(code)
 		}
 	default:
 		return l.owner.handleFrame(received, target)

@@ -89,7 +89,7 @@ func (s *Server) handleInput() {
 
 func (s *Server) handleClose(err error, streams map[uint32]*stream) {
 	for _, open := range streams {
-		open.finish().OnReset(failure.HostLost)
+		open.finishStream().OnReset(failure.HostLost)
 		s.loop.RecordProgress()
 	}
 	s.handler.OnClosed(err)
@@ -117,7 +117,7 @@ func (s *ServerStream) Consume(byteCount int) { (*stream)(s).Consume(byteCount) 
 // End completes the response and ends the stream.
 func (s *ServerStream) End(trailers []byte) {
 	(*stream)(s).writeFrame(frameEnd, nil, trailers)
-	(*stream)(s).finish()
+	(*stream)(s).finishStream()
 }
 
 // EndEarly completes the response and keeps the stream open for the request body. End must follow.
@@ -134,7 +134,7 @@ func (s *ServerStream) WriteCause(cause string) {
 // Reject ends a stream of which no byte has reached an instance.
 func (s *ServerStream) Reject(rejection *Rejection) {
 	(*stream)(s).writeFrame(frameRejected, rejection.encode(s.link.scratch), nil)
-	(*stream)(s).finish()
+	(*stream)(s).finishStream()
 }
 
 // Reset ends a stream that failed after its request may have been delivered.

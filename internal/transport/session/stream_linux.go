@@ -72,11 +72,11 @@ func (s *stream) writeFrame(kind frameType, prefix, suffix []byte) {
 
 func (s *stream) reset(code failure.Code) {
 	s.writeFrame(frameReset, binary.AppendUvarint(s.link.scratch, uint64(code)), nil)
-	s.finish()
+	s.finishStream()
 }
 
-// finish ends the stream and returns its handler, for the last callback.
-func (s *stream) finish() BodyHandler {
+// finishStream ends the stream and returns its handler, for the last callback.
+func (s *stream) finishStream() BodyHandler {
 	handler := s.handler
 	if handler != nil {
 		s.handler = nil
