@@ -13,7 +13,7 @@ type CPUController interface {
 
 // CPUUsage holds cumulative counters with an arbitrary origin. One that the machine does not provide is constant.
 type CPUUsage struct {
-	// RunTime is the CPU time of all threads. WaitTime is the time in which a thread was runnable and none ran.
+	// RunTime is the CPU time of all threads. WaitTime is the time in which a thread waited for a CPU or a page and none ran.
 	RunTime, WaitTime time.Duration
 	// CoreLimit is the instance's CPU quota.
 	CoreLimit float64

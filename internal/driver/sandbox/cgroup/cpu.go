@@ -22,8 +22,8 @@ func (g *Group) SetCPUWeight(factor float64) error {
 	return writeControl(g.location.cpu, "cpu.shares", int(factor*defaultShares))
 }
 
-// ReadCPUTimes returns the group's cumulative CPU time, and the time in which it had a runnable
-// thread and none ran. waitTime is zero if the kernel has no pressure stall information, and both
+// ReadCPUTimes returns the group's cumulative CPU time, and the time in which a thread waited for a CPU or
+// a page and none ran. waitTime is zero if the kernel has no pressure stall information, and both
 // are if no v2 hierarchy is mounted. It may run concurrently with the other methods.
 func (g *Group) ReadCPUTimes() (runTime, waitTime time.Duration, err error) {
 	if g.location.accounting == "" {
@@ -32,11 +32,14 @@ func (g *Group) ReadCPUTimes() (runTime, waitTime time.Duration, err error) {
 	if runTime, err = readMicroseconds(g.location.accounting+"/cpu.stat", "usage_usec "); err != nil {
 		return 0, 0, err
 	}
-	waitTime, err = readMicroseconds(g.location.accounting+"/cpu.pressure", "total=") // the last line is "full"
-	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EOPNOTSUPP) {
-		return runTime, 0, nil
+	for _, name := range []string{"/cpu.pressure", "/io.pressure"} {
+		stallTime, err := readMicroseconds(g.location.accounting+name, "total=") // the last line is "full"
+		if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EOPNOTSUPP) {
+			return 0, 0, err
+		}
+		waitTime += stallTime
 	}
-	return runTime, waitTime, err
+	return runTime, waitTime, nil
 }
 
 // readMicroseconds parses the rest of the line after the last occurrence of prefix.

@@ -25,7 +25,7 @@ const (
 	minLimit = 2
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
-	refillFactor = 3
+	refillFactor = 4
 	// An abandoned request counts until the instance is not busy, or has run for maxAbandonedWork.
 	maxAbandonedWork = time.Second
 	// averagingTime is the time constant of the mean CPU use. A longer sample is no evidence of the present load.
@@ -46,7 +46,7 @@ type Limiter struct {
 	burstSize              int
 	unansweredCount, limit int
 	// headroom is the number of requests that may be added between two samples that are not busy.
-	// It doubles with each, but not before growthTime, which is TargetDelay after the latest busy one.
+	// It doubles with each, but not before growthTime, which is TargetDelay after busyFraction was last reached.
 	headroom   int
 	growthTime time.Duration
 	// abandonedCount estimates the requests on which the app still works although their clients have left.
@@ -85,7 +85,8 @@ func (l *Limiter) EndRequest(isAbandoned bool) {
 	}
 }
 
-// IsBusy reports whether the instance was runnable for most of the latest sample.
+// IsBusy reports whether the instance was runnable for busyFraction of a sample
+// within TargetDelay, and for idleFraction of the latest one.
 func (l *Limiter) IsBusy() bool { return l.isBusy }
 
 // IsIdle reports whether the instance has mostly slept for TargetDelay. One sample is no proof:
@@ -125,7 +126,10 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	if l.isBusy || runnableCores >= idleFraction {
 		l.idleDuration = 0
 	}
-	l.isBusy = runnableCores >= busyFraction
+	if runnableCores >= busyFraction {
+		l.growthTime = sample.Time + TargetDelay
+	}
+	l.isBusy = sample.Time < l.growthTime && runnableCores >= idleFraction
 	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxAbandonedWork))
 	if !l.isBusy {
 		l.abandonedCount = 0
@@ -136,7 +140,6 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	switch {
 	case l.isBusy:
 		l.limit, l.headroom = max(minLimit, int(math.Round(minLimit*usedCores)), int(l.recentAnswers)), 1
-		l.growthTime = sample.Time + TargetDelay
 	case elapsed > averagingTime && !l.HasRoom():
 		// A burst has just filled an idle instance, and the next sample shows what it costs.
 	default:
