@@ -15,6 +15,8 @@ const (
 	maxHostsPerRound = 16
 	// sampleSize is the number of hosts that are compared for one request.
 	sampleSize = 3
+	// lossyZonePenalty is finite, because one stalled host also marks its zone, whose CPUs may be needed.
+	lossyZonePenalty = 100 * time.Millisecond
 )
 
 // choice is where a queued request goes next.
@@ -101,7 +103,7 @@ func (s *service) chooseBestOfSample(hosts []*routing.Host, avoided *routing.Hos
 			}
 		default:
 			sampledCount++
-			if best == nil || s.scheduler.isBetter(candidate, best, now) {
+			if best == nil || s.scheduler.computeCost(candidate, now) < s.scheduler.computeCost(best, now) {
 				best = candidate
 			}
 		}
@@ -109,15 +111,12 @@ func (s *service) chooseBestOfSample(hosts []*routing.Host, avoided *routing.Hos
 	return cmp.Or(best, fallback)
 }
 
-func (s *Scheduler) isBetter(a, b *window, now time.Duration) bool {
-	if isLossy := s.isInLossyZone(b.host, now); isLossy != s.isInLossyZone(a.host, now) {
-		return isLossy
+func (s *Scheduler) computeCost(w *window, now time.Duration) float64 {
+	cost := w.estimateDelay(now)
+	if now < s.lossyZones[w.host.GetRecord().GetZone()] {
+		cost += float64(lossyZonePenalty)
 	}
-	return a.estimateDelay(now) < b.estimateDelay(now)
-}
-
-func (s *Scheduler) isInLossyZone(host *routing.Host, now time.Duration) bool {
-	return now < s.lossyZones[host.GetRecord().GetZone()]
+	return cost
 }
 
 // findUntriedHost returns the first usable host of hints and then of the replicas that this round has not tried, or nil.
