@@ -233,6 +233,14 @@ func TestSlowAndLossyHostsGetFewRequests(t *testing.T) {
 	}
 }
 
+func TestLossyZoneIsPreferredToALongQueue(t *testing.T) {
+	f := newFixture("h0", "h1")
+	lossy := &window{host: f.table.GetHost("h0"), latency: 50 * time.Millisecond, latencyTime: f.now}
+	queued := &window{host: f.table.GetHost("h1"), latency: 500 * time.Millisecond, latencyTime: f.now}
+	f.scheduler.HandleSilenceEnd(lossy.host)
+	require.Less(t, f.scheduler.computeCost(lossy, f.now), f.scheduler.computeCost(queued, f.now))
+}
+
 func TestRouterIsCutOffWithoutControllersAndMostHosts(t *testing.T) {
 	hosts := newFixture().table.ListHosts()
 	require.ErrorContains(t, CheckReachability(hosts, map[string]bool{"z0": true}, false), "2 of 6 hosts")

@@ -25,7 +25,7 @@ const (
 	minLimit = 2
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
-	refillFactor = 4
+	refillFactor = 3
 	// An abandoned request counts until the instance is not busy, or has run for maxAbandonedWork.
 	maxAbandonedWork = time.Second
 	// averagingTime is the time constant of the mean CPU use. A longer sample is no evidence of the present load.
@@ -85,8 +85,7 @@ func (l *Limiter) EndRequest(isAbandoned bool) {
 	}
 }
 
-// IsBusy reports whether the instance was runnable for busyFraction of a sample
-// within TargetDelay, and for idleFraction of the latest one.
+// IsBusy reports whether the instance was short of CPU in the latest sample.
 func (l *Limiter) IsBusy() bool { return l.isBusy }
 
 // IsIdle reports whether the instance has mostly slept for TargetDelay. One sample is no proof:
@@ -126,10 +125,13 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	if l.isBusy || runnableCores >= idleFraction {
 		l.idleDuration = 0
 	}
-	if runnableCores >= busyFraction {
+	l.isBusy = runnableCores >= busyFraction
+	if l.isBusy {
 		l.growthTime = sample.Time + TargetDelay
+	} else if sample.Time < l.growthTime && l.recentAnswers < minLimit {
+		// Each request costs about TargetDelay or more, so none is added on a sample that may only lack stolen time.
+		l.isBusy = runnableCores >= idleFraction
 	}
-	l.isBusy = sample.Time < l.growthTime && runnableCores >= idleFraction
 	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxAbandonedWork))
 	if !l.isBusy {
 		l.abandonedCount = 0
