@@ -24,7 +24,8 @@ Bursts of 2,500, 5,900, 7,000 and 10,000 start between 13 and 39 instances.
   A threshold of 50% was wrong, because the first sample includes the restore: the step went to 532 ms.
 
 On two cores that burst does saturate its home, spreads to the replicas and starts 11 to 13 instances. The test's bound of 11 held only because of the burst limit.
-It now applies to one host, and an nth host may add ceil(10 / n).
+It is now 10 plus one per host. Twelve runs gave 11 to 13, with several instances that served under 10 requests, so `LimitInstances` now keeps spare slots on hosts that already have the instances.
+A request below the cap can still start a further one, so that is no strict bound.
 
 ## With 0.25 ms of CPU, downloads of 400 ms, cap 5,000 and 57 hosts; three seeds
 

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/payload"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
@@ -23,8 +22,11 @@ func TestBurstToDormantServiceIsBounded(t *testing.T) {
 		window              = 100 * time.Millisecond
 		maxConcurrency      = 1000
 		instanceConcurrency = 100
+		hostCount           = 3
+		// A burst that saturates the CPUs of its home spreads, and each host may have a partly used instance.
+		maxInstanceCount = maxConcurrency/instanceConcurrency + hostCount
 	)
-	cluster := harness.StartCluster(t, harness.Options{})
+	cluster := harness.StartCluster(t, harness.Options{Hosts: hostCount})
 	cluster.CheckLeaksAtEnd(t)
 	cluster.DeployTestApp(t, "burst", "--idle-timeout", "10m", "--env", "LOG_REQUESTS=1",
 		"--max-concurrency", fmt.Sprint(maxConcurrency), "--instance-concurrency", fmt.Sprint(instanceConcurrency))
@@ -74,11 +76,6 @@ func TestBurstToDormantServiceIsBounded(t *testing.T) {
 	t.Logf("%d requests served by %d instances", len(servedIDs), len(processes))
 	require.GreaterOrEqual(t, len(servedIDs), maxConcurrency, "a request below the cap was refused")
 	require.NotEmpty(t, processes)
-	// A burst spreads only if it saturates the home's CPUs. The nth host then gets an nth of the cap.
-	maxInstanceCount := 1
-	for hostNumber := countHostsWithInstances(t, cluster, "burst"); hostNumber > 0; hostNumber-- {
-		maxInstanceCount += (maxConcurrency/instanceConcurrency + hostNumber - 1) / hostNumber
-	}
 	require.LessOrEqual(t, len(processes), maxInstanceCount)
 	requireEachDeliveredOnce(t, cluster, "burst", servedIDs)
 
@@ -91,17 +88,6 @@ func TestBurstToDormantServiceIsBounded(t *testing.T) {
 	}
 	require.Positive(t, peakTotal)
 	cluster.WaitForLeaseCount(t, "burst", 0)
-}
-
-func countHostsWithInstances(t *testing.T, cluster *harness.Cluster, service string) int {
-	t.Helper()
-	status, err := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: service})
-	require.NoError(t, err)
-	hosts := map[string]bool{}
-	for _, instance := range status.GetInstances() {
-		hosts[instance.GetHost()] = true
-	}
-	return len(hosts)
 }
 
 // requireEachDeliveredOnce compares expectedIDs with the requests that the app itself logged.

@@ -92,7 +92,7 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 }
 
 func (s *service) readLoad(now time.Duration) Load {
-	return Load{Time: now, CPUCount: s.shard.escrow.config.CPUCount, IsWarm: s.IsWarm(), Counters: s.GetUsage().Counters}
+	return Load{Time: now, CPUCount: s.shard.escrow.config.CPUCount, IsWarm: s.IsWarm(), InstanceCount: s.CountInstances(), Counters: s.GetUsage().Counters}
 }
 
 func (s *service) buildReport(now time.Duration) Report {

@@ -96,7 +96,7 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		if !host.isAvailable() && host.Name != escrow.name {
 			claim.MaxSpare = 0
 		} else if s.isServing(host) {
-			claim.MaxSpare = budget
+			claim.MaxSpare, claim.InstanceCount = budget, max(1, s.countMemberInstances(host))
 		}
 		return claim
 	}
@@ -116,6 +116,7 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		}
 		claims = append(claims, claim)
 	}
+	scaler.LimitInstances(slotCount, s.getConcurrency(), claims)
 	scaler.DivideSlots(slotCount, claims, ledger.countRounds())
 	ledger.homeShare = claims[0].Share
 	for index, account := range ledger.accounts {

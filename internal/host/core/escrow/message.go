@@ -117,7 +117,8 @@ type Load struct {
 	Time     time.Duration `json:"time"`
 	CPUCount int           `json:"cpus"`
 	// IsWarm means that the host has a ready instance.
-	IsWarm bool `json:"warm,omitempty"`
+	IsWarm        bool `json:"warm,omitempty"`
+	InstanceCount int  `json:"instances,omitempty"`
 	gate.Counters
 }
 

@@ -130,6 +130,14 @@ func (s *service) isServing(host *Host) bool {
 	return host.Name == s.shard.escrow.name && len(s.listReadyHosts()) == 0
 }
 
+// countMemberInstances requires that host is the home or a member.
+func (s *service) countMemberInstances(host *Host) int {
+	if host.Name == s.shard.escrow.name {
+		return s.CountInstances()
+	}
+	return s.findMember(host).latest.InstanceCount
+}
+
 // usesUnlistedReplica reports whether another replica is ready and the shard record does not say so yet.
 func (s *service) usesUnlistedReplica() bool {
 	record, escrow := &s.shard.record, s.shard.escrow

@@ -70,6 +70,16 @@ func (s *Service) GetUsage() Usage {
 	return usage
 }
 
+// CountInstances returns the instances of all revisions that are not stopping.
+func (s *Service) CountInstances() (instanceCount int) {
+	if s.activity != nil {
+		for _, pool := range s.activity.pools {
+			instanceCount += len(pool.instances)
+		}
+	}
+	return instanceCount
+}
+
 // SetGrant replaces the grant of service and admits the requests that fit.
 func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
 	service.grant = grant

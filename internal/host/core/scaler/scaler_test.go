@@ -121,3 +121,20 @@ func TestCandidatesAlternateBetweenZones(t *testing.T) {
 	}
 	require.Greater(t, len(firstNames), 10, "services must prefer different hosts")
 }
+
+func TestSharesPreferExistingInstances(t *testing.T) {
+	for _, test := range []struct{ instanceCounts, demands, expected [3]int }{
+		{[3]int{1, 1, 1}, [3]int{}, [3]int{334, 333, 333}},
+		{[3]int{10, 1, 1}, [3]int{}, [3]int{800, 100, 100}},
+		{[3]int{6, 3, 3}, [3]int{600, 600, 600}, [3]int{400, 300, 300}},
+		{[3]int{10, 1, 1}, [3]int{0, 150, 0}, [3]int{750, 150, 100}},
+	} {
+		claims := make([]Claim, 3)
+		for index := range claims {
+			claims[index] = Claim{Demand: test.demands[index], MaxSpare: 1000, InstanceCount: test.instanceCounts[index]}
+		}
+		LimitInstances(1000, 100, claims)
+		DivideSlots(1000, claims, 0)
+		require.Equal(t, test.expected, [3]int{claims[0].Share, claims[1].Share, claims[2].Share})
+	}
+}

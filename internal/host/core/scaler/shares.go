@@ -6,6 +6,8 @@ type Claim struct {
 	Demand int
 	// MaxSpare bounds the slots that the host gets beyond Demand.
 	MaxSpare int
+	// InstanceCount is at least 1 on a host that routers use, and otherwise zero.
+	InstanceCount int
 	// Share is the result of DivideSlots.
 	Share int
 }
@@ -34,4 +36,30 @@ func fillClaims(slotCount int, claims []Claim, rotation int, getLimit func(*Clai
 		}
 	}
 	return slotCount
+}
+
+// LimitInstances lowers the claims, so that slots do not move to a host that would start an instance for them once
+// there are enough for slotCount. Demand is lowered only above slotCount, since a request below the cap must get a slot.
+func LimitInstances(slotCount, concurrency int, claims []Claim) {
+	hostCount, totalDemand, startableCount := 0, 0, (slotCount-1)/concurrency
+	for _, claim := range claims {
+		totalDemand += claim.Demand
+		if claim.InstanceCount > 0 {
+			hostCount++
+			startableCount -= claim.InstanceCount - 1
+		}
+	}
+	for index := range claims {
+		claim := &claims[index]
+		if claim.InstanceCount == 0 {
+			continue
+		}
+		addedCount := max(0, startableCount) / hostCount
+		startableCount, hostCount = startableCount-addedCount, hostCount-1
+		maxShare := (claim.InstanceCount + addedCount) * concurrency
+		if totalDemand > slotCount {
+			claim.Demand = min(claim.Demand, maxShare)
+		}
+		claim.MaxSpare = min(claim.MaxSpare, max(0, maxShare-claim.Demand))
+	}
 }
