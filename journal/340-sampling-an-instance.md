@@ -3,7 +3,7 @@
 ## Problem
 
 The limiter of [201](201-queues-in-instances.md) inferred a queue from response times, overtaking and point samples of thread states, with
-14 constants, and never went below 8 requests. Its replacement was designed on a model in which "runnable for 90% of 10 ms" is exact and free.
+over ten constants, and never went below 8 requests. Its replacement was designed on a model in which "runnable for 90% of 10 ms" is exact and free.
 Whether a kernel can say that had not been checked.
 
 ## The check
@@ -39,6 +39,8 @@ The figures are **simulated**, by the gate's tests (`cpu_model_test.go`). The ot
 | After a sample that is not busy: 2 × unanswered + 8 | The headroom doubles from 1, and is 8 again only after an idle sample | 2% of samples are wrong, and each would give a 200 ms app 2 s of work |
 | | Or three times the answers of 50 ms | An app with 5 ms of CPU and a 300 ms wait ran dry between samples: 75% goodput, also with one times. Now above 90% |
 | Instances are added by runnable time | Only for a waiter, and only if the instances get their CPU time | A JIT or a spinner would start one instance per core, and a starved instance gains nothing from a second |
+
+This check missed stolen time and page faults. [342](342-load-control-on-real-machines.md) has the changes that they needed.
 
 The forwarder's backlog keeps its round robin, and lost its second, unadmitted queue: a flood gets few leases now.
 The shell's 30,000 `TryLock` calls are gone, since on one CPU they only delay the holder. Their gain on large hosts was not measured again.
