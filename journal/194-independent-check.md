@@ -76,7 +76,7 @@ The docs said that a path fails after 6 s of loss or a pause of 20 s. Both timeo
 | Pause for 17 s / 19.5 s | 0 / 8, of 13 |
 
 To survive 6 s of loss, a session must wait 2 s for the ping, 6 s, and 1 s for the retransmission. That is 9 s, and the target for releasing a dead
-router's leases is 8 s. Twice the pings would only just meet it. The design says "about 6 s" and "about 20 s", so the timers stay,
+router's leases is 8 s. Twice the pings would only just meet it. The intended timeouts are "about 6 s" and "about 20 s", so the timers stay,
 and the docs now give both bounds. Neither alternative was built.
 
 ### The rewritten window test

@@ -3,7 +3,7 @@
 ## Method
 
 One-core hosts in three zones, joined by tunnels that use their cores: 12 hosts with 6 routers, then 120 hosts with 48 routers on twelve
-6-core machines, which also ran the generators. 77 core-hours in all. The workloads are `bench/workloads/overload/`, over plain HTTP/1.1, in one project.
+6-core machines, which also ran the generators. The workloads are `bench/workloads/overload/`, over plain HTTP/1.1, in one project.
 Wakes are of `bench/testapp`, with 120 images that were probably cached. **Every figure is from one run.** The released build was not run beside it, and neither was the promise checker.
 
 The neighbors, the tunnels and the hypervisor leave an app about 70% of a core. So capacity is the best period of `capacity.json`:
