@@ -81,7 +81,7 @@ func (t *Target) scanThreads(procDirectory int) (eventCount int, isBusy func() b
 		for _, threadID := range listDirectory(procDirectory, pid+"/task") {
 			thread := threadDirectory{procDirectory, pid + "/task/" + threadID}
 			status := thread.readFile("status")
-			if findValue(status, "State") == "S (sleeping)" {
+			if findValue(status, "State") == "S (sleeping)" && !thread.isOnRunQueue() {
 				switchCount, _ := strconv.Atoi(findValue(status, "voluntary_ctxt_switches"))
 				eventCount += switchCount
 			} else if thread.isBusy() {
@@ -136,6 +136,12 @@ func (d threadDirectory) readFile(name string) string {
 func (d threadDirectory) isBusy() bool {
 	const userTimeField, systemTimeField = 14, 15
 	stat, err := procfs.ParseStat(d.readFile("stat"))
-	return err == nil && (stat.State == 'R' || stat.State == 'D' || stat.State == 't') &&
+	return err == nil && (stat.State == 'R' || stat.State == 'D' || stat.State == 't' || d.isOnRunQueue()) &&
 		stat.Numbers[userTimeField]+stat.Numbers[systemTimeField] < maxThreadTicks
+}
+
+// isOnRunQueue recognizes a thread that has the state S, but was preempted before it slept, and so
+// before it found its timeout expired. wchan is also 0 if it is unreadable, and then that of init is too.
+func (d threadDirectory) isOnRunQueue() bool {
+	return d.readFile("wchan") == "0" && threadDirectory{d.parent, "1"}.readFile("wchan") != "0"
 }
