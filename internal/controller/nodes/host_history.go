@@ -32,7 +32,7 @@ func (h *hostHistory) describeHost(record membership.Record, now time.Time) plac
 	}
 	h.hasFailed = (h.hasFailed || record.State == membership.Fenced) && record.State != membership.Removed
 
-	host := placement.Host{Name: record.Name, Machine: record.Machine, Zone: record.Zone, Weight: int(record.Weight)}
+	host := placement.Host{Name: record.Name, Machine: record.Machine, Zone: record.Zone, Weight: int(record.Weight), LacksSnapshots: record.LacksSnapshots}
 	switch {
 	case record.State == membership.Removed:
 		host.Condition = placement.Removed

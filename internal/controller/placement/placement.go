@@ -51,6 +51,8 @@ type Host struct {
 	// MayReturn marks a Draining, Fenced or Dead host that is probably only
 	// restarting. It loses its duties but stays a replica, so nothing is copied.
 	MayReturn bool
+	// LacksSnapshots ranks the host like a joining replica in each of its shards.
+	LacksSnapshots bool
 }
 
 // Shard is the placement of one shard. A shard without replicas is not placed yet.

@@ -26,11 +26,12 @@ type planner struct {
 }
 
 type host struct {
-	name          string
-	machine, zone int
-	condition     Condition
-	mayReturn     bool
-	weight        int
+	name           string
+	machine, zone  int
+	condition      Condition
+	mayReturn      bool
+	lacksSnapshots bool
+	weight         int
 	// replicaCount excludes the shards that the host is leaving.
 	replicaCount int
 	joiningCount int
@@ -63,6 +64,7 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	for index, input := range hosts {
 		countByCondition[input.Condition]++
 		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition, mayReturn: input.MayReturn}
+		states[index].lacksSnapshots = input.LacksSnapshots
 		states[index].weight = cmp.Or(input.Weight, averageWeight)
 		p.hostsByName[input.Name] = &states[index]
 	}

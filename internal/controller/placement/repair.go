@@ -21,7 +21,7 @@ func (r replica) computeFitness() fitness {
 		return fitDraining
 	case r.condition == Suspect:
 		return fitSuspect
-	case r.isJoining:
+	case r.isJoining || r.lacksSnapshots:
 		return fitJoining
 	}
 	return fitCaughtUp
