@@ -25,7 +25,10 @@ lower: 2 MB against 9, and 5 against 28. Waiting for the reducer before the snap
 
 The hold is mostly real work: the JDK server's timer task runs for the first time (8 ms of CPU), and makes C1 compile (10 ms).
 Commit bf1f778 stopped waiting for compiler threads: 55-62 ms against 60-76, three runs each. I reverted it when `TestTimeAsleep`
-served an expired entry, in 3 of 40 runs. That was a wrong guess: 3 of 48 runs failed without it too. @@CAUSE@@
+served an expired entry, in 3 of 40 runs. That was a wrong guess: 3 of 48 runs failed without it too. My second guess, a FUSE request that looks like
+an idle sleep, never appeared in `wchan`. But 3 of about 700 wakes were released while a thread in state `S` had a `wchan` of 0, and so was still on a run queue.
+Such a thread may have been preempted before it started its expired timer, and now counts as busy. None of 80 runs failed afterwards, at a lower load, so the
+cause is probable and not proven.
 The exemption stays out, because a timer thread can wait for a compiler's lock, and its gain was within the noise.
 
 ## Python's finalization
