@@ -89,7 +89,7 @@ func Plan(hosts []Host, shards []Shard) []Shard {
 	}
 	// Balancing follows all repairs, so that it compares the final loads.
 	for index, moveCount := 0, 0; index < len(p.shards) && moveCount < MaxBalanceMoves; index++ {
-		if shard := &p.shards[index]; !shard.isChanged && shard.isSettled() {
+		if shard := &p.shards[index]; !shard.isChanged && shard.isQuiescent() {
 			if p.balanceShard(shard); shard.isChanged {
 				moveCount++
 			}

@@ -197,8 +197,8 @@ func (s *shard) countLive() int {
 	return count
 }
 
-// isSettled reports whether no move is in progress and no replica is Suspect or restarting.
-func (s *shard) isSettled() bool {
+// isQuiescent reports whether no move is in progress and no replica is Suspect or restarting.
+func (s *shard) isQuiescent() bool {
 	return s.leaving == nil && !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isJoining || r.condition == Suspect || r.mayReturn })
 }
 
