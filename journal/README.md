@@ -127,6 +127,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 211 [An encoded mirror, and the restart of a controller](211-encoded-mirror.md)
 - 230 [A quorum of old disks](230-quorum-of-old-disks.md)
 - 232 [Nodes that outlive their controllers](232-restore-and-running-nodes.md)
+- 395 [A controller that could not find the leader](395-finding-the-leader.md)
 - 240 [Checksums for the controllers' database](240-database-checksums.md)
 - 241 [Verifying extracted files and credentials](241-extracted-files-and-credentials.md)
 - 242 [Artifact copies and unhealthy nodes](242-artifact-copies-and-node-health.md)
