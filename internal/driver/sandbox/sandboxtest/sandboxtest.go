@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
@@ -23,7 +24,10 @@ func IsChild(t *testing.T) bool { return os.Getenv(childVariable) == t.Name() }
 
 // NewChildCommand returns a command that runs only the top-level test t.
 func NewChildCommand(t *testing.T) *exec.Cmd {
-	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^"+t.Name()+"$")
+	if deadline, hasDeadline := t.Deadline(); hasDeadline { // The child times out first, so that its stacks are reported.
+		command.Args = append(command.Args, "-test.timeout="+(time.Until(deadline)*9/10).String())
+	}
 	command.Env = append(os.Environ(), childVariable+"="+t.Name())
 	return command
 }
