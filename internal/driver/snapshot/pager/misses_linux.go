@@ -2,6 +2,7 @@ package pager
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +33,10 @@ func (s *session) serveRead(buffer []byte, offset int64) error {
 }
 
 func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64) error {
+	// Readahead may pass the end. Only an app that evades the guard gets further, and could occupy the pager with zeros.
+	if uint64(offset) > reader.Size()+regionPageCount*pagefile.PageSize {
+		return fmt.Errorf("the app accessed offset %d of its image, which has %d bytes", offset, reader.Size())
+	}
 	startTime := time.Now()
 	if _, err := reader.ReadAt(buffer, offset); err != nil || uint64(offset) >= reader.Size() {
 		return err

@@ -262,3 +262,24 @@ func TestLastCloseFreesThePlaintext(t *testing.T) {
 	second.Close()
 	require.Zero(t, countCachedPages(t, plain))
 }
+
+func TestAccessBeyondTheImageKillsItsInstances(t *testing.T) {
+	t.Parallel()
+	source, _ := writeImage(t, 1)
+	var isKilled atomic.Bool
+	memory := openMemory(t, startPager(t, true), source, func() { isKilled.Store(true) })
+	_, err := unix.Pread(memory.Descriptor(), make([]byte, 1), 2*testPageCount*pageSize)
+	require.ErrorIs(t, err, unix.EIO)
+	require.True(t, isKilled.Load())
+	require.NotErrorIs(t, memory.Err(), pagefile.ErrCorrupt)
+}
+
+func TestFUSEWorksInAUserNamespace(t *testing.T) {
+	t.Parallel()
+	skipWithoutFUSE(t)
+	source, content := writeImage(t, 1)
+	p := Start(Config{IsPrivileged: false, WatchedPID: os.Getpid()})
+	t.Cleanup(p.Close)
+	require.True(t, p.HasFUSE())
+	checkPages(t, openMemory(t, p, source, func() {}), content, []int{0, firstHotPage, firstColdPage})
+}
