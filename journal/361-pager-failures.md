@@ -32,3 +32,8 @@ have exited, or for 2 s. The host deletes the file and copies a replica's. A dam
 A synchronous FUSE wait is in state S until the kernel learns that the server has no interrupts. The timer rule (journal 300) would
 have taken such a thread for idle, so the pager declares that in its first reply. I missed a second observer: the
 long-sleep trial counted only state R. Once, on a loaded machine, it accepted an app that exits after a sleep. It now counts D too.
+
+## The pager's process must not map its own file
+
+My tests did, and deadlocked under repetition. A synchronous fault held the process's mmap lock for reading, an `mmap` queued behind it, and the
+server's read of `/dev/fuse` behind that. The host only passes the descriptor on and calls `pread`, and now the tests do too.

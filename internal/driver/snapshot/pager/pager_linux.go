@@ -127,7 +127,8 @@ func (m *Memory) WaitForStartup() error {
 	return m.Err()
 }
 
-// Descriptor returns the read-only plain file, which is valid until Close.
+// Descriptor returns the read-only plain file, which is valid until Close. The pager's own process
+// must not map it: a fault can hold the process's mmap lock, which the pager needs to reply.
 func (m *Memory) Descriptor() int { return m.session.file }
 
 // GateDescriptor returns an eventfd, valid until Close. A read of it blocks until the

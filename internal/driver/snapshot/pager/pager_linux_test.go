@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -79,25 +78,17 @@ func openMemory(t testing.TB, p *Pager, source Source, kill func()) *Memory {
 	return memory
 }
 
-func mapMemory(t testing.TB, memory *Memory) []byte {
-	mapping, err := unix.Mmap(memory.Descriptor(), 0, testPageCount*pageSize, unix.PROT_READ, unix.MAP_PRIVATE)
-	require.NoError(t, err)
-	return mapping
-}
-
-// readPage faults inside a system call. A fault in Go code would block the garbage collector, and with it the pager.
-func readPage(mapping []byte, page int) ([]byte, error) {
+// readPage does not map the file: see Memory.Descriptor.
+func readPage(memory *Memory, page int) ([]byte, error) {
 	content := make([]byte, pageSize)
-	remote := unix.RemoteIovec{Base: uintptr(unsafe.Pointer(unsafe.SliceData(mapping))) + uintptr(page*pageSize), Len: pageSize}
-	_, err := unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{{Base: &content[0], Len: pageSize}}, []unix.RemoteIovec{remote}, 0)
-	return content, err
+	adviceError := unix.Fadvise(memory.Descriptor(), 0, 0, unix.FADV_RANDOM)
+	_, err := unix.Pread(memory.Descriptor(), content, int64(page*pageSize))
+	return content, errors.Join(adviceError, err)
 }
 
 func checkPages(t testing.TB, memory *Memory, content []byte, pages []int) {
-	mapping := mapMemory(t, memory)
-	defer func() { _ = unix.Munmap(mapping) }()
 	for _, page := range pages {
-		actual, err := readPage(mapping, page)
+		actual, err := readPage(memory, page)
 		assert.NoError(t, err)
 		assert.True(t, bytes.Equal(content[page*pageSize:][:pageSize], actual), "page %d", page)
 	}
@@ -198,10 +189,8 @@ func TestDamagedPageKillsInstancesBeforeTheAccessFails(t *testing.T) {
 	_, err = file.WriteString("damage in the first Cold chunk")
 	require.NoError(t, errors.Join(err, file.Close()))
 
-	mapping := mapMemory(t, first)
-	defer func() { _ = unix.Munmap(mapping) }()
-	_, err = readPage(mapping, firstColdPage)
-	require.ErrorIs(t, err, unix.EFAULT)
+	_, err = readPage(second, firstColdPage)
+	require.ErrorIs(t, err, unix.EIO)
 	require.EqualValues(t, 2, killCount.Load())
 	require.ErrorIs(t, second.Err(), pagefile.ErrCorrupt)
 }

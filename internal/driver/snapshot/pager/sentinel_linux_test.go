@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"testing"
 	"time"
-	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -46,12 +45,11 @@ func TestStalledHostProcess(t *testing.T) {
 	require.NoError(t, app.Start())
 	<-received
 
-	// The memory guard reads an app's pages in this way.
-	ownMemory, err := os.Open("/proc/self/mem")
-	require.NoError(t, err)
-	address := uintptr(unsafe.Pointer(unsafe.SliceData(mapMemory(t, memory)))) + (testPageCount-1)*pageSize
-	go func() { _, _ = ownMemory.ReadAt(make([]byte, 1), int64(address)) }()
-	<-received
+	// The store waits for the page that the app's request has locked.
+	go func() {
+		_ = memory.session.pager.filesystem.storePages(memory.session.nodeID, firstColdPage*pageSize, make([]byte, pageSize))
+	}()
+	time.Sleep(100 * time.Millisecond)
 	fmt.Println(app.Process.Pid)
 	_ = app.Wait()
 	time.Sleep(2 * testTimeout)
