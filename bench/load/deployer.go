@@ -28,6 +28,8 @@ type Deployer struct {
 	ArtifactDigest string
 	// DeployAll deploys slice PartIndex of PartCount of each group. Zero means one part.
 	PartIndex, PartCount int
+	// BrokerAddress, if set, is the server for groups with a Broker. Their VERSION is a secret, which each deploy rotates.
+	BrokerAddress string
 }
 
 // DeployAll deploys every service of groups. Services with the same VERSION
@@ -70,6 +72,11 @@ func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, ind
 		Command:        []string{"./testapp"},
 		Env:            map[string]string{"VERSION": version, "HEAP_MB": strconv.Itoa(group.HeapMegabytes)},
 		Settings:       &cirrusv1.Settings{ShareSnapshot: new(true)},
+	}
+	if group.Broker != "" && d.BrokerAddress != "" {
+		delete(request.Env, "VERSION")
+		request.Secrets = map[string]string{"VERSION": version}
+		request.Env["BROKER_ADDRESS"], request.Env["BROKER_LOGIN"] = d.BrokerAddress, request.Service+","+string(group.Broker)
 	}
 	for flag, value := range group.Settings {
 		optionIndex := slices.IndexFunc(appconfig.Options, func(option appconfig.Option) bool { return option.Flag == flag })

@@ -21,13 +21,15 @@ import (
 var eventSocketPath = cmp.Or(os.Getenv("EVENT_SOCKET"), os.Getenv("DELIVERY_SOCKET"))
 
 // getEventSocket connects at the first event, which comes after the restore.
-var getEventSocket = sync.OnceValue(func() net.Conn {
+var getEventSocket = sync.OnceValue(dialEventSocket)
+
+func dialEventSocket() net.Conn {
 	socket, err := net.Dial("unix", eventSocketPath)
 	if err != nil {
 		log.Fatal(err)
 	}
 	return socket
-})
+}
 
 type connectionKey struct{}
 
@@ -37,9 +39,20 @@ func storeConnection(ctx context.Context, connection net.Conn) context.Context {
 
 func sendEvent(event string, r *http.Request, eventTime time.Time) {
 	if id := r.FormValue("id"); eventSocketPath != "" && id != "" {
-		if _, err := fmt.Fprintln(getEventSocket(), event, id, eventTime.UnixNano()); err != nil {
-			log.Fatal(err)
-		}
+		writeEvent(event, id, eventTime)
+	}
+}
+
+func writeEvent(event, id string, eventTime time.Time) {
+	var socket net.Conn
+	if brokerAddress == "" {
+		socket = getEventSocket()
+	} else { // A Unix connection that leaves the sandbox would prevent suspension.
+		socket = dialEventSocket()
+		defer socket.Close()
+	}
+	if _, err := fmt.Fprintln(socket, event, id, eventTime.UnixNano()); err != nil {
+		log.Fatal(err)
 	}
 }
 

@@ -4,7 +4,8 @@
 // HEAP_MB of random live heap; LOG_REQUESTS=1 to print "begin ID UNIX_NANOS" and
 // "end ID UNIX_NANOS" for each request with an id parameter; KEEP_ALIVE_TIMEOUT;
 // CPU_TIME that each /work request uses, such as 20ms;
-// EVENT_SOCKET or DELIVERY_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go).
+// EVENT_SOCKET or DELIVERY_SOCKET (see event_socket.go); RESTORE_FAULT_FILE (see scenarios.go);
+// BROKER_ADDRESS and BROKER_LOGIN, which need EVENT_SOCKET (see broker.go).
 // It prints "boot BOOT_ID" once, ignores its arguments, and speaks HTTP/1.1, h2c and gRPC (see grpc.go).
 package main
 
@@ -18,6 +19,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +55,9 @@ func main() {
 	rand.Read(a.heap)
 	a.heapChecksum = crc32.ChecksumIEEE(a.heap)
 	fmt.Println("boot", a.bootID)
+	if brokerAddress != "" && !strings.HasSuffix(os.Getenv("BROKER_LOGIN"), ",lazy") {
+		getBrokerSession()
+	}
 
 	protocols := &http.Protocols{}
 	protocols.SetHTTP1(true)
@@ -82,6 +87,9 @@ func (a *app) countRequests(next http.Handler) http.Handler {
 		a.mutex.Unlock()
 		a.logEvent("begin", r)
 		sendEvent("begin", r, time.Now())
+		if brokerAddress != "" && r.FormValue("id") != "" {
+			getBrokerSession().runStep("request")
+		}
 		defer func() {
 			a.logEvent("end", r)
 			a.mutex.Lock()

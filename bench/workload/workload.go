@@ -38,7 +38,23 @@ type Group struct {
 	HeapMegabytes int `json:"heap_mb"`
 	// Settings maps deploy flags, without their leading hyphens, to values.
 	Settings map[string]string `json:"settings"`
+	// Broker applies only in the fault suite, which runs that server.
+	Broker BrokerUse `json:"broker"`
 }
+
+// BrokerUse is what each instance does with its one outbound connection. The zero value means that it has none.
+type BrokerUse string
+
+// The uses. All but BrokerLazy connect during the boot.
+const (
+	BrokerSession BrokerUse = "session"
+	// BrokerLazy connects at the first request.
+	BrokerLazy BrokerUse = "lazy"
+	// BrokerQueue receives jobs at random times.
+	BrokerQueue BrokerUse = "queue"
+	// BrokerLock holds the service's exclusive lock, and waits for it before it listens.
+	BrokerLock BrokerUse = "lock"
+)
 
 // FormatService returns the name of the service at index.
 func (g *Group) FormatService(index int) string { return g.Name + "-" + strconv.Itoa(index) }
@@ -179,6 +195,9 @@ func (w *Workload) validate() error {
 	for _, group := range w.Groups {
 		if err := naming.ValidateName("group name", group.Name); err != nil {
 			return err
+		}
+		if err := checkChoice("broker", group.Broker, "", BrokerSession, BrokerLazy, BrokerQueue, BrokerLock); err != nil {
+			return fmt.Errorf("group %q: %w", group.Name, err)
 		}
 		if group.Images < 1 || group.Images > group.Count {
 			return fmt.Errorf("group %q: images %d must be between 1 and count %d", group.Name, group.Images, group.Count)

@@ -14,6 +14,7 @@ import (
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/test/fault/observe"
+	"cirrus.example/cirrus/test/fault/promise"
 	"cirrus.example/cirrus/test/fault/testbed"
 	"cirrus.example/cirrus/test/harness"
 )
@@ -143,9 +144,13 @@ func failHomeOfCapOne(t *testing.T, cluster *testbed.Cluster, inject injector, f
 	time.Sleep(fencingPeriod) // so that the routers can report what they have open
 
 	home := cluster.FindLeaseHost("exclusive-0")
+	describeProcesses := home.WatchProcesses()
 	fault := inject(cluster, home)
 	waitForNodeState(t, cluster, home, finalState)
 	time.Sleep(loadPeriod)
+	if finalState == "dead" { // The host is also the pager of its instances, and cannot serve them while it is paused.
+		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.Empty(t, describeProcesses()) }, max(time.Second, time.Until(fault.Start.Add(promise.ReleaseTimeout))), time.Second)
+	}
 	repairFaults(cluster, fault)
 	stopStream()
 	return stopTraffic(), fault

@@ -67,27 +67,35 @@ func killBusiestHome(_ *testing.T, cluster *testbed.Cluster) {
 func TestCheckerCatchesDefect(t *testing.T) {
 	t.Parallel()
 	for name, mutation := range map[string]struct {
-		defects      []defect
-		runScenario  func(*testing.T, *testbed.Cluster)
-		expectedRule promise.Rule
+		defects       []defect
+		runScenario   func(*testing.T, *testbed.Cluster)
+		expectedRules []promise.Rule
 	}{
 		"replay": {
 			[]defect{{"internal/router/dispatch", "func (h *streamHandler) OnReset(", "h.isSent = false"}},
-			killBusiestHome, promise.Replay,
+			killBusiestHome, []promise.Rule{promise.Replay},
 		},
 		"silent-truncation": {
 			[]defect{{"internal/router/http1server", "func (c *connection) OnAborted(", "if c.framing == framingChunked { c.OnResponseEnd(nil); return }"}},
-			killBusiestHome, promise.WrongResponse,
+			killBusiestHome, []promise.Rule{promise.WrongResponse},
 		},
-		"leak": {
-			[]defect{{"internal/host/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"}},
+		"leak-and-double-resume": {
+			[]defect{
+				{"internal/host/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"},
+				{"internal/driver/process", "func (s *suspendedInstance) takeKey(", "return s.key, true"},
+				{"internal/driver/process", "func (f *imageFile) release(", "return"},
+				{"internal/host/suspension", "func (m *Manager) releaseEntry(", `if e.suspended != nil && strings.HasSuffix(e.ServiceKey, "session-0") { go m.stopInstance(e); return }`},
+			},
 			func(_ *testing.T, cluster *testbed.Cluster) { repairFaults(cluster, cluster.Kill(cluster.Routers[0])) },
-			promise.UnreleasedInstance,
+			[]promise.Rule{promise.UnreleasedInstance, promise.UnreleasedLease, promise.UnreleasedResource, promise.RepeatedResume},
 		},
-		"over-admission": {
-			[]defect{{"internal/host/core/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"}},
+		"over-admission-and-discarded-image": {
+			[]defect{
+				{"internal/host/core/gate", "func (g *Gate) Acquire(", "service.grant.Slots++; defer func() { service.grant.Slots-- }()"},
+				{"internal/host/suspension", "func (m *Manager) stopInstance(", "if e.running == nil { return }"},
+			},
 			func(*testing.T, *testbed.Cluster) { time.Sleep(loadPeriod) },
-			promise.OverAdmission,
+			[]promise.Rule{promise.OverAdmission, promise.LostJob, promise.LostShutdown},
 		},
 		"early-acknowledgement": {
 			[]defect{{"internal/controller/deploy", "func (d *Deployer) PushRecord(", "return nil"}, {"internal/controller/deploy", "func (d *Deployer) prepareSnapshot(", "if revision > 1 { return nil, nil }"}},
@@ -97,7 +105,7 @@ func TestCheckerCatchesDefect(t *testing.T) {
 				time.Sleep(loadPeriod)
 				repairFaults(cluster, partition)
 			},
-			promise.StaleRevision,
+			[]promise.Rule{promise.StaleRevision},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -105,9 +113,8 @@ func TestCheckerCatchesDefect(t *testing.T) {
 			cluster := startCluster(t, testbed.Options{BuildExecutable: func() string { return buildWithDefects(t, mutation.defects) }})
 			mutation.runScenario(t, cluster)
 			violationCounts := cluster.Finish().ViolationCounts
-			require.Contains(t, violationCounts, mutation.expectedRule)
-			if mutation.expectedRule == promise.UnreleasedInstance {
-				require.Contains(t, violationCounts, promise.UnreleasedLease)
+			for _, rule := range mutation.expectedRules {
+				require.Contains(t, violationCounts, rule)
 			}
 		})
 	}

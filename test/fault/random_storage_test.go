@@ -64,3 +64,7 @@ func (s *storageSchedule) cutPowerDuringRepair() {
 	cluster.PowerOff(machines...).Repair()
 	cluster.WaitForRecovery()
 }
+
+func (s *storageSchedule) corruptImagesOfRunningHost() *testbed.Fault {
+	return s.cluster.CorruptImages(s.cluster.FindHome("session-0"), rand.New(rand.NewPCG(s.seed, s.faultCount)))
+}

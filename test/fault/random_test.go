@@ -123,7 +123,9 @@ func (s *randomSchedule) runCrashLoop() {
 	}
 	s.cluster.WaitForRecovery()
 	s.storage.cutPowerDuringRepair()
+	corruption := s.storage.corruptImagesOfRunningHost()
 	time.Sleep(fencingPeriod)
+	corruption.Repair()
 }
 
 func (s *randomSchedule) killAndChangeDisk(cluster *testbed.Cluster, machines ...*testbed.Machine) *testbed.Fault {

@@ -129,10 +129,12 @@ func TestUpgradeAcrossProtocolVersions(t *testing.T) {
 		t.Skip("needs -incompatible-executable")
 	}
 	t.Parallel()
-	// The first release has no boot mode, and keeps the promises only to plain HTTP/1.1 clients.
+	// The first release has no boot mode or suspension, and keeps the promises only to plain HTTP/1.1 clients.
 	description := loadUpgradeWorkload(t)
+	description.Groups = slices.DeleteFunc(description.Groups, func(group workload.Group) bool { return group.Broker != "" })
 	description.Traffic = slices.DeleteFunc(description.Traffic, func(traffic workload.Traffic) bool {
-		return traffic.Protocol != workload.ProtocolHTTP1 || traffic.Endpoint != workload.EndpointPlain
+		hasGroup := slices.ContainsFunc(description.Groups, func(group workload.Group) bool { return group.Name == traffic.Group })
+		return !hasGroup || traffic.Protocol != workload.ProtocolHTTP1 || traffic.Endpoint != workload.EndpointPlain
 	})
 	for _, group := range description.Groups {
 		delete(group.Settings, "start-mode")

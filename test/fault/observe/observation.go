@@ -23,6 +23,10 @@ const (
 	Begin Kind = "begin"
 	// Open: the request ID was unfinished, and the platform had not closed its connection.
 	Open Kind = "open"
+	// Step: an instance incremented the counter of its broker session. ID is "SESSION_ID/COUNT".
+	Step Kind = "step"
+	// WrongMessage: the app of the session ID received a line that the Broker did not send at that position.
+	WrongMessage Kind = "wrong_message"
 	// Sample: Processes were all the instances on the machine.
 	Sample Kind = "sample"
 )

@@ -30,6 +30,8 @@ type Fault struct {
 	FailedRouters []string `json:"failed_routers"`
 	// FailedHosts holds names of hosts that were dead, paused or cut off from both quorums.
 	FailedHosts []string `json:"failed_hosts"`
+	// CorruptHosts holds names of running hosts whose images had flipped bits. That explains only the failure of instances.
+	CorruptHosts []string `json:"corrupt_hosts"`
 	// Packets were lost between each of PartitionedHosts and each of
 	// PartitionedRouters. Without routers, the hosts lost only other nodes,
 	// which explains refusals but no cut stream.
@@ -77,7 +79,7 @@ var instanceSuffixPattern = regexp.MustCompile(`-[^-]+-\d+$`)
 func (c *checker) hasPathFailed(r *request) bool {
 	containsHost := func(hosts []string) bool { return slices.Contains(hosts, r.host) || (r.host == "" && len(hosts) > 0) }
 	return c.hasFault(r.StartTime, r.EndTime, sessionRecoveryTime, func(f *Fault) bool {
-		return slices.Contains(f.FailedRouters, r.Router) || containsHost(f.FailedHosts) ||
+		return slices.Contains(f.FailedRouters, r.Router) || containsHost(f.FailedHosts) || (containsHost(f.CorruptHosts) && r.ErrorCode != "host_lost") ||
 			(slices.Contains(f.PartitionedRouters, r.Router) && containsHost(f.PartitionedHosts))
 	})
 }

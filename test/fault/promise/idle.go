@@ -74,3 +74,9 @@ func (c *checker) checkLeases(service *service) {
 		c.report.addViolation(UnreleasedLease, nil, "%s has %d leases", service.name, count)
 	}
 }
+
+func (c *checker) checkResources() {
+	for _, resource := range c.RemainingResources {
+		c.report.addViolation(UnreleasedResource, nil, "%s", resource)
+	}
+}

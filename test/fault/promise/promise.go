@@ -31,6 +31,11 @@ type Evidence struct {
 	Changes []Change
 	// RemainingLeases counts leases by service, ReleaseTimeout after the last client has disconnected.
 	RemainingLeases map[string]int
+	// Sessions are the connections of instances to the broker.
+	Sessions []observe.Session
+	// RemainingResources describes the sockets, images, FUSE files and orphaned processes that exist
+	// when RemainingLeases is counted. Services that can be suspended have been deleted before that wait.
+	RemainingResources []string
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration
 }
@@ -42,6 +47,7 @@ type service struct {
 	idleTimeout    time.Duration
 	initialVersion string
 	isInBootMode   bool
+	brokerUse      workload.BrokerUse
 	requests       []*request
 	deploys        []*history.Record
 	changes        []Change
@@ -81,11 +87,16 @@ func Check(evidence Evidence) (*Report, error) {
 		c.checkTraffic(service)
 		c.checkBoots(service)
 		c.checkLeases(service)
+		c.checkSessions(service)
+		c.countResumes(service)
 		c.checkCap(service)
 		c.checkRefusals(service)
 	}
 	c.checkProgress(services)
 	c.checkIdleInstances(services)
+	c.checkResources()
+	c.checkSteps()
+	c.checkConnections()
 	return c.report, nil
 }
 
@@ -100,7 +111,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		}
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
-			added.isInBootMode = group.Settings["start-mode"] == "boot"
+			added.isInBootMode, added.brokerUse = group.Settings["start-mode"] == "boot", group.Broker
 			services, servicesByName[added.name] = append(services, added), added
 		}
 	}

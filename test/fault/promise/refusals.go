@@ -59,7 +59,8 @@ func (c *checker) checkRefusals(service *service) {
 func (c *checker) isUnavailabilityExplained(r *request, e *exposure) bool {
 	dependsOnFailedHosts := e.mayBeUnavailable || e.mayLackCPU && r.ErrorCode == "no_capacity"
 	return c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool {
-		return slices.Contains(f.FailedRouters, r.Router) || dependsOnFailedHosts && (len(f.FailedHosts) > 0 || f.partitionAffects(r.Router))
+		return slices.Contains(f.FailedRouters, r.Router) || len(f.CorruptHosts) > 0 && r.ErrorCode == "restore_failed" ||
+			dependsOnFailedHosts && (len(f.FailedHosts) > 0 || f.partitionAffects(r.Router))
 	})
 }
 

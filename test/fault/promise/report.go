@@ -25,6 +25,10 @@ const (
 	MissingResult      Rule = "1: no result from a working router"
 	UnexplainedError   Rule = "1: platform error that no fault explains"
 	NoProgress         Rule = "1: too few requests answered"
+	RepeatedResume     Rule = "1: image resumed more than once"
+	CorruptConnection  Rule = "2: byte of an outbound connection lost or repeated"
+	LostJob            Rule = "2: job lost without a failure of its host"
+	LostShutdown       Rule = "2: instance ended without SIGTERM or a failure of its host"
 	CutStream          Rule = "2: stream cut without a failure on its path"
 	WrongResponse      Rule = "2: wrong or silently truncated response"
 	StaleRevision      Rule = "3: new connection reached a superseded revision"
@@ -32,10 +36,12 @@ const (
 	ChangedRevision    Rule = "3: connection changed its revision"
 	FailedDeploy       Rule = "3: deploy failed without a fault"
 	SharedBoot         Rule = "3: instances in boot mode share a boot"
+	BlockingLock       Rule = "3: lock of an idle instance blocked another"
 	OverAdmission      Rule = "4: open requests above the cap"
 	RefusalBelowCap    Rule = "4: refusal below the cap"
 	UnreleasedInstance Rule = "5: instance of an idle service"
 	UnreleasedLease    Rule = "5: lease without a client"
+	UnreleasedResource Rule = "5: socket, image, mount or process without an owner"
 )
 
 // Report is the verdict on a run.
@@ -56,6 +62,8 @@ const (
 	CountRequestsAfterDeploy = "responses on connections opened after a deploy"
 	CountServicesAtCap       = "services seen at their cap"
 	CountProcesses           = "instances in process samples"
+	CountResumes             = "resumes of booted instances"
+	CountJobs                = "acknowledged jobs"
 	CountUnsettledMachines   = "machines with instances in their last sample"
 )
 

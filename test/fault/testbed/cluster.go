@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -60,13 +61,17 @@ type Cluster struct {
 	// Changes tells the checker of the caps and traffic splits that the test has set.
 	Changes []promise.Change
 
-	t             *testing.T
-	options       Options
-	executable    string
-	directory     string
-	layout        *dev.Layout
-	network       *network
-	observations  *observe.Log
+	t            *testing.T
+	options      Options
+	executable   string
+	directory    string
+	layout       *dev.Layout
+	network      *network
+	observations *observe.Log
+	broker       *observe.Broker // nil if no group uses it
+	namesByIP    sync.Map
+	// orphans holds the descendants that hosts had when they were killed.
+	orphans       []procfs.ProcStat
 	deployer      *load.Deployer
 	lastLoadStart time.Time
 	stopLoad      func() []*history.Record
@@ -91,6 +96,7 @@ func Start(t *testing.T, options Options) *Cluster {
 	c.createDirectory()
 	c.createMachines()
 	c.startObservers()
+	c.startBroker()
 	t.Cleanup(func() {
 		c.recoveries.Wait()
 		for _, machine := range c.Machines {

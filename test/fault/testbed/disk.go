@@ -29,7 +29,7 @@ func (m *Machine) getCredentialsPath() string { return m.DataDir + ".credentials
 
 // createFilesystem moves the data directory to an ext4 filesystem on a loop device.
 func (m *Machine) createFilesystem() {
-	m.runTool("mkfs.ext4", "-q", "-E", "lazy_journal_init", "-d", m.DataDir, m.getImagePath(), "8G")
+	m.runTool("mkfs.ext4", "-q", "-b", fmt.Sprint(blockSize), "-E", "lazy_journal_init", "-d", m.DataDir, m.getImagePath(), "8G")
 	m.mountFilesystem()
 	m.cluster.t.Cleanup(func() { _ = unix.Unmount(m.DataDir, unix.MNT_DETACH) })
 }

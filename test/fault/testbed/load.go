@@ -34,6 +34,9 @@ func (c *Cluster) deployServices() {
 	digest, err := c.API.UploadDirectory(c.t.Context(), "", harness.BuildTestApp(c.t), nil)
 	require.NoError(c.t, err)
 	c.deployer = &load.Deployer{API: c.API, ArtifactDigest: digest}
+	if c.broker != nil {
+		c.deployer.BrokerAddress = c.broker.Address
+	}
 	require.NoError(c.t, c.deployer.DeployAll(c.t.Context(), c.options.Workload.Groups))
 }
 
@@ -101,11 +104,11 @@ func (c *Cluster) probeServices() {
 	}
 }
 
-// countLeases returns the services that have leases, and how many.
+// countLeases returns the services that have leases, and how many. It follows deleteBrokerServices.
 func (c *Cluster) countLeases() map[string]int {
 	counts := map[string]int{}
 	for _, group := range c.options.Workload.Groups {
-		for index := range group.Count {
+		for index := 0; index < group.Count && group.Broker == ""; index++ {
 			response, err := c.API.ListLeases(c.t.Context(), &cirrusv1.ListLeasesRequest{Service: group.FormatService(index)})
 			require.NoError(c.t, err)
 			if response.GetTotalCount() > 0 {
@@ -122,18 +125,20 @@ func (c *Cluster) Finish() *promise.Report {
 	c.WaitForRecovery()
 	c.stopLoad()
 	c.probeServices()
+	c.deleteBrokerServices()
 	var maxIdleTimeout time.Duration
 	for _, group := range c.options.Workload.Groups {
 		idleTimeout, err := time.ParseDuration(group.Settings["idle-timeout"])
 		require.NoError(c.t, err)
 		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
 	}
-	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && (len(c.SampleInstances()) > 0 || len(c.countLeases()) > 0); {
+	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && (len(c.SampleInstances()) > 0 || len(c.countLeases()) > 0 || len(c.listResources()) > 0); {
 		time.Sleep(time.Second)
 	}
 	c.SampleInstances()
 
 	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
+	evidence.Sessions, evidence.RemainingResources = c.ListSessions(), c.listResources()
 	for _, fault := range c.faults {
 		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)
 		evidence.Faults = append(evidence.Faults, *fault)
@@ -155,6 +160,10 @@ func (c *Cluster) RequirePromises() []*history.Record {
 	require.Empty(c.t, report.ViolationCounts)
 	for _, name := range []string{promise.CountDeliveries, promise.CountRequestsAfterDeploy, promise.CountServicesAtCap, promise.CountProcesses} {
 		require.Positive(c.t, report.Counts[name], name)
+	}
+	if c.broker != nil {
+		require.Positive(c.t, report.Counts[promise.CountResumes], promise.CountResumes)
+		require.Positive(c.t, report.Counts[promise.CountJobs], promise.CountJobs)
 	}
 	for _, traffic := range c.options.Workload.Traffic {
 		if traffic.Protocol != workload.ProtocolHTTP1 || traffic.Endpoint != workload.EndpointPlain {

@@ -47,6 +47,7 @@ type process struct {
 func (m *Machine) getSocketDirectory() string { return m.DataDir + ".sockets" }
 
 func (m *Machine) connectNetwork() {
+	m.cluster.namesByIP.Store(m.spec.IP, m.Name)
 	var err error
 	m.stack, err = m.cluster.network.createStack(m.networkIndex)
 	require.NoError(m.cluster.t, err)
@@ -92,7 +93,7 @@ func (m *Machine) prepareHostThread() error {
 	return os.NewSyscallError("mount "+eventDirectory, unix.Mount(m.getSocketDirectory(), eventDirectory, "", unix.MS_BIND, ""))
 }
 
-// isEgressFlag matches the flags with which `cirrus dev` opens networks. The test app needs none, and the first release has none.
+// isEgressFlag matches the flags with which `cirrus dev` opens networks. The test app needs only the broker, and the first release has none.
 func isEgressFlag(argument string) bool {
 	return argument == "--allow-host-access" || strings.HasPrefix(argument, "--allow-network=")
 }
@@ -119,6 +120,9 @@ func (m *Machine) startNode() {
 			if m.Role == pki.RoleHost {
 				arguments = append(arguments, "--event-loops=2") // The default for two threads is one, which would hide races between loops.
 			}
+			if m.Role == pki.RoleHost && c.broker != nil {
+				arguments = append(arguments, fmt.Sprintf("--allow-network=%s/32", c.network.formatIP(clientIndex)))
+			}
 			if m.Role == pki.RoleRouter {
 				arguments = append(arguments, "--trusted-proxies="+c.network.formatIP(c.network.getProxyIndex()).String())
 			}
@@ -142,6 +146,7 @@ func (m *Machine) startNode() {
 func (m *Machine) signalNode(signal syscall.Signal) {
 	if signal == syscall.SIGKILL {
 		m.process.isExitExpected.Store(true)
+		m.cluster.orphans = append(m.cluster.orphans, listDescendants(m.PID)...)
 	}
 	_ = m.process.Signal(signal) // startNode reports an earlier exit.
 }

@@ -1,0 +1,93 @@
+package promise
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/observe"
+)
+
+// lockReleaseTimeout is how long after its idle timeout an instance may keep a lock for which another waits.
+const lockReleaseTimeout = 10 * time.Second
+
+// checkSteps finds two instances that continued from the same state.
+func (c *checker) checkSteps() {
+	steps := map[string]observe.Observation{}
+	for _, event := range c.Observations {
+		if event.Kind == observe.WrongMessage {
+			c.report.addViolation(CorruptConnection, nil, "%s: the app of session %s on %s received a wrong message", formatTime(event.Time), event.ID, event.Machine)
+		}
+		if event.Kind != observe.Step {
+			continue
+		}
+		if first, isRepeated := steps[event.ID]; isRepeated {
+			c.report.addViolation(RepeatedResume, nil, "step %s ran on %s at %s and on %s at %s", event.ID, first.Machine, formatTime(first.Time), event.Machine, formatTime(event.Time))
+		}
+		steps[event.ID] = event
+	}
+}
+
+// countResumes counts the instances that continued the boot of an earlier one. An app that connects during its boot is not cloned.
+func (c *checker) countResumes(service *service) {
+	if service.brokerUse == "" || service.brokerUse == workload.BrokerLazy {
+		return
+	}
+	instances, boots := map[string]bool{}, map[string]bool{}
+	for _, r := range service.requests {
+		if r.BootID != "" {
+			instances[r.Instance], boots[r.BootID] = true, true
+		}
+	}
+	c.report.Counts[CountResumes] += len(instances) - len(boots)
+}
+
+func (c *checker) checkSessions(service *service) {
+	sessions := slices.DeleteFunc(slices.Clone(c.Sessions), func(session observe.Session) bool { return session.Service != service.name })
+	for _, session := range sessions {
+		c.report.Counts[CountJobs] += session.AcknowledgedJobCount
+		c.checkShutdown(session)
+		if session.Use == workload.BrokerLock {
+			for _, holder := range sessions {
+				c.checkLockWait(service, session, holder)
+			}
+		}
+	}
+}
+
+// checkShutdown skips an instance without a request, because a build kills those that it has booted.
+func (c *checker) checkShutdown(session observe.Session) {
+	mayLoseInstance := func(f *Fault) bool {
+		return slices.Contains(f.FailedHosts, session.Machine) || slices.Contains(f.CorruptHosts, session.Machine)
+	}
+	switch {
+	case session.LastRequestTime == 0 || session.EndTime == 0:
+	case c.hasFault(session.LastRequestTime, session.EndTime, sessionRecoveryTime, mayLoseInstance):
+	case session.AcknowledgedJobCount != session.JobCount:
+		c.report.addViolation(LostJob, nil, "%s: %+v", formatTime(session.EndTime), session)
+	case session.LogoutTime == 0:
+		c.report.addViolation(LostShutdown, nil, "%s: %+v", formatTime(session.EndTime), session)
+	}
+}
+
+// checkLockWait accepts a wait for a host that is paused or has lost power, which cannot close its connections.
+func (c *checker) checkLockWait(service *service, waiter, holder observe.Session) {
+	start := max(waiter.StartTime, max(holder.LoginTime, holder.LastRequestTime)+int64(service.idleTimeout))
+	end := min(cmp.Or(waiter.LoginTime, waiter.EndTime, math.MaxInt64), cmp.Or(holder.EndTime, math.MaxInt64))
+	if holder.LoginTime == 0 || time.Duration(end-start) <= lockReleaseTimeout {
+		return
+	}
+	if !c.hasFault(end-int64(lockReleaseTimeout), end, 0, func(f *Fault) bool { return slices.Contains(f.FailedHosts, holder.Machine) }) {
+		c.report.addViolation(BlockingLock, nil, "%s to %s: %+v waited for %+v", formatTime(start), formatTime(end), waiter, holder)
+	}
+}
+
+func (c *checker) checkConnections() {
+	for _, session := range c.Sessions {
+		if session.WrongMessage != "" {
+			c.report.addViolation(CorruptConnection, nil, "%s: %#v", formatTime(session.EndTime), session)
+		}
+	}
+}
