@@ -31,6 +31,11 @@ func (h *host) applyStatus(status agent.Status) {
 }
 
 func (h *host) receiveMessages(sender string, messages []escrow.Message) {
+	for _, message := range messages {
+		if message.Kind == escrow.KindStart {
+			h.suspensions.RecordRemoteStart(message.StartingService)
+		}
+	}
 	// A contended mutex serves its waiters in turn. Without this one, an event
 	// loop would wait behind every peer for each lease that it takes or releases.
 	h.receiveMutex.Lock()

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/util/quota"
@@ -29,5 +30,8 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 		DiskBytes:     quota.NewPool((usedBytes + freeBytes) / suspendedDiskDivisor),
 		Connections:   quota.NewPool(int64(limit.Cur / keptConnectionDivisor)),
 		Metrics:       h.metrics,
+		SendStartNotice: func(homeName, serviceKey string) {
+			h.network.Send(escrow.Envelope{To: homeName, Message: escrow.Message{Kind: escrow.KindStart, StartingService: serviceKey}})
+		},
 	}), nil
 }

@@ -168,7 +168,6 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 		s.stopInstanceLocked(action)
 	}
 	for _, envelope := range s.output.Messages {
-		s.reportRemoteStarts(envelope.Message.Grants)
 		s.config.SendMessage(envelope)
 	}
 	for _, update := range s.output.HolderUpdates {

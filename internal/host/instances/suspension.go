@@ -1,7 +1,6 @@
 package instances
 
 import (
-	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/suspension"
 )
@@ -17,14 +16,5 @@ func (i *instance) describeIdentity() suspension.Identity {
 func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
 	if i.isLeasable && !stop.IsBroken && i.endpoint.HasResponded() && i.endpoint.GetSilence().TimeoutCount == 0 {
 		i.suspension.MarkIdle()
-	}
-}
-
-// reportRemoteStarts takes the grants that this host, as a home, sends to another.
-func (s *Shell) reportRemoteStarts(grants []escrow.Grant) {
-	for _, grant := range grants {
-		if grant.Slots > 0 || grant.IsWarmUp {
-			s.config.Suspensions.RecordRemoteStart(grant.Service)
-		}
 	}
 }

@@ -54,6 +54,8 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 			m.stopEntryLocked(row, errDraining)
 		case m.isFencedLocked():
 			m.stopEntryLocked(row, errFenced)
+		case row.startingCount > 0 && e.cost.ConnectionCount > 0:
+			m.stopEntryLocked(row, errOtherStart)
 		default:
 			m.stopIfDisallowedLocked(row)
 		}

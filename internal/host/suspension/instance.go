@@ -77,6 +77,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && start.Mode == driver.StartBoot:
 		i.benefit.Store(new(benefitOfBoot))
 	}
+	defer m.beginStart(i.identity.ServiceKey)()
 	m.waitForConnections(ctx, i.identity.ServiceKey)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)

@@ -31,6 +31,8 @@ type Config struct {
 	Logs    *logs.Store
 	// ReadClock returns the time on the clock of SetAdmissionDeadline.
 	ReadClock func() time.Duration
+	// SendStartNotice makes one attempt to call RecordRemoteStart on the host homeName. It must not block.
+	SendStartNotice func(homeName, serviceKey string)
 	// ReadDiskSpace describes the file system of the driver's images.
 	ReadDiskSpace func() (usedBytes, freeBytes int64, err error)
 	// DiskBytes and Connections are the budgets that the projects share.
@@ -58,10 +60,11 @@ type Manager struct {
 type service struct {
 	entry *entry
 	// stopping has the entries whose processes or connections have not ended yet.
-	stopping     []*entry
-	runningCount int // calls of Track without their Instance.End
-	bootCount    int // calls of BeginBoot without their end
-	refusal      refusal
+	stopping      []*entry
+	runningCount  int // calls of Track without their Instance.End
+	bootCount     int // calls of BeginBoot without their end
+	startingCount int // calls of beginStart without their end
+	refusal       refusal
 }
 
 // refusal is why the last instance of a revision was not resumed.
@@ -73,7 +76,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount == 0 && s.refusal.reason == ""
+	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == ""
 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.

@@ -30,9 +30,10 @@ type fakeApp struct {
 	start                     driver.StartDecision
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
+	bootDuration              time.Duration
 
-	mutex sync.Mutex
-	calls []string
+	mutex                sync.Mutex
+	calls, notifiedHomes []string
 }
 
 type fakeSnapshot struct {
@@ -57,12 +58,19 @@ func (a *fakeApp) recordCall(name string) {
 	a.calls = append(a.calls, name)
 }
 
+func (a *fakeApp) recordNotice(homeName string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.notifiedHomes = append(a.notifiedHomes, homeName)
+}
+
 func (a *fakeApp) startProcess(call string) *fakeProcess {
 	a.recordCall(call)
 	return &fakeProcess{app: a, exited: make(chan struct{}), startTime: time.Now()}
 }
 
 func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance, error) {
+	time.Sleep(a.bootDuration)
 	return a.startProcess("start"), nil
 }
 
@@ -119,8 +127,9 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 			startTime := time.Now()
 			f := &fixture{t, New(Config{
 				Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
-				ReadClock:     func() time.Duration { return time.Since(startTime) },
-				ReadDiskSpace: func() (int64, int64, error) { return 0, 1, nil },
+				ReadClock:       func() time.Duration { return time.Since(startTime) },
+				SendStartNotice: func(homeName, _ string) { app.recordNotice(homeName) },
+				ReadDiskSpace:   func() (int64, int64, error) { return 0, 1, nil },
 			}), app}
 			defer logStore.Flush()
 			defer f.Close()

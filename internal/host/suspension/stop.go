@@ -60,24 +60,6 @@ func (m *Manager) stopIfDisallowedLocked(row *service) {
 	}
 }
 
-// RecordRemoteStart reports that another host may now start instances of the service. It does not block.
-func (m *Manager) RecordRemoteStart(key string) {
-	m.updateService(key, func(row *service) { m.stopEntryLocked(row, errOtherStart) })
-}
-
-// BeginBoot stops the service's suspended instance and waits for its end, so that it
-// holds no lock during a build. No instance of the service is suspended until endBoot.
-func (m *Manager) BeginBoot(key string) (endBoot func()) {
-	var stopping []*entry
-	m.updateService(key, func(row *service) {
-		row.bootCount++
-		m.stopEntryLocked(row, errBooting)
-		stopping = slices.Clone(row.stopping)
-	})
-	waitForStops(m.ctx, stopping)
-	return func() { m.updateService(key, func(row *service) { row.bootCount-- }) }
-}
-
 // SetAdmissionDeadline takes the end of the host's lease, after which another host can become the
 // home. isNewIncarnation means that this may have happened already.
 func (m *Manager) SetAdmissionDeadline(deadline time.Duration, isNewIncarnation bool) {

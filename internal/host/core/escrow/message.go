@@ -44,6 +44,8 @@ const (
 	KindReport
 	// KindUnreachable answers Envelope.ChecksReachability. It does not travel, and has no other field.
 	KindUnreachable
+	// KindStart tells a home that the sender starts an instance of StartingService. It has no other field, and Escrow ignores it.
+	KindStart
 )
 
 // Message is exchanged between the home of a shard and one holder. All values
@@ -60,6 +62,8 @@ type Message struct {
 	// ReportSequence orders the messages of a holder.
 	ReportSequence uint64   `json:"report_sequence,omitempty"`
 	Reports        []Report `json:"reports,omitempty"`
+
+	StartingService string `json:"starting_service,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each

@@ -1,0 +1,44 @@
+package suspension
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/logs"
+)
+
+func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
+	for name, runBoot := range map[string]func(*fixture){
+		"instance": func(f *fixture) { f.startInstance() },
+		"build": func(f *fixture) {
+			defer f.BeginBoot(serviceKey)()
+			time.Sleep(f.app.bootDuration)
+		},
+	} {
+		runTest(t, name, func(f *fixture) {
+			f.app.bootDuration = startNoticeInterval * 3 / 2
+			runBoot(f) // The home sends no notice.
+			f.applyRecords("other", 1)
+			runBoot(f)
+			time.Sleep(time.Minute)
+			synctest.Wait()
+			require.Equal(f, []string{"other", "other"}, f.app.notifiedHomes)
+		})
+	}
+}
+
+func TestInstanceOfADeploy(t *testing.T) {
+	runTest(t, "keeps no connection while another instance boots", func(f *fixture) {
+		f.app.bootDuration = time.Second
+		go f.startInstance()
+		offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 2, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
+		offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
+		time.Sleep(f.app.bootDuration)
+		f.requireCalls("build", "suspend", "resume", "deliver", "stop within "+driver.DefaultGracePeriod.String(), "start")
+	})
+}

@@ -1,0 +1,35 @@
+package fault
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/testbed"
+	"cirrus.example/cirrus/test/harness"
+)
+
+// The home keeps its lease, and the standby admits from its standing grant.
+func TestSuspendedLockBlocksNoStandby(t *testing.T) {
+	t.Parallel()
+	group := newGroup("lock", 1, "8", "50ms")
+	group.Broker = workload.BrokerLock
+	cluster := testbed.Start(t, testbed.Options{Workload: &workload.Workload{Groups: []workload.Group{group}}})
+	request := testbed.NewBurst("wake", workload.KindRequest, group, 1)
+	deploySessionCount := len(cluster.ListSessions())
+	cluster.RunBurst(request)
+	assert.Len(t, cluster.ListSessions(), deploySessionCount, "the standing grants must not stop the deploy's instance")
+	harness.WaitUntil(t, "lock-0 is suspended", func() bool {
+		status, _ := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "lock-0"})
+		return status.GetSuspension().GetIsSuspended()
+	})
+
+	partition := cluster.Partition([]*testbed.Machine{cluster.FindHome("lock-0")}, cluster.Routers)
+	harness.WaitUntil(t, "the standby answers", func() bool { return cluster.RunBurst(request)[0].Outcome == history.Complete })
+	partition.Repair()
+	require.Empty(t, cluster.Finish().ViolationCounts)
+}
