@@ -108,11 +108,21 @@ func listDescendants(pid int) (descendants []procfs.ProcStat) {
 	return descendants
 }
 
-// describeRemainingProcesses includes a zombie with a further thread, such as one that waits for the pager.
-// The FUSE mount exists only as long as its process, cirrus-pager, or an instance.
+// hasLiveThread includes a killed thread that waits for the pager. It excludes the zombies that a
+// host which was paused in a checkpoint has not reaped, and an exiting init that waits for them.
+func hasLiveThread(pid int) bool {
+	const exitingFlag = 4 // PF_EXITING
+	threads, _ := procfs.AllThreads(pid)
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err == nil && stat.State != "Z" && (stat.State != "S" || stat.Flags&exitingFlag == 0)
+	})
+}
+
+// describeRemainingProcesses also covers the FUSE mount, which exists only as long as cirrus-pager or an instance.
 func describeRemainingProcesses(processes []procfs.ProcStat) (descriptions []string) {
 	for _, process := range processes {
-		if stat, err := readProcessStat(process.PID); err == nil && stat.Starttime == process.Starttime && (stat.State != "Z" || stat.NumThreads > 1) {
+		if stat, err := readProcessStat(process.PID); err == nil && stat.Starttime == process.Starttime && hasLiveThread(stat.PID) {
 			descriptions = append(descriptions, fmt.Sprintf("process %d (%s) of a failed host, in state %s with %d threads", stat.PID, stat.Comm, stat.State, stat.NumThreads))
 		}
 	}
