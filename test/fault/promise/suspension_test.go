@@ -1,0 +1,67 @@
+package promise
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/test/fault/observe"
+)
+
+// addSession adds a correct session on host-1 whose only request is at login.
+func (s *script) addSession(start, login, end int64) *observe.Session {
+	s.Sessions = append(s.Sessions, observe.Session{
+		Service: "app-0", Machine: "host-1", Use: workload.BrokerLock, StartTime: convertTime(start),
+		LoginTime: convertTime(login), LastRequestTime: convertTime(login), LogoutTime: convertTime(end), EndTime: convertTime(end),
+	})
+	return &s.Sessions[len(s.Sessions)-1]
+}
+
+func TestSuspensionRules(t *testing.T) {
+	hosts := []string{"host-1"}
+	addEvents := func(kind observe.Kind, ids ...string) func(*script) {
+		return func(s *script) {
+			for _, id := range ids {
+				s.Observations = append(s.Observations, observe.Observation{Kind: kind, ID: id})
+			}
+		}
+	}
+	loseJobDuring := func(fault Fault) func(*script) {
+		return func(s *script) { s.addFault(fault); s.addSession(90, 90, 105).JobCount = 1 }
+	}
+	waitForLock := func(start int64, fault Fault) func(*script) {
+		return func(s *script) {
+			s.addFault(fault)
+			s.addSession(50, 50, 105)
+			s.addSession(start, 105, 106).Machine = "host-2"
+		}
+	}
+	for name, test := range map[string]struct {
+		prepare       func(*script)
+		expectedRules []Rule
+	}{
+		"distinct steps":                 {addEvents(observe.Step, "a/1", "a/2", "b/1"), nil},
+		"repeated step":                  {addEvents(observe.Step, "a/1", "a/2", "a/2"), []Rule{RepeatedResume}},
+		"wrong message to the app":       {addEvents(observe.WrongMessage, "a"), []Rule{CorruptConnection}},
+		"wrong message to the broker":    {func(s *script) { s.addSession(1, 1, 2).WrongMessage = "x" }, []Rule{CorruptConnection}},
+		"job lost with its host":         {loseJobDuring(Fault{FailedHosts: hosts}), nil},
+		"job lost with another host":     {loseJobDuring(Fault{FailedHosts: []string{"other"}}), []Rule{LostJob}},
+		"job lost in a partition":        {loseJobDuring(Fault{PartitionedHosts: hosts}), []Rule{LostJob}},
+		"no logout":                      {func(s *script) { s.addSession(1, 1, 2).LogoutTime = 0 }, []Rule{LostShutdown}},
+		"short wait for a lock":          {waitForLock(100, Fault{}), nil},
+		"lock on a partitioned host":     {waitForLock(90, Fault{PartitionedHosts: hosts}), nil},
+		"lock on a fenced host":          {waitForLock(90, Fault{PartitionedHosts: hosts, LacksControllers: true}), []Rule{BlockingLock}},
+		"lock on a host without routers": {waitForLock(90, Fault{PartitionedHosts: hosts, PartitionedRouters: []string{"router"}}), []Rule{BlockingLock}},
+		"lock on a failed host":          {waitForLock(90, Fault{FailedHosts: hosts}), nil},
+		"resource of a deleted service":  {func(s *script) { s.RemainingResources = []string{"image"} }, []Rule{UnreleasedResource}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript()
+			s.addResponse(0, 1, history.Complete)
+			test.prepare(s)
+			require.Equal(t, test.expectedRules, s.listViolations(t))
+		})
+	}
+}
