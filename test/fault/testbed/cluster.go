@@ -164,7 +164,8 @@ func (c *Cluster) createMachines() {
 		machine := c.Machines[index]
 		machine.Node = node
 		machine.runTool("cp", "-a", machine.DataDir, machine.getCredentialsPath())
-		if c.options.LosesUnsyncedWrites {
+		// A host suspends nothing on an almost full filesystem, which the shared one may be.
+		if c.options.LosesUnsyncedWrites || machine.Role == pki.RoleHost && c.usesBroker() {
 			machine.createFilesystem()
 		}
 	}

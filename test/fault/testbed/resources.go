@@ -25,8 +25,12 @@ const suspensionDelay = time.Second
 // pagerFilePattern matches the path of an image in a host's FUSE mount.
 var pagerFilePattern = regexp.MustCompile(`^/dev/\d+( \(deleted\))?$`)
 
+func (c *Cluster) usesBroker() bool {
+	return slices.ContainsFunc(c.options.Workload.Groups, func(group workload.Group) bool { return group.Broker != "" })
+}
+
 func (c *Cluster) startBroker() {
-	if !slices.ContainsFunc(c.options.Workload.Groups, func(group workload.Group) bool { return group.Broker != "" }) {
+	if !c.usesBroker() {
 		return
 	}
 	var err error
