@@ -49,6 +49,9 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 		if err == nil && p.isImageArea(area) {
 			err = s.saveImageArea(p, area, &mapping)
 		}
+		if err == nil && s.Suspension != nil {
+			err = s.recordFilePages(p, &mapping)
+		}
 		if err != nil {
 			return fmt.Errorf("mapping %#x-%#x %q: %w", area.Start, area.End, area.Path, err)
 		}

@@ -20,6 +20,8 @@ const (
 	maxNewHotPageCount = 3 << 20 / image.PageSize
 	// A page that the instance did not access stays in the working set for meanUnusedGenerationCount generations.
 	meanUnusedGenerationCount = 4
+	// These bound the work of recordFilePages, and what it makes each resume read.
+	maxScannedFileSize, maxReadSetSize = 256 << 20, 32 << 20
 	// gapOffset is the Offset of an area that markSmallGaps selected.
 	gapOffset = math.MaxUint64
 )
@@ -91,6 +93,20 @@ func (s *saver) selectNewPageTier(mapping *image.Mapping) pagefile.Tier {
 		return pagefile.Hot
 	}
 	return pagefile.Cold
+}
+
+// recordFilePages adds the mapped pages of one of the app's own files to p.ReadSet, so that a resume reads them ahead.
+func (s *saver) recordFilePages(p *process, mapping *image.Mapping) error {
+	if mapping.Kind != image.MappingFile || mapping.Protection == unix.PROT_NONE || s.state.Inodes[mapping.Inode].Kind != image.InodeExisting {
+		return nil
+	}
+	pages, err := p.memory.FindPages(mapping.Intersect(image.Range{Start: mapping.Start, End: mapping.Start + maxScannedFileSize}))
+	for _, resident := range pages.File {
+		if s.readSetSize+resident.Size() <= maxReadSetSize {
+			p.ReadSet, s.readSetSize = append(p.ReadSet, resident), s.readSetSize+resident.Size()
+		}
+	}
+	return err
 }
 
 func containsAddress(ranges []image.Range, address uint64) bool {

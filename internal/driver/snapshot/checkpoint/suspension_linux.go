@@ -33,6 +33,7 @@ type Suspension struct {
 type suspensionState struct {
 	isCommitted     bool
 	newHotPageCount int
+	readSetSize     uint64
 	pageBuffer      []byte
 }
 
