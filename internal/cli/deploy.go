@@ -43,7 +43,7 @@ func newDeployCommand() *cobra.Command {
 			return flags.printResult(call, result)
 		})
 	command.Long = "Upload DIR (default: the current directory), run COMMAND in a copy of it until it listens on $PORT, and snapshot it.\n" +
-		"An app that cannot be cloned from its snapshot, such as one with a database connection, boots at each wake instead.\n" +
+		"An app that cannot be cloned from its snapshot, such as one with a database connection, boots instead, and is suspended when idle.\n" +
 		"Flags override DIR/cirrus.toml. A key that was deleted from that file is unset; any other value that neither sets is kept."
 	command.Example = "  cirrus deploy hello . --idle-timeout 5s -- node server.js"
 	flags.register(command)

@@ -45,7 +45,11 @@ func (s *lockingService) requireCount(expectedCount int) {
 
 func (s *lockingService) waitUntilSuspended() {
 	s.Helper()
-	harness.WaitUntil(s, "web is suspended", func() bool { return s.cluster.GetStatus(s, "web").GetSuspension().GetIsSuspended() })
+	harness.WaitUntil(s, "web is suspended", func() bool {
+		suspension := s.cluster.GetStatus(s, "web").GetSuspension()
+		require.NotContains(s, suspension.GetReason(), "could not be")
+		return suspension.GetIsSuspended()
+	})
 	require.Empty(s, s.cluster.ListInstanceProcesses("web"))
 }
 

@@ -25,8 +25,8 @@ const (
 
 	// resumeFailureBackoff keeps an app that cannot resume from losing its shutdown at every sleep.
 	resumeFailureBackoff = time.Hour
-	// Suspension stops when less than 1/minFreeDiskDivisor of the disk is free.
-	minFreeDiskDivisor = 10
+	// Suspension stops when the free space is below both minFreeDiskBytes and 1/minFreeDiskDivisor of the disk.
+	minFreeDiskBytes, minFreeDiskDivisor = 4 << 30, 10
 )
 
 var (
@@ -58,7 +58,7 @@ func (m *Manager) isFencedLocked() bool { return m.config.ReadClock() >= m.admis
 
 func (m *Manager) checkFreeSpace() error {
 	usedBytes, freeBytes, err := m.config.ReadDiskSpace()
-	if err == nil && freeBytes < (usedBytes+freeBytes)/minFreeDiskDivisor {
+	if err == nil && freeBytes < min((usedBytes+freeBytes)/minFreeDiskDivisor, minFreeDiskBytes) {
 		return errors.New("the host's disk is almost full")
 	}
 	return err
