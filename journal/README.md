@@ -80,6 +80,9 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 361 [A pager that dies, pauses or finds a damaged chunk](361-pager-failures.md)
 - 362 [Which pages a wake loads](362-working-sets.md)
 - 363 [Misses](363-misses.md)
+- 380 [A checkpoint that the app survives](380-abortable-checkpoint.md)
+- 381 [What each generation writes](381-generations.md)
+- 382 [Clone, boot or resume](382-clone-boot-or-resume.md)
 
 ## Start modes, cloning and suspension
 
