@@ -51,12 +51,12 @@ type Config struct {
 type Group struct {
 	config      Config
 	dispatchers []*Dispatcher
-	zones       zoneMonitor
+	monitor     hostMonitor
 }
 
 // NewGroup starts a dispatcher on each of loops. They stop with their loops.
 func NewGroup(loops []*reactor.Loop, config Config) *Group {
-	group := &Group{config: config, zones: zoneMonitor{answerTimes: map[string]time.Time{}}}
+	group := &Group{config: config, monitor: hostMonitor{answerTimes: map[int]time.Time{}}}
 	for _, loop := range loops {
 		dispatcher := &Dispatcher{group: group, config: &group.config, loop: loop, sessions: map[*hostSession]struct{}{}}
 		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
@@ -165,7 +165,7 @@ func (d *Dispatcher) RecordInvalidRequest(request *http1.Request, peer *rewrite.
 func (d *Dispatcher) runMaintenance() {
 	d.maintainSessions()
 	d.updateStartup()
-	d.probeZones()
+	d.pingProbedHosts()
 	d.scheduler.RemoveIdleState()
 	d.loop.StartTimer(&d.timer, maintenanceInterval, reactor.TimerFunc(d.runMaintenance))
 }

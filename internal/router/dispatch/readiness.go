@@ -6,50 +6,46 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/router/policy"
+	"cirrus.example/cirrus/internal/router/routing"
 )
 
-const (
-	// ReachabilityTimeout is how long after its last answer a zone, or the controllers, count as reachable.
-	ReachabilityTimeout = 5 * maintenanceInterval / 2
-	// probesPerZone is the number of hosts in each zone that a loop pings in one maintenanceInterval.
-	probesPerZone = 3
-)
+// ReachabilityTimeout is how long after its last answer a host, or the controllers, count as reachable.
+const ReachabilityTimeout = 5 * maintenanceInterval / 2
 
-// zoneMonitor records when a host of each zone last answered. It is safe for concurrent use.
-type zoneMonitor struct {
-	mutex       sync.Mutex
-	answerTimes map[string]time.Time
+// hostMonitor records when each host last answered. It is safe for concurrent use.
+type hostMonitor struct {
+	mutex sync.Mutex
+	// answerTimes is keyed by routing.Host.Index.
+	answerTimes map[int]time.Time
 }
 
-func (m *zoneMonitor) recordAnswer(zone string) {
+func (m *hostMonitor) recordAnswer(host *routing.Host) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.answerTimes[zone] = time.Now()
+	m.answerTimes[host.Index] = time.Now()
 }
 
-func (m *zoneMonitor) listAnsweringZones() map[string]bool {
+func (m *hostMonitor) hasAnswered(host *routing.Host) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	zones := map[string]bool{}
-	for zone, answerTime := range m.answerTimes {
-		zones[zone] = time.Since(answerTime) < ReachabilityTimeout
-	}
-	return zones
+	return time.Since(m.answerTimes[host.Index]) < ReachabilityTimeout
 }
 
-// probeZones pings random hosts. One that owes an answer is skipped, so that failed hosts cannot hide the others.
-func (d *Dispatcher) probeZones() {
-	probeCounts := map[string]int{}
-	for open := range d.sessions {
-		zone := open.record.GetZone()
-		if probeCounts[zone] == probesPerZone || open.isProbed || !open.client.IsConnected() || d.getSessionOwnerLoop(open.host) != d {
+func (g *Group) listProbedHosts() []*routing.Host {
+	return policy.SelectProbedHosts(g.config.Table.ListHosts(), g.config.Hello.Name)
+}
+
+// pingProbedHosts pings the probed hosts whose sessions this loop owns.
+func (d *Dispatcher) pingProbedHosts() {
+	for _, host := range d.group.listProbedHosts() {
+		open := d.getHostState(host).session
+		if open == nil || open.isProbed || !open.client.IsConnected() || d.getSessionOwnerLoop(host) != d {
 			continue
 		}
-		probeCounts[zone]++
 		open.isProbed = true
 		open.client.Ping(func() {
 			open.isProbed = false
-			d.group.zones.recordAnswer(zone)
+			d.group.monitor.recordAnswer(host)
 		})
 	}
 }
@@ -74,5 +70,5 @@ func (g *Group) CheckReady(reachesControllers bool) error {
 			return errors.New("the router is still opening its sessions to hosts")
 		}
 	}
-	return policy.CheckReachability(g.config.Table.ListHosts(), g.zones.listAnsweringZones(), reachesControllers)
+	return policy.CheckReachability(g.listProbedHosts(), g.monitor.hasAnswered, reachesControllers)
 }

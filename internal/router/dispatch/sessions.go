@@ -42,7 +42,7 @@ type hostSession struct {
 	// optimisticDeadline is the time until which request bytes accompany an ACQUIRE.
 	optimisticDeadline time.Duration
 	isDraining         bool
-	isProbed           bool // a ping of probeZones is unanswered
+	isProbed           bool // a ping of pingProbedHosts is unanswered
 }
 
 // getHostState also forgets a session that leads to an earlier incarnation of
@@ -127,7 +127,7 @@ func (s *hostSession) OnConnected(session.Hello) {
 	if state := s.dispatcher.getHostState(s.host); state.session == s {
 		state.redialTime, state.hasConnected = 0, true
 	}
-	s.dispatcher.group.zones.recordAnswer(s.record.GetZone())
+	s.dispatcher.group.monitor.recordAnswer(s.host)
 	s.dispatcher.updateStartup()
 }
 

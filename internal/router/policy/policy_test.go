@@ -242,12 +242,16 @@ func TestLossyZoneIsPreferredToALongQueue(t *testing.T) {
 }
 
 func TestRouterIsCutOffWithoutControllersAndMostHosts(t *testing.T) {
-	hosts := newFixture().table.ListHosts()
-	require.ErrorContains(t, CheckReachability(hosts, map[string]bool{"z0": true}, false), "2 of 6 hosts")
-	require.NoError(t, CheckReachability(hosts, map[string]bool{"z0": true}, true))
-	require.NoError(t, CheckReachability(hosts, map[string]bool{"z0": true, "z1": true}, false))
-	require.ErrorContains(t, CheckReachability(hosts, nil, true), "no host answers")
-	require.NoError(t, CheckReachability(nil, nil, true))
+	hosts := SelectProbedHosts(newFixture().table.ListHosts(), "router")
+	isNamed := func(names ...string) func(*routing.Host) bool {
+		return func(host *routing.Host) bool { return slices.Contains(names, host.Name) }
+	}
+	require.ErrorContains(t, CheckReachability(hosts, isNamed("h0", "h3"), false), "2 of 6 hosts", "one whole zone")
+	require.ErrorContains(t, CheckReachability(hosts, isNamed("h0", "h1"), false), "2 of 6 hosts", "parts of two zones")
+	require.NoError(t, CheckReachability(hosts, isNamed("h0", "h3"), true))
+	require.NoError(t, CheckReachability(hosts, isNamed("h0", "h1", "h3", "h4"), false))
+	require.ErrorContains(t, CheckReachability(hosts, isNamed(), true), "no host answers")
+	require.NoError(t, CheckReachability(nil, isNamed(), true))
 }
 
 func TestWarmRequestAllocatesNothing(t *testing.T) {
