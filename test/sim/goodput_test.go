@@ -101,6 +101,7 @@ func TestGoodputOfTheClusterAtThreeTimesCapacity(t *testing.T) {
 		for _, clients := range loads {
 			summary := clients.summarizePeriod(startTime, endTime)
 			t.Log(clients.service.key, summary)
+			assert.GreaterOrEqual(t, summary.goodput*clients.cpuTime.Seconds(), 0.5, "cores of %s", clients.service.key)
 			usefulCores += summary.goodput * clients.cpuTime.Seconds()
 			allClients.sent = append(allClients.sent, clients.sent...)
 		}
@@ -110,6 +111,25 @@ func TestGoodputOfTheClusterAtThreeTimesCapacity(t *testing.T) {
 		assert.Zero(t, summary.cutCount)
 		assert.GreaterOrEqual(t, usefulCores, 0.85*hostCount)
 	}
+}
+
+func TestGoodputOfCostlyServicesWithShortTimeouts(t *testing.T) {
+	t.Parallel()
+	const hostCount, cpuTime = 21, 70 * time.Millisecond
+	s, capacity := startCPUScript(t, hostCount, 1, 1000), hostCount/cpuTime.Seconds()
+	var loads []*traffic
+	for index := range maxServiceCount - 1 {
+		loads = append(loads, s.newTraffic(s.addService(fmt.Sprint("busy-", index)), requestProfile{cpuTime: cpuTime}, time.Second))
+	}
+	for index, clients := range loads { // Zipf's law, with a sum of 3.1 times the capacity
+		clients.startPoisson(1.2*capacity/float64(index+1), overloadDuration)
+	}
+	startTime, endTime := s.finishOverload()
+	goodput := 0.0
+	for _, clients := range loads {
+		goodput += clients.summarizePeriod(startTime, endTime).goodput
+	}
+	assert.GreaterOrEqual(t, goodput, 0.9*capacity)
 }
 
 func TestGoodputOfLongPollsBelowCapacityIsComplete(t *testing.T) {

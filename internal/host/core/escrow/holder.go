@@ -154,7 +154,7 @@ func (s *service) runMonitor(now time.Duration) {
 	if now >= monitor.silentAt { // Neither slots nor hosts can be added.
 		// A reachable home may only be short of CPU, so requests wait longer for it.
 		hasFailed := now < escrow.unreachableUntil[s.shard.homeName] || now >= monitor.silentAt-silenceTimeout+FailureTimeout
-		grant.IsStalled, grant.HasHomeFailed, grant.IsOverloaded = hasFailed, hasFailed, isBusy
+		grant.IsStalled, grant.HasHomeFailed, grant.IsOverloaded = hasFailed, hasFailed, hasFailed && isBusy
 		escrow.gate.SetGrant(&s.Service, grant, now)
 	}
 	hasWaiters := s.GetUsage().QueueLength > 0

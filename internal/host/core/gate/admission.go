@@ -117,7 +117,7 @@ func (g *Gate) Release(id LeaseID, outcome Outcome, now time.Duration) {
 	}
 	service, instance := lease.service, lease.instance
 	if instance != nil {
-		lease.leaveLimiter(outcome == Aborted)
+		lease.leaveLimiter(outcome == Aborted, now)
 	}
 	g.detachLease(lease)
 	g.leases.recycle(lease)
@@ -149,7 +149,7 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	lease.instance = instance
 	instance.leases.pushBack(lease)
 	instance.requestCount++
-	instance.limiter.BeginRequest()
+	lease.limiterRequest = instance.limiter.BeginRequest(now)
 	g.schedulePeriodicSample(instance, activeSampleInterval, now)
 	instance.isPreviewed = lease.isPreview
 	g.leaseCount++

@@ -10,6 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 const (
@@ -41,11 +42,16 @@ type modelResult struct {
 type cpuModel struct {
 	*fixture
 	restoreCost, requestCost cost
-	isBoot                   bool
-	clientTimeout            time.Duration
+	// hasSpinningThread adds a thread that never sleeps, on a further CPU.
+	hasSpinningThread bool
+	// project owns the services that wake.
+	project       string
+	isBoot        bool
+	clientTimeout time.Duration
 	// stolenTime is the part of each stealPeriod in which no instance runs and no counter advances.
 	stolenTime time.Duration
 
+	spinTime                  time.Duration
 	random                    *rand.Rand
 	running                   map[InstanceID]*modelInstance
 	startTimes                map[LeaseID]time.Duration
@@ -73,7 +79,7 @@ func (m *cpuModel) sendPoisson(rate float64, duration time.Duration, isEachAWake
 
 func (m *cpuModel) sendRequest(isWake bool) {
 	if isWake {
-		m.addService("dormant", 100, 100)
+		m.addService(naming.JoinKey(m.project, "dormant"), 100, 100)
 	}
 	decision := m.acquireOne()
 	m.startTimes[decision.Lease] = m.now
@@ -107,6 +113,9 @@ func (m *cpuModel) endRequest(lease LeaseID, outcome Outcome, results *[]modelRe
 
 func (m *cpuModel) runStep() {
 	m.advanceClock(modelStep)
+	if m.hasSpinningThread {
+		m.spinTime += modelStep
+	}
 	output := *m.output
 	*m.output = Output{}
 	for _, decision := range output.Decisions {
@@ -120,7 +129,8 @@ func (m *cpuModel) runStep() {
 	}
 	for _, request := range output.Samples {
 		sampled := m.running[request.Instance]
-		m.AddCPUSample(request.Instance, limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick, WaitTime: sampled.waitTime, CoreLimit: 1}, m.now)
+		sample := limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick + m.spinTime, WaitTime: sampled.waitTime, CoreLimit: 1}
+		m.AddCPUSample(request.Instance, sample, m.now)
 	}
 	if m.now%stealPeriod >= m.stolenTime {
 		m.runInstances()

@@ -84,11 +84,13 @@ type Gate struct {
 
 	instances    map[InstanceID]*instance
 	lastInstance InstanceID
-	// restoreQueue holds the pools that need a restore, served round-robin.
+	// restoreQueue holds the pools that need a restore, oldest first.
 	restoreQueue []*pool
 	// wakingInstances holds the instances with isWaking.
-	wakingInstances     []*instance
-	wakeOverloadEndTime time.Duration
+	wakingInstances []*instance
+	// Until wakeOverloadEndTime, projects with refusedProjectSlotCount wake slots or more are in a lasting overload.
+	wakeOverloadEndTime     time.Duration
+	refusedProjectSlotCount int
 }
 
 // New returns a gate that schedules on timers and appends its actions to output.

@@ -3,6 +3,7 @@ package gate
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -25,6 +26,7 @@ type lease struct {
 	sequenceNumber    uint64        // orders the requests that wait for a slot
 	arrivedAt         time.Duration // at the router
 	acquiredAt        time.Duration
+	limiterRequest    limiter.Request
 	admittedAt        time.Duration
 	wakeTimer         timerheap.Timer // runs while the lease is one of its pool's waiters
 }

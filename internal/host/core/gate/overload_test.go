@@ -2,6 +2,7 @@ package gate
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,4 +143,49 @@ func TestWakesThatUseNoCPUDoNotDelayOthers(t *testing.T) {
 	m.runUntilAllEnded()
 	require.Empty(t, m.refused)
 	require.Less(t, computeQuantile(m.served, 1), m.restoreCost.sleepTime+100*time.Millisecond)
+}
+
+func TestBackgroundThreadDoesNotLimitRequests(t *testing.T) {
+	for _, sleepTime := range []time.Duration{5 * time.Millisecond, 40 * time.Millisecond, 300 * time.Millisecond} {
+		for _, rate := range []float64{20, 200} {
+			for _, startsLater := range []bool{false, true} {
+				t.Run(fmt.Sprint(sleepTime, rate, startsLater), func(t *testing.T) {
+					t.Parallel()
+					m := newCPUModel(t, 1, 100)
+					m.requestCost, m.hasSpinningThread = cost{sleepTime: sleepTime}, !startsLater
+					m.sendPoisson(rate, 5*time.Second, false)
+					m.hasSpinningThread, m.served, m.refused = true, nil, nil
+					m.sendPoisson(rate, 10*time.Second, false)
+					require.LessOrEqual(t, len(m.refused), len(m.served)/100)
+					require.Less(t, computeQuantile(m.served, 0.95), sleepTime*3/2)
+				})
+			}
+		}
+	}
+}
+
+func TestOverloadBesideABackgroundThreadIsLimited(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.requestCost, m.hasSpinningThread, m.clientTimeout = cost{cpuTime: 50 * time.Millisecond}, true, time.Second
+	m.sendPoisson(60, 10*time.Second, false)
+	require.GreaterOrEqual(t, m.computeGoodput(m.now-8*time.Second, m.now), 18.0)
+	require.Less(t, computeQuantile(m.served, 0.9), 250*time.Millisecond)
+}
+
+func TestWakeOverloadOfOneProjectSparesOthers(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.restoreCost.cpuTime = 100 * time.Millisecond
+	isNeighborStartTime := map[time.Duration]bool{}
+	for index := range 60 {
+		m.project = "overloaded"
+		m.sendPoisson(30, time.Duration(m.random.ExpFloat64()*float64(500*time.Millisecond)), true)
+		m.project, isNeighborStartTime[m.now] = fmt.Sprint("neighbor-", index%10), true
+		m.sendRequest(true)
+		m.runStep()
+	}
+	m.runUntilAllEnded()
+	isOverloadedProject := func(result modelResult) bool { return !isNeighborStartTime[result.startTime] }
+	require.Greater(t, len(m.refused), len(m.served))
+	require.Empty(t, slices.DeleteFunc(m.refused, isOverloadedProject))
+	require.Less(t, computeQuantile(slices.DeleteFunc(m.served, isOverloadedProject), 1), time.Second)
 }

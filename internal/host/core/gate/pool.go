@@ -20,6 +20,8 @@ type pool struct {
 	openCount int
 	// balancedCount is the number of instances that the pool's CPU use calls for.
 	balancedCount int
+	// Until overloadEndTime, which each returned request extends, the instances have OverloadedCPUWeight.
+	overloadEndTime time.Duration
 
 	isQueued bool // in Gate.restoreQueue
 	queuedAt time.Duration

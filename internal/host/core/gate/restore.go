@@ -69,6 +69,9 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 		g.setInstanceState(instance, Ready)
 		instance.readyAt, instance.lastUsedAt = now, now
 		instance.limiter = limiter.New(g.config.InstanceBurstSize) // The CPU use of a boot says nothing about requests.
+		if pool.service.grant.IsSpread {
+			instance.limiter.AssumeBusy() // A burst would be seconds of work for a costly app on a shared CPU.
+		}
 		if instance.isSlow {
 			pool.failureCount = 0 // Its waiters may be gone, so that no request will verify it.
 		}

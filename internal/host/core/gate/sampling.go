@@ -29,7 +29,7 @@ type SampleRequest struct {
 	IsOverloaded bool
 }
 
-// OverloadedCPUWeight is the CPU weight of an overloaded service's instances, relative to their neighbors'.
+// OverloadedCPUWeight is the CPU weight of instances whose requests are being returned, relative to their neighbors'.
 const OverloadedCPUWeight = 1.0 / 8
 
 // samplingState describes the latest SampleRequest of an instance.
@@ -42,16 +42,16 @@ type samplingState struct {
 // MarkAnswered reports the response head of a lease that stays open. Release implies it.
 func (g *Gate) MarkAnswered(id LeaseID, now time.Duration) {
 	if lease := g.leases.find(id); lease != nil && lease.instance != nil {
-		lease.leaveLimiter(false)
+		lease.leaveLimiter(false, now)
 		g.endWake(lease.instance)
 		g.updateService(lease.service, now)
 	}
 }
 
-func (l *lease) leaveLimiter(isAbandoned bool) {
+func (l *lease) leaveLimiter(isAbandoned bool, now time.Duration) {
 	if !l.isAnswered {
 		l.isAnswered = true
-		l.instance.limiter.EndRequest(isAbandoned)
+		l.instance.limiter.EndRequest(l.limiterRequest, isAbandoned, now)
 	}
 }
 
@@ -83,7 +83,7 @@ func (g *Gate) requestSample(instance *instance, now time.Duration) {
 	if instance.leases.length == 0 && !instance.needsActiveSampling() && instance.requestCount < instance.sampling.requestCount+minSampledRequestCount {
 		return
 	}
-	instance.sampling = samplingState{now, instance.requestCount, instance.pool.service.grant.IsOverloaded}
+	instance.sampling = samplingState{now, instance.requestCount, now < instance.pool.overloadEndTime}
 	g.output.Samples = append(g.output.Samples, SampleRequest{instance.id, instance.sampling.isOverloaded})
 	g.scheduleNextSample(instance, now)
 }
@@ -136,6 +136,7 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
 		g.returnWaiter(pool.waiters.head, now)
+		pool.overloadEndTime = now + limiter.OverloadDuration
 		pool.service.Observer.NoteGrowth(now)
 	}
 }

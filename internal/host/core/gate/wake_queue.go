@@ -6,20 +6,16 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // Wakes that share a CPU all finish late, so only Config.MaxParallelRestores run at once. A wake
 // lasts until the instance's first response, which often costs more than the restore. It
 // occupies no slot while it uses no CPU, as in a download or a slow query.
 //
-// The others wait in Gate.restoreQueue. While its head has waited too long, new wakes are refused
-// on arrival. As in CoDel, a burst may build a longer queue than a lasting overload.
-const (
-	maxBurstWakeDelay    = 500 * time.Millisecond
-	maxOverloadWakeDelay = limiter.TargetDelay
-	// wakeOverloadDuration is how long maxOverloadWakeDelay applies after a refusal.
-	wakeOverloadDuration = time.Second
-)
+// The others wait in Gate.restoreQueue, and the project that occupies the fewest slots goes first.
+// A new wake is refused on arrival if one that would precede it has waited too long. As in
+// CoDel, a burst may build a longer queue than a lasting overload.
 
 func (i *instance) occupiesWakeSlot() bool { return i.isWaking && !i.limiter.IsIdle() }
 
@@ -41,23 +37,60 @@ func (g *Gate) hasFreeWakeSlot() bool {
 	return occupiedCount < g.config.MaxParallelRestores
 }
 
-func (g *Gate) isWakeQueueOverdue(now time.Duration) bool {
-	maxDelay := maxBurstWakeDelay
-	if now < g.wakeOverloadEndTime {
-		maxDelay = maxOverloadWakeDelay
+func (p *pool) getProject() string {
+	project, _ := naming.SplitKey(p.service.Record.Key)
+	return project
+}
+
+func (g *Gate) countWakeSlotsByProject() map[string]int {
+	slotCounts := map[string]int{}
+	for _, instance := range g.wakingInstances {
+		if instance.occupiesWakeSlot() {
+			slotCounts[instance.pool.getProject()]++
+		}
 	}
-	return len(g.restoreQueue) > 0 && now-g.restoreQueue[0].queuedAt > maxDelay
+	return slotCounts
+}
+
+// admitWake reports whether arriving may join the queue, and otherwise records the overload.
+func (g *Gate) admitWake(arriving *pool, now time.Duration) bool {
+	if len(g.restoreQueue) == 0 {
+		return true
+	}
+	slotCounts := g.countWakeSlotsByProject()
+	slotCount, maxDelay := slotCounts[arriving.getProject()], limiter.MaxBurstDelay
+	if now < g.wakeOverloadEndTime && slotCount >= g.refusedProjectSlotCount {
+		maxDelay = limiter.TargetDelay
+	}
+	isOverdue := slices.ContainsFunc(g.restoreQueue, func(queued *pool) bool {
+		return now-queued.queuedAt > maxDelay && slotCounts[queued.getProject()] <= slotCount
+	})
+	if isOverdue {
+		g.wakeOverloadEndTime, g.refusedProjectSlotCount = now+limiter.OverloadDuration, slotCount
+	}
+	return !isOverdue
+}
+
+// popRestoreQueue removes the oldest pool of the projects that occupy the fewest wake slots.
+func (g *Gate) popRestoreQueue() *pool {
+	next := g.restoreQueue[0]
+	if len(g.restoreQueue) > 1 {
+		slotCounts := g.countWakeSlotsByProject()
+		next = slices.MinFunc(g.restoreQueue, func(a, b *pool) int { return slotCounts[a.getProject()] - slotCounts[b.getProject()] })
+	}
+	g.restoreQueue = slices.DeleteFunc(g.restoreQueue, func(queued *pool) bool { return queued == next })
+	next.isQueued = false
+	return next
 }
 
 // queueRestore adds pool to the queue, or refuses its waiters. Unlike a lack of
 // memory, that does not move the service: its download would add to the overload.
 func (g *Gate) queueRestore(pool *pool, now time.Duration) {
-	if len(pool.instances) > 0 || pool.isWarmingUp || !g.isWakeQueueOverdue(now) {
+	if len(pool.instances) > 0 || pool.isWarmingUp || g.admitWake(pool, now) {
 		pool.isQueued, pool.queuedAt = true, now
 		g.restoreQueue = append(g.restoreQueue, pool)
 		return
 	}
-	g.wakeOverloadEndTime = now + wakeOverloadDuration
 	for lease := pool.waiters.head; lease != nil; lease = pool.waiters.head {
 		g.detachLease(lease)
 		lease.pool = nil
@@ -77,10 +110,7 @@ func (g *Gate) startRestores(now time.Duration) {
 			}
 			return
 		}
-		pool := g.restoreQueue[0]
-		g.restoreQueue[0] = nil
-		g.restoreQueue = g.restoreQueue[1:]
-		pool.isQueued = false
+		pool := g.popRestoreQueue()
 		switch {
 		case !g.needsRestore(pool, pool.countInstances()):
 		case g.checkRestoreAllowed(pool, now) != failure.None:

@@ -2,10 +2,10 @@
 //
 // A request that queues inside an app can neither move to another host nor be refused, and
 // the app works on it even after its client has left. So an instance that is short of CPU
-// gets only as many requests as it answers in TargetDelay (Little's law). Any other instance
+// gets only as many requests as it answers without queueing them (Little's law). Any other instance
 // is waiting for something else, such as a long poll, and its limit grows as in TCP's slow
-// start. The signal is the kernel's CPU accounting, because latency cannot tell the two apart.
-// The cost is that an app with a thread that never sleeps is limited too.
+// start. The kernel's CPU accounting tells the two apart, which latency cannot. Latency in
+// turn tells requests that need the CPU from a background thread that uses it.
 package limiter
 
 import (
@@ -16,13 +16,16 @@ import (
 const (
 	// TargetDelay is the queueing delay that is tolerated in an instance, and again before it.
 	TargetDelay = 50 * time.Millisecond
+	// MaxBurstDelay is the wait in a queue from which a burst counts as an overload.
+	// Below it, bursts and closed-loop clients are served late instead of refused.
+	MaxBurstDelay = 500 * time.Millisecond
+	// OverloadDuration is how long every reaction to an overload outlasts its cause.
+	OverloadDuration = time.Second
 	// busyFraction is the runnable share of a sample from which an instance is busy. The kernel
 	// counts CPU time at its 4 ms tick, so a spinning app can show 80% of a 10 ms sample.
 	busyFraction = 0.75
 	// idleFraction is the runnable share below which an instance is idle.
 	idleFraction = 0.25
-	// minLimit keeps a second request ready when the app finishes the first.
-	minLimit = 2
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
 	refillFactor = 3
@@ -53,8 +56,11 @@ type Limiter struct {
 	abandonedCount float64
 	// recentAnswers decays with the time constant TargetDelay.
 	recentAnswers float64
-	meanCores     float64
-	isBusy        bool
+	latencies     latencyModel
+	// isShared means that the latest request began while the instance had another.
+	isShared  bool
+	meanCores float64
+	isBusy    bool
 	// idleDuration covers the latest consecutive idle samples, except one that follows a busy sample.
 	idleDuration time.Duration
 	hasSample    bool
@@ -66,22 +72,43 @@ func New(burstSize int) Limiter {
 	return Limiter{burstSize: burstSize, limit: burstSize, headroom: burstSize}
 }
 
+// AssumeBusy applies the limit of a busy instance until the next sample.
+func (l *Limiter) AssumeBusy() { l.limit, l.headroom = l.latencies.computeLimit(l.burstSize), 1 }
+
 // HasRoom reports whether the instance may get a further request.
-func (l *Limiter) HasRoom() bool { return l.unansweredCount+int(math.Ceil(l.abandonedCount)) < l.limit }
+func (l *Limiter) HasRoom() bool { return l.countRequests() < l.limit }
+
+func (l *Limiter) countRequests() int { return l.unansweredCount + int(math.Ceil(l.abandonedCount)) }
 
 // CountUnanswered returns the requests between BeginRequest and EndRequest.
 func (l *Limiter) CountUnanswered() int { return l.unansweredCount }
 
+// Request is the state of the limiter when a request began.
+type Request struct {
+	startTime time.Duration
+	// concurrency includes the request itself.
+	concurrency int
+}
+
 // BeginRequest counts a request that the instance has been given.
-func (l *Limiter) BeginRequest() { l.unansweredCount++ }
+func (l *Limiter) BeginRequest(now time.Duration) Request {
+	l.unansweredCount++
+	concurrency := l.countRequests()
+	l.isShared = concurrency > 1
+	return Request{now, concurrency}
+}
 
 // EndRequest counts a request's response head or failure, or that its client has left before those.
-func (l *Limiter) EndRequest(isAbandoned bool) {
+func (l *Limiter) EndRequest(request Request, isAbandoned bool, now time.Duration) {
 	l.unansweredCount--
+	latency := now - request.startTime
 	if isAbandoned {
 		l.abandonedCount++
 	} else {
 		l.recentAnswers++
+	}
+	if !isAbandoned || latency.Seconds() > l.latencies.latency.mean { // An abandoned request gives only a lower bound.
+		l.latencies.addAnswer(request.concurrency, latency, !l.isShared || l.IsIdle())
 	}
 }
 
@@ -128,7 +155,7 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	l.isBusy = runnableCores >= busyFraction
 	if l.isBusy {
 		l.growthTime = sample.Time + TargetDelay
-	} else if sample.Time < l.growthTime && l.recentAnswers < minLimit {
+	} else if sample.Time < l.growthTime && l.recentAnswers < latencyFactor {
 		// Each request costs about TargetDelay or more, so none is added on a sample that may only lack stolen time.
 		l.isBusy = runnableCores >= idleFraction
 	}
@@ -141,7 +168,7 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 
 	switch {
 	case l.isBusy:
-		l.limit, l.headroom = max(minLimit, int(math.Round(minLimit*usedCores)), int(l.recentAnswers)), 1
+		l.AssumeBusy()
 	case elapsed > averagingTime && !l.HasRoom():
 		// A burst has just filled an idle instance, and the next sample shows what it costs.
 	default:

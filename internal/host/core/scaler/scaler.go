@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"cirrus.example/cirrus/internal/host/core/limiter"
 )
 
 const (
@@ -22,11 +24,6 @@ const (
 	maxGrowthFactor   = 16
 	// maxHostCount bounds the home's messages and the size of the shard record.
 	maxHostCount = 256
-	// maxQueueDelay is the mean wait in routers from which a saturated service is overloaded.
-	// Below it, bursts and closed-loop clients are served late instead of refused.
-	maxQueueDelay = 500 * time.Millisecond
-	// overloadDuration is how long the overload flag outlasts its cause, and the time constant of the mean wait.
-	overloadDuration = time.Second
 )
 
 // Sample is the load of a service since the previous sample, summed over its hosts.
@@ -76,6 +73,8 @@ type Scaler struct {
 	peaks []peak
 	// The ratio of these exponentially decayed sums is the mean wait, by Little's law.
 	backlogSum, admissionRateSum float64
+	// minRequestCost is the lowest ratio of busyHostsSum to admissionRateSum so far, in host-seconds.
+	busyHostsSum, minRequestCost float64
 	overloadedUntil              time.Duration
 }
 
@@ -97,7 +96,11 @@ func (s *Scaler) IsIdle() bool {
 func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Target {
 	s.sampleCount++
 	copy(s.needs[1:], s.needs[:])
-	s.needs[0] = sample.computeNeed()
+	decay := math.Exp(-sample.Duration.Seconds() / limiter.MaxBurstDelay.Seconds())
+	s.backlogSum = decay*s.backlogSum + sample.Backlog
+	s.admissionRateSum = decay*s.admissionRateSum + sample.AdmissionRate
+	s.busyHostsSum = decay*s.busyHostsSum + sample.BusyHosts
+	s.needs[0] = min(sample.computeNeed(), s.computeMaxNeed(sample))
 	sustainedNeed := slices.Min(s.needs[:])
 
 	size := sustainedNeed / targetUtilization
@@ -110,16 +113,25 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 	minCount := min(desiredCount, maxHostCount)
 	s.RetainHosts(minCount, now)
 
-	decay := math.Exp(-sample.Duration.Seconds() / overloadDuration.Seconds())
-	s.backlogSum = decay*s.backlogSum + sample.Backlog
-	s.admissionRateSum = decay*s.admissionRateSum + sample.AdmissionRate
 	// Refusals keep the wait short, so it only decides the start of an overload.
-	isDelayed := now < s.overloadedUntil || s.backlogSum > maxQueueDelay.Seconds()*s.admissionRateSum
+	isDelayed := now < s.overloadedUntil || s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
 	isSaturated := sample.AcceptedCount < desiredCount && sustainedNeed >= BusyUtilization*float64(sample.AcceptedCount)
 	if isDelayed && isSaturated && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
-		s.overloadedUntil = now + overloadDuration
+		s.overloadedUntil = now + limiter.OverloadDuration
 	}
 	return Target{MinCount: minCount, MaxCount: s.peaks[0].hostCount, IsOverloaded: now < s.overloadedUntil}
+}
+
+// computeMaxNeed lets a service without a backlog grow only with its request rate. A background
+// thread keeps every added host busy too, which looks like a rising cost per request.
+func (s *Scaler) computeMaxNeed(sample Sample) float64 {
+	if cost := s.busyHostsSum / s.admissionRateSum; sample.AdmissionRate > 0 && (s.minRequestCost == 0 || cost < s.minRequestCost) {
+		s.minRequestCost = cost
+	}
+	if sample.Backlog >= 1 {
+		return math.Inf(1)
+	}
+	return max(s.minRequestCost*sample.ArrivalRate, targetUtilization*float64(sample.AcceptedCount))
 }
 
 // computeNeed returns the hosts that the offered load would use fully. It is at most one per

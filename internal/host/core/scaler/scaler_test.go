@@ -138,3 +138,23 @@ func TestSharesPreferExistingInstances(t *testing.T) {
 		require.Equal(t, test.expected, [3]int{claims[0].Share, claims[1].Share, claims[2].Share})
 	}
 }
+
+func TestBackgroundThreadDoesNotGrowASpread(t *testing.T) {
+	for _, utilization := range []float64{0.55, 1} { // hosts with two cores and with one
+		f, hostCount := newFixture(), 1
+		for range 600 {
+			sample := Sample{ReadyCount: hostCount, BusyHosts: utilization * float64(hostCount), ArrivalRate: 200, AdmissionRate: 200, Demand: 60}
+			hostCount = f.addSamples(1, sample).MaxCount
+		}
+		require.LessOrEqual(t, hostCount, 3)
+	}
+}
+
+func TestSpreadFollowsARisingRateWithoutBacklog(t *testing.T) {
+	f, hostCount := newFixture(), 1
+	for rate := 400.0; rate < 10_000; rate *= 1.01 {
+		sample := Sample{ReadyCount: hostCount, BusyHosts: rate / 1000, ArrivalRate: rate, AdmissionRate: rate, Demand: 60}
+		hostCount = f.addSamples(1, sample).MaxCount
+		require.Less(t, sample.BusyHosts, 0.55*float64(hostCount))
+	}
+}

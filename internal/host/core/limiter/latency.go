@@ -1,0 +1,45 @@
+package limiter
+
+import "time"
+
+const (
+	// latencyFactor, times the unloaded latency, is tolerated if that exceeds TargetDelay. As in BBR, it
+	// lets a limit that causes no queue double. An app that only computes gets two requests per core.
+	latencyFactor = 2
+	// averagedAnswerCount is the inverse of an answer's weight in a movingAverage.
+	averagedAnswerCount = 8
+)
+
+// movingAverage is the arithmetic mean of its first values, and then an exponential one.
+type movingAverage struct{ mean, valueCount float64 }
+
+func (a *movingAverage) addValue(value float64) {
+	a.valueCount = min(a.valueCount+1, averagedAnswerCount)
+	a.mean += (value - a.mean) / a.valueCount
+}
+
+// latencyModel relates an instance's time to a response head, in seconds, to its concurrency.
+type latencyModel struct {
+	concurrency, latency movingAverage
+	// unloadedLatency covers the requests that cannot have waited for others.
+	unloadedLatency movingAverage
+}
+
+func (m *latencyModel) addAnswer(concurrency int, latency time.Duration, isUnloaded bool) {
+	m.concurrency.addValue(float64(concurrency))
+	m.latency.addValue(latency.Seconds())
+	if isUnloaded || m.latency.mean < m.unloadedLatency.mean {
+		m.unloadedLatency.addValue(latency.Seconds())
+	}
+}
+
+// computeLimit returns the concurrency that would have the tolerated latency if latency were proportional to
+// it, but at most maxIncrease above twice the observed one. A limit of 1 measures unloadedLatency again.
+func (m *latencyModel) computeLimit(maxIncrease int) int {
+	if m.latency.mean == 0 {
+		return latencyFactor
+	}
+	toleratedLatency := max(TargetDelay.Seconds(), latencyFactor*m.unloadedLatency.mean)
+	limit := min(m.concurrency.mean*toleratedLatency/m.latency.mean, latencyFactor*m.concurrency.mean+float64(maxIncrease))
+	return max(1, int(limit+0.5))
+}
