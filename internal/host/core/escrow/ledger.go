@@ -88,7 +88,11 @@ func (l *link) computeStandingGrant(serviceCap int) int {
 // computeShares divides budget among the home and the holders that can receive slots. The others keep their charges.
 func (s *service) computeShares(budget int, now time.Duration) {
 	ledger, escrow, key := s.ledger, s.shard.escrow, s.Record.Key
-	buildClaim := func(host *Host, demand, standingGrant int) scaler.Claim {
+	concurrency, backlog := s.getConcurrency(), 0
+	if ledger.rounds != nil {
+		backlog = ledger.rounds.backlog
+	}
+	buildClaim := func(host *Host, openCount, demand, standingGrant int) scaler.Claim {
 		claim := scaler.Claim{MaxSpare: standingGrant}
 		if ledger.rounds != nil { // Without rounds, shares are constant and cause no messages.
 			claim.Demand = demand
@@ -96,12 +100,12 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		if !host.isAvailable() && host.Name != escrow.name {
 			claim.MaxSpare = 0
 		} else if s.isServing(host) {
-			claim.MaxSpare, claim.InstanceCount = budget, max(1, s.countMemberInstances(host))
+			claim.MaxSpare, claim.InstanceCount = budget, max(1, s.countMemberInstances(host), (openCount+concurrency-1)/concurrency)
 		}
 		return claim
 	}
 	usage, slotCount := s.GetUsage(), budget
-	claims := []scaler.Claim{buildClaim(escrow.hosts[escrow.name], usage.OpenCount+usage.QueueLength, s.Record.Cap/standbyGrantDivisor)}
+	claims := []scaler.Claim{buildClaim(escrow.hosts[escrow.name], usage.OpenCount, usage.OpenCount+usage.QueueLength, s.Record.Cap/standbyGrantDivisor)}
 	for _, account := range ledger.accounts {
 		var claim scaler.Claim
 		switch link := account.link; {
@@ -112,11 +116,11 @@ func (s *service) computeShares(budget int, now time.Duration) {
 		case account.report.LacksRecord:
 			claim = scaler.Claim{Demand: account.report.OpenCount, MaxSpare: max(0, account.report.Slots-account.report.OpenCount)}
 		default:
-			claim = buildClaim(link.host, account.getDemand(), link.computeStandingGrant(s.Record.Cap))
+			claim = buildClaim(link.host, account.report.OpenCount, account.getDemand(), link.computeStandingGrant(s.Record.Cap))
 		}
 		claims = append(claims, claim)
 	}
-	scaler.LimitInstances(slotCount, s.getConcurrency(), claims)
+	scaler.LimitInstances(slotCount, concurrency, backlog, claims)
 	scaler.DivideSlots(slotCount, claims, ledger.countRounds())
 	ledger.homeShare = claims[0].Share
 	for index, account := range ledger.accounts {

@@ -43,6 +43,8 @@ type spread struct {
 	scaler    scaler.Scaler
 	target    scaler.Target
 	sampledAt time.Duration
+	// backlog is scaler.Sample.Backlog as of sampledAt.
+	backlog int
 	// members is in the order of selection. Surplus ones leave from its end.
 	members       []*member
 	membersByHost map[*Host]*member
@@ -198,6 +200,7 @@ func (s *service) resizeSpread(demand int, now time.Duration) {
 	home := escrow.hosts[escrow.name]
 	s.recordLoad(home, s.readLoad(now), now)
 	sample := s.takeSample(demand, now)
+	rounds.backlog = int(sample.Backlog)
 	if now < rounds.excludedUntil[home] && escrow.gate.GetLoad() == gate.LoadFull && sample.ArrivalRate > 0 {
 		rounds.excludedUntil[home] = now + escrow.config.ShrinkDelay
 	}

@@ -115,7 +115,8 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 
 	// Refusals keep the wait short, so it only decides the start of an overload.
 	isDelayed := now < s.overloadedUntil || s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
-	isSaturated := sample.AcceptedCount < desiredCount && sustainedNeed >= BusyUtilization*float64(sample.AcceptedCount)
+	sample.Backlog = 0 // The backlog of a burst that has ended is served late, and not refused.
+	isSaturated := sample.AcceptedCount < desiredCount && min(sustainedNeed, sample.computeNeed()) >= BusyUtilization*float64(sample.AcceptedCount)
 	if isDelayed && isSaturated && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
 		s.overloadedUntil = now + limiter.OverloadDuration
 	}

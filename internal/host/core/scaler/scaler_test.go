@@ -133,7 +133,7 @@ func TestSharesPreferExistingInstances(t *testing.T) {
 		for index := range claims {
 			claims[index] = Claim{Demand: test.demands[index], MaxSpare: 1000, InstanceCount: test.instanceCounts[index]}
 		}
-		LimitInstances(1000, 100, claims)
+		LimitInstances(1000, 100, 0, claims)
 		DivideSlots(1000, claims, 0)
 		require.Equal(t, test.expected, [3]int{claims[0].Share, claims[1].Share, claims[2].Share})
 	}
@@ -156,5 +156,18 @@ func TestSpreadFollowsARisingRateWithoutBacklog(t *testing.T) {
 		sample := Sample{ReadyCount: hostCount, BusyHosts: rate / 1000, ArrivalRate: rate, AdmissionRate: rate, Demand: 60}
 		hostCount = f.addSamples(1, sample).MaxCount
 		require.Less(t, sample.BusyHosts, 0.55*float64(hostCount))
+	}
+}
+
+func TestBacklogOfAnEndedBurstIsNoOverload(t *testing.T) {
+	require.False(t, newFixture().addSamples(10, Sample{ReadyCount: 3, BusyHosts: 1.3, AdmissionRate: 2500, Backlog: 4600, Demand: 660}).IsOverloaded)
+}
+
+func TestBacklogAboveTheCapStartsNoSurplusInstance(t *testing.T) {
+	for backlog, expectedShare := range map[int]int{0: 404, 3000: 400} {
+		claims := []Claim{{Demand: 404, InstanceCount: 4}, {Demand: 250, InstanceCount: 4}, {Demand: 250, InstanceCount: 4}}
+		LimitInstances(1000, 100, backlog, claims)
+		DivideSlots(1000, claims, 0)
+		require.Equal(t, expectedShare, claims[0].Share)
 	}
 }

@@ -40,8 +40,9 @@ func fillClaims(slotCount int, claims []Claim, rotation int, getLimit func(*Clai
 
 // LimitInstances lowers the claims, so that slots do not move to a host that would start an instance for them once
 // there are enough for slotCount. Demand is lowered only above slotCount, since a request below the cap must get a slot.
-func LimitInstances(slotCount, concurrency int, claims []Claim) {
-	hostCount, totalDemand, startableCount := 0, 0, (slotCount-1)/concurrency
+// That includes backlog, the requests in routers' queues.
+func LimitInstances(slotCount, concurrency, backlog int, claims []Claim) {
+	hostCount, totalDemand, startableCount := 0, backlog, (slotCount-1)/concurrency
 	for _, claim := range claims {
 		totalDemand += claim.Demand
 		if claim.InstanceCount > 0 {
