@@ -84,7 +84,7 @@ func (i *instance) supervise(completeStart func() error) {
 		i.exitError = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, exitError)
 	case restoreError != nil:
 		i.exitError = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, classifyError(restoreError))
-	case !i.isStopping:
+	case !i.isStopping && !i.origin.isSuspended.Load(): // A checkpoint kills the app before Suspend calls Stop.
 		i.exitError = exitError
 	}
 	i.mutex.Unlock()
