@@ -44,6 +44,11 @@ func restartDatabases(t *testing.T) {
 
 // wakeAndSuspend verifies each route, and waits until the instance is suspended.
 func (s *service) wakeAndSuspend(t *testing.T) {
+	defer func() {
+		if t.Failed() {
+			t.Logf("suspension %v, log %q", s.cluster.GetStatus(t, s.Name).GetSuspension(), s.cluster.ReadAppLog(t, s.Name))
+		}
+	}()
 	for _, route := range s.App.Routes {
 		seed := rand.Text()
 		require.NoError(t, s.Verify(route, seed, s.get(t, route+"?seed="+seed).Body))
@@ -59,6 +64,7 @@ func (s *service) wakeAndSuspend(t *testing.T) {
 }
 
 func (s *service) verifyResumes(t *testing.T) {
+	s.cluster.WaitUntilAsleep(t, s.Name) // The shutdown of the previous phase's last instance must not count.
 	s.cluster.RunCommand(t, "update", s.Name, "--suspend=always")
 	shutdownCount := s.countShutdowns(t)
 	for range 3 {
@@ -67,7 +73,7 @@ func (s *service) verifyResumes(t *testing.T) {
 			require.NotEmpty(t, s.keptConnections)
 		}
 	}
-	require.Equal(t, shutdownCount, s.shutdownCount)
+	require.Equal(t, shutdownCount, s.shutdownCount, "log %q", s.cluster.ReadAppLog(t, s.Name))
 	require.NotRegexp(t, "WORKER TIMEOUT|Traceback|Exception|ECONNRESET|could not be resumed", strings.Join(s.cluster.ReadAppLog(t, s.Name), "\n"))
 }
 

@@ -37,9 +37,11 @@ func TestHostGainsNoHomeUntilItHasReplacedItsSnapshots(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	require.Equal(t, moveCount, countMoves())
 
-	pipe, err := os.OpenFile(sourcePath, os.O_RDWR, 0)
+	// The FIFO moves first, because the source deletes its path as soon as it has opened it.
+	pipePath := filepath.Join(cluster.DataDir, "pipe")
+	require.NoError(t, os.Rename(sourcePath, pipePath))
+	pipe, err := os.OpenFile(pipePath, os.O_RDWR, 0)
 	require.NoError(t, err)
-	require.NoError(t, os.Remove(sourcePath))
 	require.NoError(t, pipe.Close())
 	harness.WaitUntil(t, "homes return to the host", func() bool { return countMoves() > moveCount })
 }
