@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,9 +139,17 @@ func (m *Member) findDefect(position logPosition, statuses map[string]*PeerStatu
 // checkAddress returns an error if members has another address for the member at position. The
 // disk may be a clone whose original is paused or partitioned. Both would then vote under one member ID.
 func (m *Member) checkAddress(position logPosition, members []*controllerv1.Member) error {
+	host, _, _ := net.SplitHostPort(m.config.ClusterAddress)
 	for _, member := range members {
-		if member.Id == position.memberID && member.StoreAddress != m.config.StoreAddress {
+		if member.Id != position.memberID {
+			continue
+		}
+		if member.StoreAddress != m.config.StoreAddress {
 			return fmt.Errorf("member %x on this disk last ran at %s", position.memberID, member.StoreAddress)
+		}
+		// With --initial-cluster, a clone has the store address of its original.
+		if previousHost, _, err := net.SplitHostPort(member.ClusterAddress); err == nil && previousHost != host {
+			return fmt.Errorf("member %x on this disk last ran at %s", position.memberID, member.ClusterAddress)
 		}
 	}
 	return nil
