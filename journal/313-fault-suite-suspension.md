@@ -18,12 +18,14 @@ The suite passed with suspension on, but tested none of it: its app keeps a Unix
 
 ## Defects found
 
-All three came from reading. Three runs of the mixed workload had no violation, because its partitions fence the home before a lock matters.
+The first three came from reading. Three runs of the mixed workload had no violation, because its partitions fence the home before a lock matters.
 
 1. **A suspended lock blocked the standby without end.** With the home cut off from the routers only, no request was answered in 2 minutes. The home inferred remote starts
    from the grants that it sent, and a standing grant needs no message. Now the starting host sends a notice, each second until its instance is ready. The standby answered after 0.3 s.
 2. **Each standing grant stopped the suspended instance**, so on three hosts the first request after a service's first deploy booted. The existing test had one host. The notice replaces that inference.
 3. **A deploy suspended its instance, with its lock, while an instance of the old revision waited for that lock.** Only a unit test shows this one.
+4. **The checker found a boot that waited 30 s for an instance without a request on its own host.** The holder was stopped at the commit timeout, which points to two concurrent deploys.
+   A deploy's instance now also gives way to another build. A unit test covers that reading; the run was not reproduced.
 
 ## Wrong guesses
 
@@ -36,3 +38,5 @@ All three came from reading. Three runs of the mixed workload had no violation, 
 - No notice crosses a partition between the home and the starting host. If the home keeps its lease, the lock lasts as long as the partition.
 
 The checker accepts both.
+
+Two scenarios also had a 429 from the spread service with at most 63 of 64 requests open, without a stall. The cause is unverified; the suspect is `scaler.LimitInstances`.

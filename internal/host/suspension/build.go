@@ -54,7 +54,7 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 			m.stopEntryLocked(row, errDraining)
 		case m.isFencedLocked():
 			m.stopEntryLocked(row, errFenced)
-		case row.startingCount > 0 && e.cost.ConnectionCount > 0:
+		case (row.startingCount > 0 || row.bootCount > 1) && e.cost.ConnectionCount > 0: // bootCount includes the build of e.
 			m.stopEntryLocked(row, errOtherStart)
 		default:
 			m.stopIfDisallowedLocked(row)

@@ -33,6 +33,13 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 }
 
 func TestInstanceOfADeploy(t *testing.T) {
+	runTest(t, "keeps no connection during another build", func(f *fixture) {
+		defer f.BeginBoot(serviceKey)()
+		defer f.BeginBoot(serviceKey)()
+		offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 2, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
+		offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
+		f.requireCalls("build", "suspend", "resume", "deliver", "stop within "+driver.DefaultGracePeriod.String())
+	})
 	runTest(t, "keeps no connection while another instance boots", func(f *fixture) {
 		f.app.bootDuration = time.Second
 		go f.startInstance()
