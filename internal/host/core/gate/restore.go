@@ -10,13 +10,11 @@ import (
 
 const (
 	// The first failed restore is retried at once. Later ones back off exponentially,
-	// and for at least as long as they took.
+	// and for at least as long as they took. One that found no memory is retried after minimumBackoff.
 	minimumBackoff = 100 * time.Millisecond
 	maximumBackoff = 5 * time.Second
 	// failureRetention is how long after its back-off a pool remembers failures.
 	failureRetention = 30 * time.Second
-	// capacityRetryInterval is the delay after a restore that found no memory.
-	capacityRetryInterval = 100 * time.Millisecond
 )
 
 // WarmUp starts one instance of each revision that has traffic and no instance.
@@ -83,7 +81,7 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 		g.setInstanceState(instance, Stopping)
 		delete(g.instances, id)
 		if code == failure.NoCapacity {
-			pool.retryAt, pool.retryCode = now+capacityRetryInterval, code
+			pool.retryAt, pool.retryCode = now+minimumBackoff, code
 		} else {
 			instance.recordRestoreFailure(now)
 		}
@@ -124,7 +122,7 @@ func (c *instanceCounts) addReady(instance *instance) {
 	}
 	if instance.isLimited() {
 		c.limited++
-		if instance.limiter.IsBusy() && instance.limiter.GetUtilization() >= targetUtilization {
+		if instance.limiter.IsBusy() && instance.limiter.GetUtilization() >= limiter.TargetUtilization {
 			c.selfLimited++
 		}
 	}
@@ -211,5 +209,5 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 			g.rejectWaiter(pool.waiters.tail, code, now)
 		}
 	}
-	g.timers.ScheduleBy(&pool.service.activity.timer, max(pool.retryAt, now+capacityRetryInterval))
+	g.timers.ScheduleBy(&pool.service.activity.timer, max(pool.retryAt, now+minimumBackoff))
 }

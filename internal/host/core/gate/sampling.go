@@ -17,8 +17,6 @@ const (
 	streamSampleInterval = time.Second
 	// minSampledRequestCount is the number of ended leases that are worth a sample.
 	minSampledRequestCount = 8
-	// targetUtilization is the CPU use of an instance, in threads, above which a pool shares out its requests.
-	targetUtilization = 0.5
 )
 
 // SampleRequest asks the caller to read an instance's CPU counters and to call AddCPUSample.
@@ -73,7 +71,7 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 	for _, member := range pool.instances {
 		utilization += member.limiter.GetUtilization()
 	}
-	pool.balancedCount = int(math.Ceil(utilization / targetUtilization))
+	pool.balancedCount = int(math.Ceil(utilization / limiter.TargetUtilization))
 	g.scheduleNextSample(instance, now)
 	g.updateService(service, now)
 }

@@ -21,6 +21,9 @@ const (
 	MaxBurstDelay = 500 * time.Millisecond
 	// OverloadDuration is how long every reaction to an overload outlasts its cause.
 	OverloadDuration = time.Second
+	// TargetUtilization is the CPU use above which a service gets a further instance or host.
+	// It leaves room for random arrivals and for the traffic of a lost zone.
+	TargetUtilization = 0.5
 	// busyFraction is the runnable share of a sample from which an instance is busy. The kernel
 	// counts CPU time at its 4 ms tick, so a spinning app can show 80% of a 10 ms sample.
 	busyFraction = 0.75

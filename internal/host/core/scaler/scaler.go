@@ -14,10 +14,6 @@ import (
 const (
 	// BusyUtilization is the utilization from which a host has no capacity left for a service.
 	BusyUtilization = 0.9
-	// targetUtilization leaves room for random arrivals and for the traffic of a lost zone.
-	targetUtilization = 0.5
-	// backlogDrainTime is the time in which the added hosts should empty the routers' queues.
-	backlogDrainTime = 500 * time.Millisecond
 	// A spread grows beyond its replicas to the minimum of growthSampleCount samples, so
 	// that a short burst starts no downloads, and by at most maxGrowthFactor at once.
 	growthSampleCount = 3
@@ -89,7 +85,7 @@ func (s *Scaler) NeedsSamples() bool { return s.sampleCount < growthSampleCount 
 
 // IsIdle reports whether one host was enough in the latest sample and during ShrinkDelay.
 func (s *Scaler) IsIdle() bool {
-	return s.needs[0] <= targetUtilization && !s.NeedsSamples() && s.peaks[0].hostCount == 1
+	return s.needs[0] <= limiter.TargetUtilization && !s.NeedsSamples() && s.peaks[0].hostCount == 1
 }
 
 // AddSample returns the target that follows from sample and the earlier ones.
@@ -103,9 +99,9 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 	s.needs[0] = min(sample.computeNeed(), s.computeMaxNeed(sample))
 	sustainedNeed := slices.Min(s.needs[:])
 
-	size := sustainedNeed / targetUtilization
+	size := sustainedNeed / limiter.TargetUtilization
 	if s.needs[0] > float64(sample.ReadyCount) { // Replicas have the files, so one sample justifies them.
-		size = max(size, min(s.needs[0]/targetUtilization, float64(limits.ReplicaCount)))
+		size = max(size, min(s.needs[0]/limiter.TargetUtilization, float64(limits.ReplicaCount)))
 	}
 	requestCount := float64(sample.Demand) + sample.Backlog + sample.ArrivalRate*sample.Duration.Seconds()
 	size = max(min(size, requestCount), float64(sample.Demand)/float64(limits.SlotsPerHost))
@@ -132,7 +128,7 @@ func (s *Scaler) computeMaxNeed(sample Sample) float64 {
 	if sample.Backlog >= 1 {
 		return math.Inf(1)
 	}
-	return max(s.minRequestCost*sample.ArrivalRate, targetUtilization*float64(sample.AcceptedCount))
+	return max(s.minRequestCost*sample.ArrivalRate, limiter.TargetUtilization*float64(sample.AcceptedCount))
 }
 
 // computeNeed returns the hosts that the offered load would use fully. It is at most one per
@@ -141,7 +137,7 @@ func (s Sample) computeNeed() float64 {
 	need := s.BusyHosts
 	// On mostly idle hosts, the cap or a restore holds requests back, and further hosts would not help.
 	if s.BusyHosts >= (1-BusyUtilization)*float64(s.ReadyCount) {
-		offeredRate := s.ArrivalRate + s.Backlog/backlogDrainTime.Seconds()
+		offeredRate := s.ArrivalRate + s.Backlog/limiter.MaxBurstDelay.Seconds()
 		need *= max(1, offeredRate/max(s.AdmissionRate, 1/s.Duration.Seconds()))
 	}
 	return min(need, float64(s.Demand)+s.Backlog)
