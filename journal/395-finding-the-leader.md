@@ -26,8 +26,15 @@ I first assumed that the quorum was lost, and read etcd 3.7.4 for a cause.
 - It applies entries before it saves them, so a crash can leave a follower's database ahead of its log, which `dbcheck.Verify` takes for corruption.
   That was not the cause, and remains: such a controller needs a leader, or a log that starts at index 1. I did not reproduce it.
 
+## A second state without recovery
+
+`TestPowerLossWithOneDeadMachineRecovers` timed out once at a load average of 500. The controllers waited for the dead router, in both sets of an unfinished
+change of the recorders. Two routers had become suspects just before the power loss, and a suspect left the set at once. Four recorders tolerate
+one dead machine, and three or two tolerate none. A recorder now stays until it is fenced.
+
 ## Found on the way
 
+- A checkpoint kills the app before `Suspend` calls `Stop`, so a suspended instance could report SIGKILL as a crash. A delay of 300 ms between the two reproduced it.
 - Connect gives `EPIPE` and `ECONNRESET` the code `canceled`, on clients too. The client library now reports them as `unavailable`.
 - Two readers of a corrupt blob both deleted its path, and the second could delete a good copy that had been stored and counted in between. I found this by reading.
   It does not explain the one timeout of `TestRedeployRestoresLostAndCorruptCopies`, which passed 60 times in a row before this change.

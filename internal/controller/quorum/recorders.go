@@ -72,7 +72,10 @@ func selectRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEnd
 	roles := map[string]clusterv1.NodeRole{}
 	isSingleMachine := !slices.ContainsFunc(nodes, func(record *clusterv1.NodeRecord) bool { return record.Machine != nodes[0].Machine })
 	for _, record := range nodes {
-		if !store.IsInService(record) {
+		// Most suspicions pass, and a smaller set tolerates fewer lost machines after a power loss.
+		isSuspectRecorder := record.State == clusterv1.NodeState_NODE_STATE_SUSPECT &&
+			slices.ContainsFunc(current, func(recorder *clusterv1.NodeEndpoint) bool { return recorder.Name == record.Name })
+		if !store.IsInService(record) && !isSuspectRecorder {
 			continue
 		}
 		candidate := wire.DecodeRecord(record).Identity

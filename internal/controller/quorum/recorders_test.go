@@ -60,3 +60,16 @@ func TestReadRecorders(t *testing.T) {
 		require.Equal(t, scenario.expectedIndex, member.progress.Get().DurableIndexes[1], name)
 	}
 }
+
+func TestRecorderIsReplacedOnlyAfterItsSuspicion(t *testing.T) {
+	var nodes []*clusterv1.NodeRecord
+	for _, name := range []string{"a", "b", "c", "d"} {
+		nodes = append(nodes, &clusterv1.NodeRecord{Name: name, Machine: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
+	}
+	current := selectRecorders(nodes, nil)
+	nodes[0].State = clusterv1.NodeState_NODE_STATE_SUSPECT
+	require.Len(t, selectRecorders(nodes, current), 4)
+	require.Len(t, selectRecorders(nodes, nil), 3)
+	nodes[0].State = clusterv1.NodeState_NODE_STATE_FENCED
+	require.Len(t, selectRecorders(nodes, current), 3)
+}
