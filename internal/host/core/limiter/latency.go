@@ -35,11 +35,12 @@ func (m *latencyModel) addAnswer(concurrency int, latency time.Duration, isUnloa
 
 // computeLimit returns the concurrency that would have the tolerated latency if latency were proportional to
 // it, but at most maxIncrease above twice the observed one. A limit of 1 measures unloadedLatency again.
-func (m *latencyModel) computeLimit(maxIncrease int) int {
+// cpuShare, below 1 on a contended CPU, discounts the wait for other instances in unloadedLatency.
+func (m *latencyModel) computeLimit(cpuShare float64, maxIncrease int) int {
 	if m.latency.mean == 0 {
 		return latencyFactor
 	}
-	toleratedLatency := max(TargetDelay.Seconds(), latencyFactor*m.unloadedLatency.mean)
+	toleratedLatency := max(TargetDelay.Seconds(), latencyFactor*cpuShare*m.unloadedLatency.mean)
 	limit := min(m.concurrency.mean*toleratedLatency/m.latency.mean, latencyFactor*m.concurrency.mean+float64(maxIncrease))
 	return max(1, int(limit+0.5))
 }

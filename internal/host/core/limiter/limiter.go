@@ -76,7 +76,9 @@ func New(burstSize int) Limiter {
 }
 
 // AssumeBusy applies the limit of a busy instance until the next sample.
-func (l *Limiter) AssumeBusy() { l.limit, l.headroom = l.latencies.computeLimit(l.burstSize), 1 }
+func (l *Limiter) AssumeBusy() {
+	l.limit, l.headroom = l.latencies.computeLimit(min(1, l.GetUtilization()/busyFraction), l.burstSize), 1
+}
 
 // HasRoom reports whether the instance may get a further request.
 func (l *Limiter) HasRoom() bool { return l.countRequests() < l.limit }
