@@ -1,7 +1,7 @@
 # The full load on separate machines
 
 Four clusters of VMs, each set up with `cirrus init`, `cirrus join` and `bench/cluster/start-nodes`. Every
-figure is from one run. `docs/scaling.md` has the final ones.
+figure is from one run. [181](181-cluster-figures.md) has the final ones.
 
 ## 20 host machines of 2 cores: a hot service does not leave
 

@@ -75,7 +75,7 @@ a shared machine with a load average of 77 to 149 on 32 cores:
 | Python, 2 processes | 8 | 7.76 / 7.91 | 7.14 / 7.40 | 499 / 565 | 454 / 553 |
 | Java | 24 | 73.2 / 74.5 | 72.5 / 71.7 | 3591 / 3488 | 3664 / 3038 |
 
-A third run is in `docs/runtimes.md`.
+A third run is in [198](198-single-machine-figures.md#reseeding).
 
 The deploy pays instead, with several passes over the written memory. In Node, the search used 290 ms of CPU, much
 of it to step 69 candidates for V8's generator. Requiring a pointer to the candidate left 7, and 157 ms.

@@ -25,7 +25,7 @@ Eight sampled images of one host had 4% to 100% of their pages cached, six of th
 
 ## The run
 
-[docs/scaling.md](../docs/scaling.md) has the figures and [194](194-independent-check.md) the check of its record.
+[181](181-cluster-figures.md) has the figures and [194](194-independent-check.md) the check of its record.
 2,001 hosts joined in 4 s with 9 to 11 homes each, 2,221 images took about 15 s, and 200,000 services 137 s.
 
 I expected the rehearsal to predict the run, since each host machine had the same load. It did not, because two things

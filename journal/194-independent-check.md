@@ -48,7 +48,7 @@ The worst findings were not violations, because any host fault explains any 503:
   its replicas, the dead router could not report their slots, and the partition removed the controller majority before they were declared dead.
 
 A stricter rule needs each service's hosts over time, which only the platform knows, and the checker takes no input from the platform.
-docs/guarantees.md now states the limit.
+[Guarantees](../docs/using/guarantees.md) now states the limit.
 
 The routers' logs also had about 27,000 "too many open files" in the threefold overload; see entry 192.
 

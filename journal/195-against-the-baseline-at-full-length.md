@@ -23,7 +23,7 @@ investigated. Memory nearly doubled, as the collector's pacing predicts ([160](1
 
 ## The other targets
 
-[Performance](../docs/performance.md) lists every run; none was discarded. Each series of three runs, and the first three of a
+[198](198-single-machine-figures.md) lists every run; none was discarded. Each series of three runs, and the first three of a
 longer one, used `2eb7c98`. The rest, the single runs and sustained wakes used `6594f93`. Four VMs of one type were used.
 
 - The only run of the mix with every peer had 579 s of steal, 213 of them during Cirrus's turn. Its rows are not comparable

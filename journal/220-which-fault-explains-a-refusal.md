@@ -12,7 +12,7 @@ Any host fault explained any 503 or 429. On 721 machines the busiest service los
 | A fault must hit a host that served the service | Not enough: 5 such hosts had failed. Also unsound alone: a standby serves nothing and holds a quarter of the cap |
 | A refusal is wrong if the service answers others meanwhile | Not built. Unsound: a standby at the end of its share does both |
 | A limit on the share of refusals | Not built. No document gives one, and a service with cap 1 rightly refuses everything for 38 s |
-| **Observed hosts, with the documented shares, CPU headroom and death delay** | Chosen. docs/guarantees.md has the table |
+| **Observed hosts, with the documented shares, CPU headroom and death delay** | Chosen. [The fault suite](../test/fault/README.md) has the table |
 
 The old condition is still necessary, so no refusal that was reported is now explained. The first draft replaced it, and was weaker in one case:
 a long controller fault kept a short host fault in force.

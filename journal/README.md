@@ -80,9 +80,9 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 361 [A pager that dies, pauses or finds a damaged chunk](361-pager-failures.md)
 - 362 [Which pages a wake loads](362-working-sets.md)
 - 363 [Misses](363-misses.md)
-- 380 [A checkpoint that the app survives](380-abortable-checkpoint.md)
-- 381 [What each generation writes](381-generations.md)
-- 382 [Clone, boot or resume](382-clone-boot-or-resume.md)
+- 372 [Wakes on an unwell host](372-unwell-hosts.md)
+- 373 [What runtimes do at a wake](373-runtime-work-at-a-wake.md)
+- 374 [Wakes beside other work](374-wakes-beside-other-work.md)
 
 ## Start modes, cloning and suspension
 
@@ -95,7 +95,13 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 301 [CPU time continues from the checkpoint](301-cpu-time.md)
 - 302 [Clone only what is known to be safe](302-clone-only-what-is-known.md)
 - 303 [Kernel state is restored exactly, or selects boot](303-kernel-state.md)
+- 370 [Crashing workers, and more generators](370-crashing-workers-and-more-generators.md)
+- 371 [A sharing redeploy notices system files](371-system-files-and-shared-snapshots.md)
+- 380 [A checkpoint that the app survives](380-abortable-checkpoint.md)
+- 381 [What each generation writes](381-generations.md)
+- 382 [Clone, boot or resume](382-clone-boot-or-resume.md)
 - 390 [Trying start modes and limits with real apps](390-acceptance-with-real-apps.md)
+- 395 [A controller that could not find the leader](395-finding-the-leader.md)
 
 ## Sandboxes
 
@@ -130,7 +136,6 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 211 [An encoded mirror, and the restart of a controller](211-encoded-mirror.md)
 - 230 [A quorum of old disks](230-quorum-of-old-disks.md)
 - 232 [Nodes that outlive their controllers](232-restore-and-running-nodes.md)
-- 395 [A controller that could not find the leader](395-finding-the-leader.md)
 - 240 [Checksums for the controllers' database](240-database-checksums.md)
 - 241 [Verifying extracted files and credentials](241-extracted-files-and-credentials.md)
 - 242 [Artifact copies and unhealthy nodes](242-artifact-copies-and-node-health.md)
@@ -159,8 +164,11 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 194 [Independent check of the promises](194-independent-check.md)
 - 220 [Which fault explains a refusal](220-which-fault-explains-a-refusal.md)
 - 221 [Cap changes and traffic splits under faults](221-cap-changes-under-faults.md)
+- 222 [The first release's figures under faults](222-fault-figures.md)
 - 223 [A review of the changes since `f1c3041`, and the upgrade from it](223-review-and-upgrade.md)
 - 310 [Real clients and storage faults in the fault suite](310-fault-suite-clients-and-disks.md)
+- 313 [Suspension and the pager in the fault suite](313-fault-suite-suspension.md)
+- 314 [A cloned controller lost two acknowledged deploys](314-clone-with-initial-cluster.md)
 
 ## Benchmarks and past runs
 
@@ -172,8 +180,10 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 160 [Latency in the standard mix](160-tail-latency.md)
 - 170 [Making the comparison work for every peer](170-comparing-with-peers.md)
 - 180 [The full load on 721 machines](180-721-machines.md)
+- 181 [The first release's figures on many machines](181-cluster-figures.md)
 - 195 [Against the baseline, at full length](195-against-the-baseline-at-full-length.md)
 - 196 [Emulated slow machines](196-emulated-slow-machines.md)
+- 198 [The first release's figures on one machine](198-single-machine-figures.md)
 - 225 [Measuring wakes of real apps](225-real-mix.md)
 
 ## Code and tests

@@ -21,7 +21,7 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-// The fields that docs/protocols.md says a router adds, hop-by-hop fields, and the time.
+// The fields that docs/using/requests.md says a router adds, hop-by-hop fields, and the time.
 var (
 	ignoredRequestField  = regexp.MustCompile(`^(:.*|cirrus-request-id|forwarded|x-forwarded-(for|host|proto)|via|connection|transfer-encoding|expect)$`)
 	ignoredResponseField = regexp.MustCompile(`^(Cirrus-(Request-Id|Revision|Instance|Wake)|Server-Timing|Connection|Keep-Alive|Date)$`)

@@ -1,5 +1,5 @@
 // Command cirrus-check records what a machine's instances do, and checks the
-// files of a run on any number of machines against the promises in docs/guarantees.md.
+// files of a run on any number of machines against the promises in docs/using/guarantees.md.
 package main
 
 import (

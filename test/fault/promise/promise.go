@@ -1,5 +1,5 @@
 // Package promise checks the record of a run against the five promises in
-// docs/guarantees.md. It uses nothing that the platform reports about itself,
+// docs/using/guarantees.md. It uses nothing that the platform reports about itself,
 // except the headers of responses and the leases that remain at the end.
 //
 // A reported violation is certain, given the list of faults: where the evidence

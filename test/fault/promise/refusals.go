@@ -10,7 +10,7 @@ import (
 	"cirrus.example/cirrus/bench/workload"
 )
 
-// These repeat docs/admission.md.
+// These repeat docs/internals/admission.md.
 const (
 	replicaCount = 3
 	// The standby and the third replica keep the cap divided by these numbers.

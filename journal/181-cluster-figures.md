@@ -1,4 +1,7 @@
-# Scaling
+# The first release's figures on many machines
+
+These were published with `eb3fcdb`. Load control ([320](320-rounds-and-shares.md), [330](330-router-policy.md)), the snapshot format
+([360](360-page-files.md)) and the sharing of images ([292](292-sharing-and-rebuilding-snapshots.md)) have been replaced since.
 
 The full load is 200,000 services on 2,000 hosts, with 60,000 requests/s (Zipf popularity), 40,000 open
 streams, 200 wakes/s and 2 deploys/s, which keep about 6,000 services awake: `bench/workloads/full.json`.
@@ -44,7 +47,7 @@ between two machines could take seconds. Processor speed differed between machin
 ### Faults at full load
 
 On 721 machines, 34 host machines, a router and the leading controller lost power. 45 s later one zone was cut off
-for about 20 s, which left no controller majority. [Guarantees](guarantees.md#measurements) has the promise checker's verdict.
+for about 20 s, which left no controller majority. [Guarantees](222-fault-figures.md) has the promise checker's verdict.
 
 | New requests through healthy routers | p99 | p99.9 (target 500 ms) | Failed |
 | --- | --- | --- | --- |
@@ -53,28 +56,8 @@ for about 20 s, which left no controller majority. [Guarantees](guarantees.md#me
 | The same, without the busiest service | 137 ms | 598 ms | 0.005% |
 | During the partition | 381 ms | **Missed:** 2,294 ms | 0.037% |
 
-### Changes not measured at this size
-
-[Load control](load-control.md) has been replaced since this run.
-
 With three real controllers, 200,000 services and 2,000 **simulated** hosts, commit to acknowledgement has a p99 of 21–27 ms
 at 1,000 deploys/s (`BenchmarkControlPlane`, three runs on an idle machine).
-
-## Overload
-
-120 one-core VMs in three zones and 48 routers ran the [overload workloads](../bench/README.md#overload), once each.
-Capacity, measured in closed loop, was 1,635 requests/s of 50 ms. The first three rows omit the first 2 s, which are worse. No stream was cut.
-
-| Load | Target | Measured |
-| --- | --- | --- |
-| 7,200 requests/s to one service; client timeouts of 1, 5 and 60 s | Goodput 90% | **Missed at 1 s:** 89%, 93%, 95%. Refusals at p99 83 ms |
-| The same to forty services | Goodput 85% | **Missed:** 50%, 77%, 82% |
-| Other services beside those two | No refusal, p99 within 2x | No refusal. **Missed:** warm p99 2.3x and 4.1x |
-| 2,400 wakes/s that cost 100 ms each | Prompt refusals, normal 2 s later | 540/s served, refusals at p99 64 ms. **Missed:** cold p99 was still 4.7x |
-| 35,000 requests/s to one service | p99 within 2x | 41 ms, against 24 |
-| A deploy at 6,700 requests/s | p99 within 2x, no refusal | 27 ms, against 15 to 28; no refusal |
-| Dormant to 10,000 requests/s | First second's p99 500 ms | **Missed:** 621 ms; no refusal |
-| 10,000 requests in 100 ms | All within 1 s | 824 ms |
 
 ## Two-hour soak
 
@@ -102,12 +85,7 @@ With small routers, it is packets. With 2,000 hosts a session rarely has two mes
 session with an open stream is pinged when it is quiet. The 233 machines carried a quarter of the
 requests with all the streams, and collapsed under a standing start of the full load.
 
-## Sizing
+## Resource use
 
-| Part | Rule |
-| --- | --- |
-| Routers | Each keeps sessions to every host, so prefer few large ones, and at least three. One with 1,200 requests/s, 800 streams and 2,000 hosts used 0.5–0.7 cores and 160 MB. Allow (clients + event loops × hosts) / 0.95 [descriptors](sessions.md#descriptors), and at least clients / 0.8 |
-| Hosts | Memory for the awake instances, and a local SSD, since every wake reads its snapshot. Leave CPU for the loss of a zone. [Hosts](hosts.md#resource-use) has the cost of the process, and [Admission](admission.md#figures) that of a dormant service |
-| Controllers | Three. At this size each used 1–1.4 GB, under one core when idle, and 3–4 cores while it served 700 deploys/s |
-| Host disks | Three copies of each service's snapshot and extracted files, divided over the hosts |
-| Controller disks | Every retained artifact, unless they are in [S3](storage.md) |
+A router with 1,200 requests/s, 800 streams and 2,000 hosts used 0.5–0.7 cores and 160 MB. Each controller used 1–1.4 GB, under one core when idle,
+and 3–4 cores while it served 700 deploys/s.

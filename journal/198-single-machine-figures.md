@@ -1,6 +1,9 @@
-# Performance
+# The first release's figures on one machine
 
-Unless stated, figures are for one router and one host with default settings, over loopback. [Scaling](scaling.md) covers
+These were published with `eb3fcdb`. Their wakes mapped plain, cached and shared images of minimal servers, which real apps do not resemble
+([225](225-real-mix.md)) and which [360](360-page-files.md) replaced. A deploy of equal files did not yet boot the app.
+
+Unless stated, figures are for one router and one host with default settings, over loopback. [Scaling](181-cluster-figures.md) covers
 clusters, and [Benchmarks](../bench/README.md) gives the method. Slashes separate runs.
 
 | Subject | Conditions |
@@ -58,7 +61,7 @@ warm-up. No request failed. Latency is in milliseconds; CPU and memory are those
 
 Cirrus in run 3:
 
-![Cold and warm latency by percentile](latency.svg)
+![Cold and warm latency by percentile](198-latency.svg)
 
 ## Unloaded wakes
 
@@ -131,3 +134,50 @@ go build -o cirrus-bench ./bench/cirrus-bench
 ./cirrus-bench commands
 PROTOCOLS="http1 http1-tls h2" bench/router-scaling 1 8
 ```
+
+## An idle host
+
+Read from `/proc` for an idle host under `cirrus dev`, on a 32-core AMD EPYC VM shared with other load. The last row follows `cirrus-bench deploy bench/workloads/standard.json` and a restart; its descriptors belong to 1,402 sandboxes prepared for a burst of wakes, whose own memory is not included.
+
+| Host process | Anonymous memory | Threads | Descriptors | CPU | Bytes read and written |
+| --- | --- | --- | --- | --- | --- |
+| No service, `GOMAXPROCS=2` | 9 MB | 9 | 33 | 0.4% of a core | 350 B/s |
+| No service | 16 MB | 30 | 107 | 0.4% | 370 B/s |
+| 20,000 dormant services, 220 snapshots | 83 MB | 35 | 7,089 | 0.4% | 330 B/s |
+
+A burst larger than the sandbox pool took about three times as long.
+
+## The gate and placement
+
+AMD EPYC, 32 cores, shared with other work; three runs each.
+
+| Figure | Result | Command |
+| --- | --- | --- |
+| Warm acquire and release, with 1 / 500 / 10,000 awake services in rotation | 114–117 ns / 158–181 ns / 1.0–1.4 µs; no allocation | `go test ./internal/host/core -bench .` |
+| A host's heap per dormant service and replica | With one revision, after a wake: 734–745 bytes with a shared image, 913–938 with its own. The kernel's memory for the [sandbox pool](../docs/internals/snapshots.md#the-sandbox-pool) is not included | `go test ./test/spread -bench DormantMemory -benchtime 1x` |
+
+One placement plan for 10,000 hosts and 100,000 shards takes 68 ms, 119 ms with 500 failed hosts, and 302 ms for a new cluster
+(`go test -bench . ./internal/controller/placement`).
+
+## Reseeding
+
+The deploy searches the stopped app's memory for the generators, and the restore overwrites them: 8 to 25 small writes
+for the test apps. The table has medians in milliseconds, without and with reseeding, for a first request that uses every
+generator, TLS included. They are from `go test ./internal/driver/reseed -run NONE -bench . -benchtime 3x` on a 32-core AMD EPYC VM
+that was shared with other load, with one image of each kind, in the page cache.
+
+| App | Wake | Snapshot build |
+| --- | --- | --- |
+| Go | 6.5 / 6.4 | 175 / 174 |
+| Node, with a worker thread | 41.4 / 40.6 | 757 / 1,059 |
+| Python, two processes | 6.9 / 7.0 | 523 / 615 |
+| Java | 68.0 / 66.5 | 3,406 / 3,674 |
+
+## The memory guard and first requests
+
+On an AMD EPYC VM, a guarded call takes about 0.04 ms, or 0.3 ms if it converts memory or is a clone's `getrusage` or `times`. One instance's calls can use a quarter of a host core. The first full
+garbage collection after a wake is slower than later ones, because it copies the pages
+that it writes.
+
+The command is `go test ./internal/driver/snapshot -run '^$' -bench Guard -benchtime 50x`. Fifty warm-up requests changed the wakes of minimal servers by less than 0.5 ms.
+Until [373](373-runtime-work-at-a-wake.md), V8's expired timer added about 8 ms to the first response of an Express app.
