@@ -65,7 +65,11 @@ func (s *service) wakeAndSuspend(t *testing.T) {
 
 func (s *service) verifyResumes(t *testing.T) {
 	s.cluster.WaitUntilAsleep(t, s.Name) // The shutdown of the previous phase's last instance must not count.
-	s.cluster.RunCommand(t, "update", s.Name, "--suspend=always")
+	mode := "auto"                       // An app that boots must pass the deploy's trial of a long sleep.
+	if s.expectedMode == "clone" {
+		mode = "always"
+	}
+	s.cluster.RunCommand(t, "update", s.Name, "--suspend="+mode)
 	shutdownCount := s.countShutdowns(t)
 	for range 3 {
 		s.wakeAndSuspend(t)

@@ -58,7 +58,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		box.Discard()
 		return nil, nil, classifyError(err)
 	}
-	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, nil)
+	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, restoreOptions{})
 	var bootError error
 	go booted.supervise(func() error {
 		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {

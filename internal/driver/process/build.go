@@ -134,10 +134,19 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	defer app.killAndWait()
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
 	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
+		if err := b.checkRunningAppSleep(ctx, app, upper); err != nil {
+			return err
+		}
 		return b.writeBootOutput(ctx, app, hazard)
 	}
-	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, upper, b.checkpointPath))
+	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, upper, nil))
 	app.killAndWait()
+	if hazard := b.reportHazard(nil); hazard != nil {
+		if err := b.checkBootedAppSleep(ctx, err); err != nil {
+			return err
+		}
+		return b.writeBootOutput(ctx, nil, hazard)
+	}
 	if err == nil {
 		err = b.writeOutput(ctx, b.checkpointPath)
 	}
@@ -164,7 +173,9 @@ func (b *build) bootApp(ctx context.Context) (*instance, *os.Root, error) {
 	return b.driver.bootInstance(ctx, &b.plan, spec, b.prepareApp)
 }
 
-func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper *os.Root, path string) error {
+// saveCheckpoint writes b.checkpointPath despite any hazard, since the trial of a long sleep
+// needs the image in both start modes. It kills the app if suspension is nil.
+func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper *os.Root, suspension *checkpoint.Suspension) error {
 	initPID, err := box.ReadInitPID()
 	if err != nil {
 		return err
@@ -174,30 +185,50 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,
-		Path:               path,
+		Path:               b.checkpointPath,
 		Key:                b.spec.EncryptionKey,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,
+		Suspension:         suspension,
+		LeavesRunning:      suspension != nil,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
 			manifest.PIDs = nil // of an attempt that a TransientError ended
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}
 			// A timer may have opened a connection since the app was quiescent.
-			if hazard := b.reportHazard(findOpenConnection(box)); hazard != nil {
-				return nil, hazard
-			}
-			if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
-				return nil, nil
-			}
-			found, err := reseed.FindPatches(ctx, processes)
-			return found.Patches, cmp.Or(err, b.reportHazard(found.Hazard))
+			_ = b.reportHazard(findOpenConnection(box))
+			return b.findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
 			manifest.IsLayerConfidential = len(b.spec.Secrets) > 0 && !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
 			manifest.Start = b.describeCloneDecision()
+			if b.reportHazard(nil) != nil {
+				manifest.AfterRestorePath = "" // The image stands for a suspended instance, which gets no such request.
+			}
 			return writeAttachment(output, manifest, b.spec.Secrets, upper)
 		},
 	})
+}
+
+// findPatches records the hazards in the app's memory, and returns the patches of its clones.
+func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
+		return nil, nil
+	}
+	found, err := reseed.FindPatches(ctx, processes)
+	if err != nil && (isTransient(err) || !b.canFallBackToBoot(ctx, err)) {
+		return nil, err
+	}
+	b.plan.FailsAfterSleep = found.HasFixedRateTimer
+	if b.reportHazard(cmp.Or(err, found.Hazard)) != nil {
+		found.Patches = nil
+	}
+	return found.Patches, nil
+}
+
+func isTransient(err error) bool {
+	_, isTransient := errors.AsType[*checkpoint.TransientError](err)
+	return isTransient
 }

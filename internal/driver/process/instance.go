@@ -46,10 +46,10 @@ type instance struct {
 }
 
 // newInstance must precede the start of the app in box.
-func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, kept *egress.KeptConnections) *instance {
+func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, options restoreOptions) *instance {
 	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
-	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: kept})
+	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
 	return &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),

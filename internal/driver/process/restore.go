@@ -22,6 +22,7 @@ const restoreTimeout = 30 * time.Second
 type restoreOptions struct {
 	mode            plan.Mode
 	disablesEgress  bool
+	isolatesEgress  bool // see egress.Tenant.IsIsolated
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
 }
@@ -84,7 +85,7 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 	if options.disablesEgress {
 		box.DisableEgress()
 	}
-	clone := d.newInstance(box, source, spec, options.connections)
+	clone := d.newInstance(box, source, spec, options)
 	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
 		box.Discard()
 		source.layer.removeInstance()

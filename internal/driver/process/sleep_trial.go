@@ -6,7 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
+	"os"
 	"time"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
 
 const (
@@ -26,31 +31,80 @@ const (
 	maxCatchUpTime        = 2 * time.Second
 	maxCatchUpSwitchCount = 2000
 	sleepTrialTimeout     = 30 * time.Second
+
+	// trialSaveTimeout bounds the attempts to save an app whose connections are in use.
+	trialSaveTimeout = 5 * time.Second
 )
 
 var errExitsAfterSleep = errors.New("exits when the app wakes from a long sleep")
 
 var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a timer that replays its missed ticks does")
 
-// checkLongSleep restores the snapshot as if it had slept for trialTimeAsleep. It
-// reports a hazard if the app then behaves worse than after no sleep. Neither trial
-// has egress, because the first runs the app's timers early.
+// checkLongSleep reports a hazard if clones misbehave after a long sleep.
 func (b *build) checkLongSleep(ctx context.Context) error {
+	hazard, err := b.runSleepTrial(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: true})
+	if hazard == nil || err != nil {
+		return err
+	}
+	return attributeToApp(b.reportHazard(hazard))
+}
+
+// checkRunningAppSleep is checkBootedAppSleep for a copy of app, which keeps running with its connections.
+func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *os.Root) error {
+	if b.spec.StartMode == driver.StartBoot && b.spec.BootReason == "" {
+		return nil // The user chose this mode, which turns automatic suspension off.
+	}
+	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, VerifyConnection: func(_, _ netip.AddrPort) error { return nil }}
+	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
+	defer cancel()
+	var saveError error
+	pollUntil(retries, func() bool {
+		saveError = b.saveCheckpoint(ctx, app.sandbox, upper, suspension)
+		return !isTransient(saveError)
+	})
+	return b.checkBootedAppSleep(ctx, saveError)
+}
+
+// checkBootedAppSleep sets b.plan.FailsAfterSleep for an app that boots, and so sleeps as a suspended
+// instance. saveError is the result of saveCheckpoint. It returns only failures of the host:
+// an app that cannot be saved or restored gets no trial.
+func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error {
+	err := saveError
+	if err == nil && !b.plan.FailsAfterSleep {
+		_, err = b.runSleepTrial(ctx, b.checkpointPath, restoreOptions{isolatesEgress: true})
+	}
+	if err != nil && b.canFallBackToBoot(ctx, err) {
+		return nil
+	}
+	return err
+}
+
+// runSleepTrial restores the image at path as if it had slept for trialTimeAsleep. If the app then behaves
+// worse than after no sleep, it sets b.plan.FailsAfterSleep and returns a hazard.
+// options must disable or isolate egress, because the trial runs the app's timers early.
+func (b *build) runSleepTrial(ctx context.Context, path string, options restoreOptions) (hazard, err error) {
 	observeWake := func(timeAsleep time.Duration) (hazard, err error) {
-		err = b.runTrial(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: true, addedTimeAsleep: timeAsleep}, func(trial *instance) error {
-			hazard = trial.findWakeHazard(ctx)
+		options.addedTimeAsleep = timeAsleep
+		err = b.runTrial(ctx, path, options, func(trial *instance) error {
+			if hazard = trial.findWakeHazard(ctx); hazard == nil && options.isolatesEgress {
+				// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
+				trial.sandbox.DisableEgress()
+				if errors.Is(trial.findWakeHazard(ctx), errReplaysTicks) {
+					hazard = errReplaysTicks
+				}
+			}
 			return ctx.Err()
 		})
 		return hazard, err
 	}
-	hazard, err := observeWake(trialTimeAsleep)
-	if hazard == nil || err != nil {
-		return err
+	if hazard, err = observeWake(trialTimeAsleep); hazard == nil || err != nil {
+		return nil, err
 	}
 	if baseline, err := observeWake(0); err != nil || baseline != nil && baseline.Error() == hazard.Error() {
-		return err
+		return nil, err
 	}
-	return attributeToApp(b.reportHazard(hazard))
+	b.plan.FailsAfterSleep = true
+	return hazard, nil
 }
 
 // findWakeHazard returns an error if the instance stays busy or loses a process.

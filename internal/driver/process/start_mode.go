@@ -61,7 +61,6 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		reason = appFailure.Cause
 	}
 	b.plan.Reason = reason.Error()
-	b.plan.FailsAfterSleep = errors.Is(reason, errReplaysTicks) || errors.Is(reason, errExitsAfterSleep)
 	if err := writeBootPlan(b.spec.OutputPath, b.spec.EncryptionKey, &b.plan); err != nil {
 		return err
 	}
@@ -85,7 +84,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		return attributeToApp(err)
 	}
 	isBootShort := time.Since(trialStartTime) <= maxRepeatedBootTime
-	b.isTrialUnavailable = !b.plan.hasProbePath() && probeUnavailable(ctx, app)
+	b.isTrialUnavailable = !b.plan.hasProbePath() && b.probeUnavailable(ctx, app)
 	if b.spec.OfferInstance != nil && !b.isTrialUnavailable && !b.plan.FailsAfterSleep && (b.plan.hasProbePath() || isBootShort) {
 		b.offerInstance(ctx, app)
 	}
@@ -115,15 +114,18 @@ func (b *build) offerInstance(ctx context.Context, app *instance) {
 
 // probeUnavailable reports whether app answers defaultProbePath with status 503.
 // The user did not ask for this request, so it must have no effect outside the sandbox.
-func probeUnavailable(ctx context.Context, app *instance) bool {
+func (b *build) probeUnavailable(ctx context.Context, app *instance) bool {
 	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
 	defer cancel()
 	app.sandbox.BlockUploads()
 	eventCount := app.sandbox.ReadEgressActivity().EventCount
-	go func() {
-		// A handler that uses a connection has accepted the request, and will get no reply.
-		pollUntil(ctx, func() bool { return app.sandbox.ReadEgressActivity().EventCount != eventCount })
-		cancel()
-	}()
+	// A handler that uses a connection has accepted the request, and will get no reply.
+	// But unless the instance has waited for quiescence, that traffic can belong to its boot.
+	if b.plan.QuiescenceTimeout > 0 {
+		go func() {
+			pollUntil(ctx, func() bool { return app.sandbox.ReadEgressActivity().EventCount != eventCount })
+			cancel()
+		}()
+	}
 	return errors.Is(app.newClient().sendRequest(ctx, http.MethodGet, defaultProbePath), errUnavailable)
 }

@@ -128,6 +128,12 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 		})
 		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
 	})
+	startSubtest("traffic of the boot does not cancel the probe", func(t *testing.T) {
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: directory, Command: []string{"./loading", "query beside traffic"}, Environment: []string{environment[0], "UNAVAILABLE_DELAY=100ms"},
+		})
+		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
+	})
 	startSubtest("endless 503", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"./loading", "sleep forever"}, BootTimeout: shortTimeout.BootTimeout})
 		require.Equal(t, driver.StartBoot, spec.Snapshot.GetStartDecision().Mode)

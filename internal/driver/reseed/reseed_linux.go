@@ -48,6 +48,8 @@ type Result struct {
 	Patches []image.Patch
 	// Hazard is the first reason why clones would be wrong despite Patches, or nil.
 	Hazard error
+	// HasFixedRateTimer is set if a timer would replay the ticks that it misses during a sleep. It implies a Hazard.
+	HasFixedRateTimer bool
 }
 
 // FindPatches returns the patches that reseed the generators of processes.
@@ -83,6 +85,7 @@ func (r *Result) addProcess(process checkpoint.StoppedProcess, findings []memory
 	}
 	for _, found := range findings {
 		hazard = cmp.Or(hazard, found.Hazard)
+		r.HasFixedRateTimer = r.HasFixedRateTimer || found.HasFixedRateTimer
 		for _, patch := range found.Patches {
 			patch.PID = process.PID
 			r.Patches = append(r.Patches, patch)

@@ -1,6 +1,11 @@
 package hotspot
 
-import "cirrus.example/cirrus/internal/driver/reseed/memory"
+import (
+	"maps"
+	"slices"
+
+	"cirrus.example/cirrus/internal/driver/reseed/memory"
+)
 
 const fixedRateHazard = "a task of scheduleAtFixedRate would replay its missed ticks at every wake"
 
@@ -33,7 +38,8 @@ func (h *heap) findHazards() {
 }
 
 // reportReachableHazard tells live objects from garbage by a conservative mark
-// from the static fields and the threads.
+// from the static fields and the threads. Another hazard does not end the search for
+// a fixed-rate task, which also forbids suspension.
 func (h *heap) reportReachableHazard() {
 	const maxObjectCount = 4 << 20
 	var queue []uint64
@@ -49,13 +55,22 @@ func (h *heap) reportReachableHazard() {
 	for _, thread := range h.listThreads() {
 		markObject(thread)
 	}
+	mayHaveFixedRateTask := slices.Contains(slices.Collect(maps.Values(h.hazardByObject)), fixedRateHazard)
 	for index := 0; index < len(queue); index++ {
 		if hazard, found := h.hazardByObject[queue[index]]; found {
 			h.ReportHazard("%s", hazard)
-			return
+			if hazard == fixedRateHazard {
+				h.MarkFixedRateTimer()
+			}
+			if hazard == fixedRateHazard || !mayHaveFixedRateTask {
+				return
+			}
 		}
 		if len(queue) > maxObjectCount {
 			h.ReportHazard("its heap may have generators of the app among more than %d objects", maxObjectCount)
+			if mayHaveFixedRateTask {
+				h.MarkFixedRateTimer()
+			}
 			return
 		}
 		h.visitReferences(queue[index], markObject)

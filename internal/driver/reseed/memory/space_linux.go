@@ -42,6 +42,8 @@ type Findings struct {
 	Hazard error
 	// IsRuntimeKnown is set if the program is one whose own generators Patches covers.
 	IsRuntimeKnown bool
+	// HasFixedRateTimer is set if a timer would replay the ticks that it misses during a sleep.
+	HasFixedRateTimer bool
 }
 
 // Space is the address space of one process. It is not safe for concurrent use.
@@ -88,6 +90,9 @@ func Open(ctx context.Context, pid int) (*Space, error) {
 
 // MarkRuntimeKnown sets Findings.IsRuntimeKnown.
 func (s *Space) MarkRuntimeKnown() { s.findings.IsRuntimeKnown = true }
+
+// MarkFixedRateTimer sets Findings.HasFixedRateTimer.
+func (s *Space) MarkFixedRateTimer() { s.findings.HasFixedRateTimer = true }
 
 // ReportHazard sets Findings.Hazard, unless it is set.
 func (s *Space) ReportHazard(format string, arguments ...any) {

@@ -41,6 +41,9 @@ func (e *Endpoint) receiveQuery() {
 	}
 	// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
 	e.startTransfer(func(owner *assignment) {
+		if owner.IsIsolated {
+			return
+		}
 		defer e.activity.addTransfer(proxyAddress).recordEnd()
 		if response := e.proxy.resolveQuery(owner.dialContext, "udp", query[:length]); response != nil {
 			_, _ = e.nameServer.WriteTo(response, client)

@@ -91,6 +91,9 @@ type Tenant struct {
 	WriteNotice func(message string)
 	// Kept, if not nil, answers the connect calls with which a restore recreates a suspended app's sockets.
 	Kept *KeptConnections
+	// IsIsolated keeps all traffic on the host: each connection gets a peer that
+	// discards its data and never replies, and DNS queries are dropped.
+	IsIsolated bool
 }
 
 // assignment is the use of an Endpoint by one sandbox.

@@ -31,6 +31,10 @@ func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 	destination := pending.syn.destination
 	transfer := e.activity.addTransfer(destination)
 	defer transfer.recordEnd()
+	if owner.IsIsolated {
+		e.discardUploads(pending)
+		return
+	}
 	if destination == proxyAddress {
 		if app := pending.accept(); app != nil {
 			e.proxy.serveStreamQueries(owner.dialContext, app)
@@ -49,6 +53,15 @@ func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 		return
 	}
 	(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}).serveHandshake(pending, greetingTimeout)
+}
+
+// discardUploads accepts pending, and reads from it until the app or the endpoint closes.
+func (e *Endpoint) discardUploads(pending *handshake) {
+	if app := pending.accept(); app != nil {
+		defer app.Close()
+		defer context.AfterFunc(e.context, func() { resetConnection(app) })()
+		_, _ = io.Copy(io.Discard, app) // a reset also ends the connection
+	}
 }
 
 // serveHandshake accepts pending and relays its data. greetingTimeout is as for recordConnected.

@@ -69,6 +69,9 @@ type Options struct {
 	WriteAttachment func(io.Writer) error
 	// Suspension, if set, saves a running instance for one later resume.
 	Suspension *Suspension
+	// LeavesRunning requires a Suspension, and aborts it once the image is complete. The image
+	// then duplicates a running app, so only a trial without outbound traffic may restore it.
+	LeavesRunning bool
 }
 
 // StoppedProcess identifies a live process of the app.
@@ -211,6 +214,9 @@ func (s *saver) finishImage() error {
 
 // commitImage runs the steps after which the app must not continue.
 func (s *saver) commitImage() error {
+	if s.LeavesRunning {
+		return nil
+	}
 	for _, process := range s.processes {
 		if process.Zombie {
 			continue
