@@ -189,3 +189,16 @@ func TestWakeOverloadOfOneProjectSparesOthers(t *testing.T) {
 	require.Empty(t, slices.DeleteFunc(m.refused, isOverloadedProject))
 	require.Less(t, computeQuantile(slices.DeleteFunc(m.served, isOverloadedProject), 1), time.Second)
 }
+
+func TestIdleInstanceRecoversFromAbandonedRequests(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	m.SetGrant(m.service, Grant{Slots: 100, IsSpread: true}, m.now)
+	m.requestCost, m.clientTimeout = cost{sleepTime: 15 * time.Millisecond}, time.Second
+	m.sendRequest(false)
+	m.runUntilAllEnded()
+	for range 2 {
+		m.Release(m.acquireLease(Request{}).Lease, Aborted, m.now)
+	}
+	m.sendPoisson(1, 5*time.Second, false)
+	require.Empty(t, m.refused)
+}

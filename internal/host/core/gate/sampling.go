@@ -86,8 +86,9 @@ func (g *Gate) requestSample(instance *instance, now time.Duration) {
 	g.scheduleNextSample(instance, now)
 }
 
+// needsActiveSampling covers an instance without leases that abandoned requests keep at its limit, since only a sample clears those.
 func (i *instance) needsActiveSampling() bool {
-	return i.isWaking || i.limiter.IsBusy() || i.sampling.isOverloaded
+	return i.isWaking || i.limiter.IsBusy() || !i.limiter.HasRoom() || i.sampling.isOverloaded
 }
 
 func (g *Gate) scheduleNextSample(instance *instance, now time.Duration) {
