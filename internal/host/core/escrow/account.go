@@ -26,6 +26,14 @@ func (a *account) isQuiescent() bool {
 
 func (a *account) getDemand() int { return a.report.OpenCount + a.report.QueueLength }
 
+// countUsedSlots includes the waiters that a grant in flight will admit.
+func (a *account) countUsedSlots() int {
+	if a.isAcknowledged() {
+		return a.report.OpenCount
+	}
+	return max(a.report.OpenCount, min(a.grant.Slots, a.getDemand()))
+}
+
 // computeCharge returns an upper bound on the holder's open requests for the
 // service key, now and until the home sends the next grant.
 func (a *account) computeCharge(key string) int {

@@ -143,7 +143,7 @@ func (s *service) balanceLedger(now time.Duration) {
 			ledger.getOrCreateAccount(link)
 		}
 	}
-	needsShares := s.advanceRounds(budget, now)
+	needsShares := s.advanceRounds(budget, isStalled, now)
 	if needsShares {
 		s.computeShares(budget, now)
 	}

@@ -14,6 +14,9 @@ import (
 // on one host and continues on another is counted twice. So a round asks each
 // host for its lowest demand since the previous round. The start of the round
 // lies in all those intervals, and the sum is a lower bound at that instant.
+//
+// Every slot must also be in use. Otherwise waiters would prove saturation to each
+// other, and all be refused while a stalled host has their slots.
 
 const (
 	roundInterval = 100 * time.Millisecond
@@ -94,16 +97,19 @@ func (s *service) sumUsage(now time.Duration) totalUsage {
 
 // advanceRounds finishes the open round if it can, and starts the next if it is due.
 // It reports whether the shares must be computed: in a new round, or without rounds.
-func (s *service) advanceRounds(budget int, now time.Duration) (needsShares bool) {
+func (s *service) advanceRounds(budget int, isStalled bool, now time.Duration) (needsShares bool) {
 	usage := s.sumUsage(now)
 	fitsStandingGrants := usage.queueLength == 0 && usage.openCount <= budget/replicaGrantDivisor
 	if s.ledger.rounds == nil && fitsStandingGrants {
 		return true
 	}
 	rounds, timers := s.startRounds(now), s.shard.escrow.timers
-	hasUnusedSlots := usage.openCount+usage.blockedSlots < budget
 	if rounds.isOpen {
-		if !s.finishRound(budget, hasUnusedSlots, now) {
+		slotCount := s.Record.Cap
+		if isStalled { // A failed host that was never collected has the rest.
+			slotCount = budget
+		}
+		if !s.finishRound(slotCount, now) {
 			timers.ScheduleBy(&rounds.timer, rounds.startedAt+silenceTimeout)
 			return false
 		}
@@ -114,7 +120,7 @@ func (s *service) advanceRounds(budget int, now time.Duration) (needsShares bool
 		}
 	}
 	interval := urgentIntervalPerHost * time.Duration(1+len(s.ledger.accounts))
-	canMoveSlot := usage.queueLength > 0 && hasUnusedSlots
+	canMoveSlot := usage.queueLength > 0 && usage.openCount+usage.blockedSlots < budget
 	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
 		interval = max(interval, rounds.getSampleInterval())
 	}
@@ -150,34 +156,31 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 
 // finishRound returns false while a report is still expected. A holder that
 // has failed is assumed to use all of its slots.
-func (s *service) finishRound(budget int, hasUnusedSlots bool, now time.Duration) bool {
+func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	rounds := s.ledger.rounds
-	demand, isCapKnown := int(s.minimumDemand), true
+	demand, usedSlots, isCapKnown := int(s.minimumDemand), s.GetUsage().OpenCount, true
 	for _, account := range s.ledger.accounts {
 		isCapKnown = isCapKnown && account.report.CapVersion <= s.Record.CapVersion
 		switch {
 		case account.probe == probeAnswered:
 			demand += account.report.MinimumDemand
+			usedSlots += account.countUsedSlots()
 		case account.probe != probeNone && !account.link.isSilent(now) && now < rounds.startedAt+silenceTimeout:
 			return false
 		case account.link.isSilent(now) && account.link.hasFailed(now):
-			demand += account.computeCharge(s.Record.Key)
+			charge := account.computeCharge(s.Record.Key)
+			demand, usedSlots = demand+charge, usedSlots+charge
 		}
 	}
 	rounds.isOpen = false
-	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap)
-	// A host below its share refuses nothing while unused slots are in transit. Otherwise all waiters could be refused.
-	if isSaturated {
-		s.computeShares(budget, now)
-	}
+	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap) && usedSlots >= slotCount
 	for _, account := range s.ledger.accounts {
-		expectsSlots := hasUnusedSlots && account.report.Slots < account.share
-		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof && !expectsSlots {
+		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
 			account.isSaturationProven = true
 		}
 		account.probe = probeNone
 	}
-	if isSaturated && (!hasUnusedSlots || s.GetGrant().Slots >= s.ledger.homeShare) {
+	if isSaturated {
 		s.shard.escrow.gate.ConfirmSaturation(&s.Service, now)
 	}
 	return true

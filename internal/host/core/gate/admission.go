@@ -50,6 +50,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		}
 		g.waitForInstance(lease)
 	case service.grant.IsWholeCap && service.Record.QueueTimeout == 0:
+		activity.saturatedUntil = now + 1
 		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
 	case request.MayRejectFull:
 		decision := lease.buildDecision(Rejected, now)
@@ -208,6 +209,9 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			g.takeSlot(lease, revision, now)
 			g.waitForInstance(lease)
 		case g.isDue(service, deadline, now):
+			if code == failure.ConcurrencyLimit {
+				activity.saturatedUntil = now + 1
+			}
 			g.rejectWaiter(lease, code, now)
 			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.HasHomeFailed
 		default:

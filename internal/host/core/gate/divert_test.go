@@ -23,3 +23,18 @@ func TestDivertedRequestsLeaveUnlessTheyHaveReturned(t *testing.T) {
 	f.FinishRestore(second, failure.None, f.now)
 	require.Equal(t, Leased, f.takeDecisions()[0].Status)
 }
+
+// Otherwise the next request would take its slot and be diverted in turn, and none would be served.
+func TestRequestThatCausedARefusalIsNotDiverted(t *testing.T) {
+	for _, isRemote := range []bool{false, true} {
+		f := newFixture(t, 1, 1)
+		f.queueRequests(1)
+		if isRemote {
+			f.ConfirmSaturation(f.service, f.now)
+		} else {
+			require.Equal(t, failure.ConcurrencyLimit, f.Acquire(f.service, Request{}, f.now).Code)
+		}
+		require.Zero(t, f.DivertWaiters(f.output.Restores[0].Instance, f.now))
+		require.Empty(t, f.output.Stops)
+	}
+}

@@ -114,6 +114,7 @@ func (g *Gate) ProbeDemand(service *Service) int {
 func (g *Gate) ConfirmSaturation(service *Service, now time.Duration) {
 	if activity := service.activity; activity != nil {
 		activity.probe.confirmedSequenceNumber = max(activity.probe.confirmedSequenceNumber, activity.probe.previousSequenceNumber)
+		activity.saturatedUntil = now + 1
 		g.updateService(service, now)
 	}
 }

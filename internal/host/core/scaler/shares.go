@@ -39,8 +39,8 @@ func fillClaims(slotCount int, claims []Claim, rotation int, getLimit func(*Clai
 }
 
 // LimitInstances lowers the claims, so that slots do not move to a host that would start an instance for them once
-// there are enough for slotCount. Demand is lowered only above slotCount, since a request below the cap must get a slot.
-// That includes backlog, the requests in routers' queues.
+// there are enough for slotCount. Demand is lowered only by its excess over slotCount, since a request below the cap must get a slot.
+// The total includes backlog, the requests in routers' queues.
 func LimitInstances(slotCount, concurrency, backlog int, claims []Claim) {
 	hostCount, totalDemand, startableCount := 0, backlog, (slotCount-1)/concurrency
 	for _, claim := range claims {
@@ -58,9 +58,8 @@ func LimitInstances(slotCount, concurrency, backlog int, claims []Claim) {
 		addedCount := max(0, startableCount) / hostCount
 		startableCount, hostCount = startableCount-addedCount, hostCount-1
 		maxShare := (claim.InstanceCount + addedCount) * concurrency
-		if totalDemand > slotCount {
-			claim.Demand = min(claim.Demand, maxShare)
-		}
+		excessCount := max(0, min(claim.Demand-maxShare, totalDemand-slotCount))
+		claim.Demand, totalDemand = claim.Demand-excessCount, totalDemand-excessCount
 		claim.MaxSpare = min(claim.MaxSpare, max(0, maxShare-claim.Demand))
 	}
 }
