@@ -56,6 +56,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 320 [Rounds and shares in place of reserves and recalls](320-rounds-and-shares.md)
 - 321 [Spreads in the shard record, and their deploys](321-spreads-in-the-shard-record.md)
 - 322 [Sizing a spread by runnable time](322-sizing.md)
+- 315 [Refusals beside unused slots](315-refusals-beside-unused-slots.md)
 - 330 [One queue and one window in the router](330-router-policy.md)
 - 340 [Telling that an instance is short of CPU](340-sampling-an-instance.md)
 - 341 [Overload by distinct wakes](341-wake-queue.md)
