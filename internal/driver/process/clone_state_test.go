@@ -40,7 +40,7 @@ func TestTimeAsleep(t *testing.T) {
 		return buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command)})
 	}
 	for _, command := range []string{
-		"./server", "java Server", "node server.js", "node server.js cluster", "python3 app.py",
+		"./server", "java Server", "java Server safepoints", "node server.js", "node server.js cluster", "python3 app.py",
 		"python3 -m gunicorn --workers 2 app:create_application()", "sh -c ./server;exit",
 	} {
 		t.Run("expires timers before the first request: "+command, func(t *testing.T) {

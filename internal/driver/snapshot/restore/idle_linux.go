@@ -1,0 +1,124 @@
+package restore
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxThreadTicks is the CPU time, in ticks of 10 ms, after which a busy thread is no longer
+	// awaited. Unlike a bound on elapsed time, it holds on a saturated machine.
+	maxThreadTicks = 10
+	// An app that is never idle is released after both stageTimeout and minScanCount scans. A scan
+	// follows progress of the app, so a slow disk or a saturated CPU does not release it early.
+	stageTimeout = 2 * time.Second
+	minScanCount = 100
+	// stalledStageTimeout bounds a stage in which a thread makes no progress.
+	stalledStageTimeout = 30 * time.Second
+	// maxUnprovenScanCount bounds the scans of an app that wakes more often than it can be scanned.
+	maxUnprovenScanCount = 8
+
+	minPollInterval = 50 * time.Microsecond
+)
+
+// idleScanner observes the threads of a restored app.
+type idleScanner struct {
+	procDirectory int
+	isGuardBusy   func() bool // may be nil
+	// initialTicks is the CPU time of each thread when it was first busy, which includes its share of the restore.
+	initialTicks map[threadDirectory]uint64
+
+	startTime time.Time // of the current stage
+	hasWaited bool      // in the current scan
+}
+
+func newIdleScanner(procDirectory int, isGuardBusy func() bool) *idleScanner {
+	return &idleScanner{procDirectory: procDirectory, isGuardBusy: isGuardBusy, initialTicks: map[threadDirectory]uint64{}}
+}
+
+// waitUntilIdle returns when two consecutive scans have equal results, or at a timeout. A scan
+// is not atomic, so only the switch counts prove that no thread woke another one in between.
+func (s *idleScanner) waitUntilIdle() {
+	s.startTime = time.Now()
+	previous := s.scanApp()
+	for scanCount, unprovenCount := 1, 0; unprovenCount < maxUnprovenScanCount; scanCount++ {
+		if elapsed := time.Since(s.startTime); elapsed >= stalledStageTimeout || elapsed >= stageTimeout && scanCount >= minScanCount {
+			return
+		}
+		current := s.scanApp()
+		switch {
+		case s.hasWaited:
+			unprovenCount = 0
+		case maps.Equal(current, previous):
+			return
+		default:
+			unprovenCount++
+		}
+		previous = current
+	}
+}
+
+// scanApp waits for each busy thread in turn, and returns the samples of the sleeping threads.
+func (s *idleScanner) scanApp() map[threadDirectory]threadSample {
+	s.hasWaited = false
+	sleeping := map[threadDirectory]threadSample{}
+	for _, pid := range listDirectory(s.procDirectory, ".") {
+		if isNumber := pid[0] >= '1' && pid[0] <= '9'; isNumber && pid != "1" {
+			maps.Copy(sleeping, s.scanProcess(pid))
+		}
+	}
+	if s.isGuardBusy != nil {
+		s.waitWhile(s.isGuardBusy) // A thread whose call the guard has not yet received appears to sleep.
+	}
+	return sleeping
+}
+
+// scanProcess is scanApp for one process. A JIT compiler runs no code of the app, so
+// it is awaited only while another thread may be waiting for it.
+func (s *idleScanner) scanProcess(pid string) map[threadDirectory]threadSample {
+	sleeping := map[threadDirectory]threadSample{}
+	var compilers []threadDirectory
+	awaitThread := func(thread threadDirectory, isRequired func(threadSample) bool) {
+		s.waitWhile(func() bool {
+			sample := thread.readSample()
+			if !sample.isBusy {
+				sleeping[thread] = sample
+			}
+			return sample.isBusy && s.isWithinCPULimit(thread) && isRequired(sample)
+		})
+	}
+	for _, threadID := range listDirectory(s.procDirectory, pid+"/task") {
+		thread := threadDirectory{s.procDirectory, pid + "/task/" + threadID}
+		awaitThread(thread, func(sample threadSample) bool {
+			if isCompilerThread(sample.name) {
+				compilers = append(compilers, thread)
+				return false
+			}
+			return true
+		})
+	}
+	for _, compiler := range compilers {
+		awaitThread(compiler, func(threadSample) bool { return mayWaitForCompiler(threadDirectory{s.procDirectory, pid}, sleeping) })
+	}
+	return sleeping
+}
+
+// waitWhile polls isBusy until it is false, or until stalledStageTimeout.
+func (s *idleScanner) waitWhile(isBusy func() bool) {
+	for pollStartTime := time.Now(); isBusy() && time.Since(s.startTime) < stalledStageTimeout; {
+		s.hasWaited = true
+		interval := unix.NsecToTimespec(int64(max(time.Since(pollStartTime)/8, minPollInterval)))
+		_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
+	}
+}
+
+// isWithinCPULimit reports whether thread has used less than maxThreadTicks since the first call for it.
+func (s *idleScanner) isWithinCPULimit(thread threadDirectory) bool {
+	ticks := thread.readCPUTicks()
+	if _, isKnown := s.initialTicks[thread]; !isKnown {
+		s.initialTicks[thread] = ticks
+	}
+	return ticks < s.initialTicks[thread]+maxThreadTicks
+}
