@@ -65,42 +65,22 @@ func (s *idleScanner) scanApp() map[threadDirectory]threadSample {
 	s.hasWaited = false
 	sleeping := map[threadDirectory]threadSample{}
 	for _, pid := range listDirectory(s.procDirectory, ".") {
-		if isNumber := pid[0] >= '1' && pid[0] <= '9'; isNumber && pid != "1" {
-			maps.Copy(sleeping, s.scanProcess(pid))
+		if isNumber := pid[0] >= '1' && pid[0] <= '9'; !isNumber || pid == "1" {
+			continue
+		}
+		for _, threadID := range listDirectory(s.procDirectory, pid+"/task") {
+			thread := threadDirectory{s.procDirectory, pid + "/task/" + threadID}
+			s.waitWhile(func() bool {
+				sample := thread.readSample()
+				if !sample.isBusy {
+					sleeping[thread] = sample
+				}
+				return sample.isBusy && s.isWithinCPULimit(thread)
+			})
 		}
 	}
 	if s.isGuardBusy != nil {
 		s.waitWhile(s.isGuardBusy) // A thread whose call the guard has not yet received appears to sleep.
-	}
-	return sleeping
-}
-
-// scanProcess is scanApp for one process. A JIT compiler runs no code of the app, so
-// it is awaited only while another thread may be waiting for it.
-func (s *idleScanner) scanProcess(pid string) map[threadDirectory]threadSample {
-	sleeping := map[threadDirectory]threadSample{}
-	var compilers []threadDirectory
-	awaitThread := func(thread threadDirectory, isRequired func(threadSample) bool) {
-		s.waitWhile(func() bool {
-			sample := thread.readSample()
-			if !sample.isBusy {
-				sleeping[thread] = sample
-			}
-			return sample.isBusy && s.isWithinCPULimit(thread) && isRequired(sample)
-		})
-	}
-	for _, threadID := range listDirectory(s.procDirectory, pid+"/task") {
-		thread := threadDirectory{s.procDirectory, pid + "/task/" + threadID}
-		awaitThread(thread, func(sample threadSample) bool {
-			if isCompilerThread(sample.name) {
-				compilers = append(compilers, thread)
-				return false
-			}
-			return true
-		})
-	}
-	for _, compiler := range compilers {
-		awaitThread(compiler, func(threadSample) bool { return mayWaitForCompiler(threadDirectory{s.procDirectory, pid}, sleeping) })
 	}
 	return sleeping
 }

@@ -55,7 +55,7 @@ func (d threadDirectory) readFile(name string) string {
 
 // readSample reports a thread as busy if it runs, or waits for a CPU, a page, a tracer or a JVM's safepoint.
 func (d threadDirectory) readSample() threadSample {
-	waitChannel := d.readWaitChannel() // first, so that switchCount includes the sleep that it shows
+	waitChannel := d.readFile("wchan") // first, so that switchCount includes the sleep that it shows
 	status := d.readFile("status")
 	name, _, _ := strings.Cut(strings.TrimPrefix(status, "Name:\t"), "\n")
 	sample := threadSample{name: name, switchCount: findValue(status, "voluntary_ctxt_switches")}
@@ -81,13 +81,8 @@ func (d threadDirectory) readCPUTicks() uint64 {
 	return stat.Numbers[userTimeField] + stat.Numbers[systemTimeField]
 }
 
-// readWaitChannel returns the kernel function in which the thread sleeps, or "0" if it is on a run queue.
-func (d threadDirectory) readWaitChannel() string {
-	waitChannel := d.readFile("wchan")
-	// From Linux 6.12, a sleeping thread can stay on the queue of a busy CPU. Reading its system call waits for
-	// the removal, which recent kernels do at once.
-	if waitChannel == "0" && d.readFile("syscall") != "running\n" {
-		return d.readFile("wchan")
-	}
-	return waitChannel
+// isStartingSafepoint recognizes HotSpot's VM thread while it polls for the other threads to stop.
+// It sleeps for 1 ms between polls, so all threads can be asleep although a timer task is unfinished.
+func isStartingSafepoint(threadName, waitChannel string) bool {
+	return threadName == "VM Thread" && strings.Contains(waitChannel, "nanosleep")
 }
