@@ -106,11 +106,17 @@ func (p *fakeProcess) WaitUntilIdle(context.Context) { p.app.recordCall("deliver
 func (p *fakeProcess) Exited() <-chan struct{}       { return p.exited }
 func (p *fakeProcess) ReadCPUTime() time.Duration    { return time.Since(p.startTime) }
 
-// fakeRequests is one request whose response arrives at responseTime.
+// fakeRequests is one request whose response arrives at responseTime, followed at once by three more.
 type fakeRequests struct{ responseTime time.Time }
 
 func (r fakeRequests) HasResponded() bool { return !time.Now().Before(r.responseTime) }
-func (fakeRequests) CountRequests() int64 { return 1 }
+
+func (r fakeRequests) CountRequests() int64 {
+	if r.HasResponded() {
+		return 4
+	}
+	return 1
+}
 
 type fixture struct {
 	*testing.T
@@ -235,7 +241,7 @@ func TestWake(t *testing.T) {
 	})
 	runTest(t, "resumes a clone only after a costly first request", func(f *fixture) {
 		f.app.start.Mode = driver.StartClone
-		for _, cost := range []time.Duration{slowRequestTime / 2, 2 * slowRequestTime} {
+		for _, cost := range []time.Duration{slowRequestTime / 2, slowRequestTime + costSampleInterval/2} {
 			clone := f.startInstance()
 			clone.MeasureFirstRequest(fakeRequests{time.Now().Add(cost)})
 			require.Equal(f, cost > slowRequestTime, endIdleInstance(clone))

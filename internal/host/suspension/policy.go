@@ -94,17 +94,22 @@ func (i *Instance) MeasureFirstRequest(requests Requests) {
 	}
 	startTime := time.Now()
 	time.Sleep(costSampleInterval)
-	if requests.HasResponded() || requests.CountRequests() == 0 {
+	// Only requests that precede the first response share the CPU time. A client may send more right after it.
+	requestCount := requests.CountRequests()
+	if requests.HasResponded() || requestCount == 0 {
 		return
 	}
 	initialCPUTime := i.process.ReadCPUTime()
 	for hasResponded := false; !hasResponded && time.Since(startTime) < costSampleTimeout; {
 		time.Sleep(max(costSampleInterval, time.Since(startTime)/4))
-		hasResponded = requests.HasResponded()
+		currentCount := requests.CountRequests()
+		if hasResponded = requests.HasResponded(); !hasResponded {
+			requestCount = currentCount
+		}
 		if !hasResponded && time.Since(startTime) >= slowRequestTime {
 			i.hadSlowRequest.Store(true)
 		}
-		if i.process.ReadCPUTime()-initialCPUTime >= slowRequestTime*time.Duration(requests.CountRequests()) {
+		if i.process.ReadCPUTime()-initialCPUTime >= slowRequestTime*time.Duration(requestCount) {
 			i.benefit.Store(new("the first request of a clone takes much CPU time"))
 			return
 		}
