@@ -41,31 +41,37 @@ func (f *imageFile) evictFromPageCache() {
 	_ = pagefile.EvictFromPageCache(f.path) // fails if the image has already been deleted
 }
 
-// readAhead starts to read the file into the page cache, so that the pager's misses do not wait for the disk.
-func (f *imageFile) readAhead() {
-	const stepBytes = 128 << 10 // the kernel truncates a request to the device's readahead size
-	file, err := os.Open(f.path)
-	if err != nil {
-		return
-	}
-	defer file.Close()
-	for offset := int64(0); offset < f.size; offset += stepBytes {
-		_ = unix.Fadvise(int(file.Fd()), offset, stepBytes, unix.FADV_WILLNEED) // affects only speed
-	}
-}
-
 // imageChain holds the files of one generation of an instance.
 type imageChain struct {
 	latest *imageFile
 	// base has the pages that latest omits. It is nil if there are none, or they are in the deploy's snapshot.
 	base *imageFile
+	// layer is nil unless the instance's files are extracted on the disk.
+	layer *extractedLayer
 	// rewrittenPageCount is the sum, over the generations since the last full image, of the unchanged pages that each stored.
 	rewrittenPageCount int
+	// isFirstGeneration means that latest was saved from a booted instance, and so has no recorded working set.
+	isFirstGeneration bool
+	// These are the fields of checkpoint.Suspension and checkpoint.Parent when latest was saved.
+	unconfirmedPages    pagefile.PageSet
+	evictionProbability float64
+}
+
+// adjustEvictionProbability evicts unconfirmed pages as fast as about targetMissCount misses
+// in each wake allow. previous is zero if no generation has evicted pages yet.
+func adjustEvictionProbability(previous float64, wakeMissCount int) float64 {
+	const initialProbability, minProbability, maxProbability, targetMissCount = 1.0 / 32, 1.0 / 128, 0.5, 32
+	if previous == 0 {
+		return initialProbability
+	}
+	factor := min(max(targetMissCount/float64(wakeMissCount+1), 0.5), 2)
+	return min(max(previous*factor, minProbability), maxProbability)
 }
 
 func (c *imageChain) release() {
 	c.latest.release()
 	c.base.release()
+	c.layer.removeInstance()
 }
 
 // openParent returns the image that source was restored from, or nil, and selects c.base.
@@ -85,14 +91,22 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 		unix.Close(descriptor)
 		return nil, err
 	}
-	parent := &checkpoint.Parent{Reader: reader, Descriptor: descriptor, WorkingSet: source.sandbox.Memory().GetWorkingSet()}
-	previous, base := source.origin.images, source.origin.images.latest
+	previous, base, memory := source.origin.images, source.origin.images.latest, source.sandbox.Memory()
+	parent := &checkpoint.Parent{
+		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), SpeculativePages: memory.GetPrefetchedPages(),
+		UnconfirmedPages: previous.unconfirmedPages, IsFirstGeneration: previous.isFirstGeneration,
+		EvictionProbability: adjustEvictionProbability(previous.evictionProbability, memory.ReadStatistics().WakeMissCount),
+	}
+	if previous.isFirstGeneration {
+		parent.SpeculativePages.AddAll(previous.unconfirmedPages)
+	}
 	if reader.HasBase() {
 		base = previous.base
 	}
-	c.rewrittenPageCount = previous.rewrittenPageCount
+	c.rewrittenPageCount, c.evictionProbability = previous.rewrittenPageCount, parent.EvictionProbability
 	switch {
-	case uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize/2: // Size includes the pages of zeros
+	// A wake decodes the whole Hot tier of its base, so the first generation is never one.
+	case previous.isFirstGeneration, uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize/2: // Size includes the pages of zeros
 		parent.IsCopied, c.rewrittenPageCount = true, 0
 	case base != nil:
 		base.referenceCount.Add(1)
@@ -112,7 +126,8 @@ func (c *imageChain) recordVersion() (driver.SuspensionCost, error) {
 	var status unix.Stat_t
 	err := unix.Stat(c.latest.path, &status)
 	c.latest.size, c.latest.version = status.Size, fileversion.Compute(&status)
-	return driver.SuspensionCost{WrittenBytes: status.Size, DiskBytes: status.Size + cmp.Or(c.base, &imageFile{}).size}, err
+	diskBytes := status.Size + cmp.Or(c.base, &imageFile{}).size + cmp.Or(c.layer, &extractedLayer{}).diskBytes
+	return driver.SuspensionCost{WrittenBytes: status.Size, DiskBytes: diskBytes}, err
 }
 
 // checkVersions finds a modified file while another instance can still take the request.

@@ -124,7 +124,7 @@ func (l *extractedLayer) addInstance(source *image.Image) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isClosed {
+	if l.isClosed && l.instanceCount == 0 {
 		return errors.New("the snapshot is closed")
 	}
 	if l.isConfidential && l.instanceCount == 0 {
@@ -134,6 +134,11 @@ func (l *extractedLayer) addInstance(source *image.Image) error {
 	}
 	l.instanceCount++
 	return nil
+}
+
+// retainDirectory counts a suspended instance as an instance of a layer that exists and is not confidential.
+func (l *extractedLayer) retainDirectory() {
+	_ = l.removeIfUnused(func() { l.instanceCount++ }) // removes nothing
 }
 
 func (l *extractedLayer) removeInstance() {

@@ -29,8 +29,6 @@ type suspendedInstance struct {
 	snapshot    snapshot
 	images      imageChain
 	connections *egress.KeptConnections
-	// hasWorkingSet is false for the first image of a booted instance.
-	hasWorkingSet bool
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -81,9 +79,6 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 	s.connections.StopWatching()
 	spec.Snapshot, spec.SnapshotPath, spec.EncryptionKey, spec.WorkingSetPath = &s.snapshot, s.images.latest.path, key, ""
 
-	if !s.hasWorkingSet {
-		go s.images.latest.readAhead()
-	}
 	var resumed *instance
 	if err = s.images.checkVersions(); err == nil {
 		resumed, err = s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, restoreOptions{connections: s.connections})

@@ -6,17 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/netip"
-	"os"
 	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
-	"cirrus.example/cirrus/internal/driver/sandbox/layer"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
@@ -31,8 +27,6 @@ const (
 	checkpointTimeout = time.Minute
 	// maxSuspendedMemoryPercent of the memory limit also ends a leak, which a boot would have reset.
 	maxSuspendedMemoryPercent = 80
-	// maxSuspendedLayerBytes bounds the archive that each resume extracts.
-	maxSuspendedLayerBytes = 32 << 20
 )
 
 var _ driver.Suspender = (*instance)(nil)
@@ -121,6 +115,10 @@ func (s *suspension) saveInstance() (err error) {
 	}
 	killContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
 	defer cancel()
+	options := &checkpoint.Suspension{
+		Parent: parent, CheckAbort: s.checkAbort, Commit: s.commitImage,
+		VerifyConnection: func(source, destination netip.AddrPort) error { return s.pause.VerifyConnection(source, destination) },
+	}
 	err = checkpoint.Save(killContext, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,
@@ -131,16 +129,13 @@ func (s *suspension) saveInstance() (err error) {
 		PauseGuard:         box.PauseGuard,
 		WhileStopped:       s.pauseConnections,
 		WriteAttachment:    s.writeAttachment,
-		Suspension: &checkpoint.Suspension{
-			Parent: parent, CheckAbort: s.checkAbort, Commit: s.commitImage,
-			VerifyConnection: func(source, destination netip.AddrPort) error { return s.pause.VerifyConnection(source, destination) },
-		},
+		Suspension:         options,
 	})
 	if err != nil {
 		return err
 	}
+	s.result.images.isFirstGeneration, s.result.images.unconfirmedPages = parent == nil, options.UnconfirmedPages
 	if parent != nil {
-		s.result.hasWorkingSet = true
 		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
 	}
 	s.instance.killAndWait()
@@ -176,21 +171,11 @@ func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]
 }
 
 // writeAttachment stores the instance's changes to its directory over those that it was restored with.
-func (s *suspension) writeAttachment(output io.Writer) (err error) {
+func (s *suspension) writeAttachment(output io.Writer) error {
 	if err := json.NewEncoder(output).Encode(storedManifest{manifest: s.manifest}); err != nil {
 		return err
 	}
-	archive := &archiveWriter{output: output, checkAbort: s.checkAbort}
-	if lower := s.instance.snapshot.layer; lower != nil {
-		if err := archive.appendDirectory(os.OpenRoot(lower.formatPath())); err != nil {
-			return err
-		}
-	}
-	if err := archive.appendDirectory(s.instance.sandbox.OpenUpperDirectory()); err != nil || archive.size == 0 {
-		return err
-	}
-	s.result.snapshot.layer, err = s.result.driver.layers.newConfidentialLayer()
-	return err
+	return s.saveLayer(output)
 }
 
 func (s *suspension) commitImage() error {
@@ -214,31 +199,4 @@ func (s *suspension) commitImage() error {
 	s.instance.origin.isSuspended.Store(true)
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
 	return nil
-}
-
-// archiveWriter bounds the size of concatenated layer archives, and the time until an abort.
-type archiveWriter struct {
-	output     io.Writer
-	checkAbort func() error
-	size       int
-}
-
-// appendDirectory takes the results of a call that opens a directory.
-func (w *archiveWriter) appendDirectory(root *os.Root, err error) error {
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return layer.Archive(w, root, sandbox.ScratchBytes)
-}
-
-func (w *archiveWriter) Write(data []byte) (int, error) {
-	w.size += len(data)
-	if w.size > maxSuspendedLayerBytes {
-		return 0, fmt.Errorf("the app has written more than %d bytes to its directory", maxSuspendedLayerBytes)
-	}
-	if err := w.checkAbort(); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
 }

@@ -36,6 +36,7 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 		return newUnsupportedError("more than %d memory mappings", maxMappingCount)
 	}
 	p.markSmallGaps(areas)
+	s.isSparselyWritten = p.isSparselyWritten(areas)
 	executables := map[procfs.FileID]bool{}
 	for _, area := range areas {
 		// The JVM loads and relocates its class data archive like a library.
@@ -199,7 +200,7 @@ func (s *saver) writeSegments(p *process, mapping *image.Mapping, ranges []image
 			return err
 		}
 		mapping.Segments = append(mapping.Segments, image.Segment{Range: addresses, Offset: s.writer.AlignToPage()})
-		if err := s.copyPages(p, addresses, func(uint64, []byte) pagefile.Tier { return s.selectNewPageTier(mapping) }); err != nil {
+		if err := s.copyPages(p, addresses, func(uint64, []byte) pagefile.Tier { return s.selectNewPageTier(p, mapping) }); err != nil {
 			return err
 		}
 	}

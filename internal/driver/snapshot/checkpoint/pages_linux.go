@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -16,10 +15,6 @@ import (
 )
 
 const (
-	// maxNewHotPageCount bounds the pages that enter a working set only because they are new.
-	maxNewHotPageCount = 3 << 20 / image.PageSize
-	// A page that the instance did not access stays in the working set for meanUnusedGenerationCount generations.
-	meanUnusedGenerationCount = 4
 	// These bound the work of recordFilePages, and what it makes each resume read.
 	maxScannedFileSize, maxReadSetSize = 256 << 20, 32 << 20
 	// gapOffset is the Offset of an area that markSmallGaps selected.
@@ -33,6 +28,14 @@ type Parent struct {
 	Descriptor int
 	// WorkingSet holds the pages that the instance's wake loaded.
 	WorkingSet pagefile.PageSet
+	// SpeculativePages were loaded although no instance had accessed them: by a prefetch, or as the first generation.
+	SpeculativePages pagefile.PageSet
+	// UnconfirmedPages is the Suspension.UnconfirmedPages of this image.
+	UnconfirmedPages pagefile.PageSet
+	// EvictionProbability applies to each unconfirmed page that the instance did not write.
+	EvictionProbability float64
+	// IsFirstGeneration means that the image was saved from a booted instance, so its Hot tier is the whole app.
+	IsFirstGeneration bool
 	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.
 	IsCopied bool
 
@@ -81,20 +84,6 @@ func (s *saver) copyPages(p *process, addresses image.Range, selectTier func(add
 	return nil
 }
 
-// selectNewPageTier is for a page that has no counterpart in a parent.
-func (s *saver) selectNewPageTier(mapping *image.Mapping) pagefile.Tier {
-	switch {
-	case s.Suspension == nil:
-		return pagefile.Cold
-	case mapping.MustCopy:
-		return pagefile.Startup
-	case s.newHotPageCount < maxNewHotPageCount:
-		s.newHotPageCount++
-		return pagefile.Hot
-	}
-	return pagefile.Cold
-}
-
 // recordFilePages adds the mapped pages of one of the app's own files to p.ReadSet, so that a resume reads them ahead.
 func (s *saver) recordFilePages(p *process, mapping *image.Mapping) error {
 	if mapping.Kind != image.MappingFile || mapping.Protection == unix.PROT_NONE || s.state.Inodes[mapping.Inode].Kind != image.InodeExisting {
@@ -122,10 +111,6 @@ type imageArea struct {
 }
 
 func (a *imageArea) getOffset(address uint64) uint64 { return a.Offset + address - a.Start }
-
-func (a *imageArea) isInWorkingSet(address uint64) bool {
-	return a.Offset != gapOffset && a.WorkingSet.Contains(uint32(a.getOffset(address)/image.PageSize))
-}
 
 // saveImageArea reads from the process only the pages that it has written.
 func (s *saver) saveImageArea(p *process, area *procfs.Area, mapping *image.Mapping) error {
@@ -162,7 +147,7 @@ func (s *saver) saveImageArea(p *process, area *procfs.Area, mapping *image.Mapp
 func (s *saver) copyWrittenPages(p *process, source *imageArea, addresses image.Range) error {
 	var previous [image.PageSize]byte
 	return s.copyPages(p, addresses, func(address uint64, page []byte) pagefile.Tier {
-		if !source.isInWorkingSet(address) {
+		if !source.containsPage(source.WorkingSet, address) {
 			return pagefile.Cold
 		}
 		_, err := unix.Pread(source.Descriptor, previous[:], int64(source.getOffset(address)))
@@ -170,7 +155,7 @@ func (s *saver) copyWrittenPages(p *process, source *imageArea, addresses image.
 			p.WriteSet = image.AppendRange(p.WriteSet, image.Range{Start: address, End: address + image.PageSize}, 0)
 			p.writeSetSize += image.PageSize
 		}
-		return pagefile.Hot
+		return s.markNextPageHot(source.isUnconfirmed(address))
 	})
 }
 
@@ -185,10 +170,7 @@ func (s *saver) shareUnchangedPages(source *imageArea, addresses image.Range) er
 		appendPages = s.writer.CopyFrom
 	}
 	for address := addresses.Start; address < addresses.End; address += image.PageSize {
-		s.writer.SetTier(pagefile.Cold)
-		if source.isInWorkingSet(address) && (containsAddress(source.pages.File, address) || rand.N(meanUnusedGenerationCount) != 0) {
-			s.writer.SetTier(pagefile.Hot)
-		}
+		s.writer.SetTier(s.selectUnwrittenPageTier(source, address))
 		if err := appendPages(source.Reader, source.getOffset(address), image.PageSize); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
@@ -28,6 +29,9 @@ type Suspension struct {
 	VerifyConnection func(source, destination netip.AddrPort) error
 	// Commit is called when the image is complete. If it returns nil, the app never runs again.
 	Commit func() error
+
+	// UnconfirmedPages is set by Save to the Hot pages of the image that no wake has missed.
+	UnconfirmedPages pagefile.PageSet
 }
 
 type suspensionState struct {
@@ -35,6 +39,8 @@ type suspensionState struct {
 	newHotPageCount int
 	readSetSize     uint64
 	pageBuffer      []byte
+	// isSparselyWritten describes the process that is being saved.
+	isSparselyWritten bool
 }
 
 func (s *saver) checkAbort() error {

@@ -101,18 +101,22 @@ func (c *cursor) release() {
 	*c = cursor{}
 }
 
-// StartReadahead starts to read the Cold chunks of a range of logical pages into the
+// StartReadahead starts to read the chunks of the Cold pages in a range into the
 // page cache, still encrypted, so that ReadAt does not wait for the disk.
 func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
-	for _, file := range []*Reader{r, r.base} {
+	// A page that has left the working set may still be Hot in the base.
+	for _, source := range []chunkAddress{{reader: r, tier: Cold}, {reader: r.base, tier: Cold}, {reader: r.base, tier: Hot}} {
+		file := source.reader
 		var first, end uint32 = math.MaxUint32, 0
 		for page := firstPage; file != nil && page < firstPage+pageCount; page++ {
-			if chunk, _, isStored := r.findChunk(page); isStored && chunk.reader == file && chunk.tier == Cold {
-				first, end = min(first, chunk.number), max(end, chunk.number+1)
+			if chunk, _, isStored := r.findChunk(page); isStored && chunk.reader == file && chunk.tier == source.tier {
+				if tier, _, _ := r.index.findPage(page); tier != hotInBase {
+					first, end = min(first, chunk.number), max(end, chunk.number+1)
+				}
 			}
 		}
 		if first < end {
-			offsets := file.chunkOffsets[Cold]
+			offsets := file.chunkOffsets[source.tier]
 			end = min(end, first+pageCount) // Neighboring pages may refer to distant parts of the base.
 			_ = unix.Fadvise(file.cached, offsets[first], offsets[end]-offsets[first], unix.FADV_WILLNEED)
 		}

@@ -68,14 +68,22 @@ func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration
 	defer s.mutex.Unlock()
 	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
 	isWaking := !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration
+	isPrefetch := s.prefetcher.hasPrefetched(firstPage)
 	for index := uint32(0); isWaking && index < pageCount; index++ {
 		s.wakePages.Add(firstPage + index)
+		if isPrefetch {
+			s.prefetchedPages.Add(firstPage + index)
+		}
 	}
-	if s.prefetcher.hasPrefetched(firstPage) {
+	if isPrefetch {
 		return prefetchDecision{}
 	}
 	s.statistics.MissCount++
+	if isWaking {
+		s.statistics.WakeMissCount++
+	}
 	s.statistics.DiskTime += duration
+	s.prefetcher.preloaded = s.preloaded
 	return s.prefetcher.recordMiss(firstPage, isWaking)
 }
 

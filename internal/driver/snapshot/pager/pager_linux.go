@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -150,6 +151,8 @@ type Statistics struct {
 	DiskTime time.Duration
 	// MissCount counts the pages that an app had to wait for.
 	MissCount int
+	// WakeMissCount is the part of MissCount before Memory.EndWake.
+	WakeMissCount int
 	// LoadedBytes is the plaintext that entered the page cache.
 	LoadedBytes int64
 }
@@ -163,6 +166,13 @@ func (m *Memory) ReadStatistics() Statistics {
 
 // GetWorkingSet returns the pages that were loaded in advance or during the wake.
 func (m *Memory) GetWorkingSet() pagefile.PageSet { return m.session.getWorkingSet() }
+
+// GetPrefetchedPages returns the part of GetWorkingSet that was loaded only because a neighboring page was missed.
+func (m *Memory) GetPrefetchedPages() pagefile.PageSet {
+	m.session.mutex.Lock()
+	defer m.session.mutex.Unlock()
+	return slices.Clone(m.session.prefetchedPages)
+}
 
 // EndWake reports that the app has started its first response. The pages that it
 // needs from now on do not enter the working set. Without a call, the wake ends after maxWakeDuration.

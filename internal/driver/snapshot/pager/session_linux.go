@@ -43,9 +43,11 @@ type session struct {
 	generation  uint32 // of the learned working set; zero for the image's own
 	needsRepair bool   // the learned working set has an intact index, but did not load
 	// wakePages were read on demand or prefetched during the wake.
-	wakePages    pagefile.PageSet
-	hasWakeEnded bool
-	prefetcher   prefetcher
+	wakePages pagefile.PageSet
+	// prefetchedPages are the wakePages that no miss requested.
+	prefetchedPages pagefile.PageSet
+	hasWakeEnded    bool
+	prefetcher      prefetcher
 }
 
 func newSession(p *Pager, source Source) *session {
