@@ -52,20 +52,8 @@ type imageChain struct {
 	rewrittenPageCount int
 	// isFirstGeneration means that latest was saved from a booted instance, and so has no recorded working set.
 	isFirstGeneration bool
-	// These are the fields of checkpoint.Suspension and checkpoint.Parent when latest was saved.
-	unconfirmedPages    pagefile.PageSet
-	evictionProbability float64
-}
-
-// adjustEvictionProbability evicts unconfirmed pages as fast as about targetMissCount misses
-// in each wake allow. previous is zero if no generation has evicted pages yet.
-func adjustEvictionProbability(previous float64, wakeMissCount int) float64 {
-	const initialProbability, minProbability, maxProbability, targetMissCount = 1.0 / 32, 1.0 / 128, 0.5, 32
-	if previous == 0 {
-		return initialProbability
-	}
-	factor := min(max(targetMissCount/float64(wakeMissCount+1), 0.5), 2)
-	return min(max(previous*factor, minProbability), maxProbability)
+	// unconfirmedPages is checkpoint.Suspension.UnconfirmedPages of latest.
+	unconfirmedPages pagefile.PageSet
 }
 
 func (c *imageChain) release() {
@@ -93,17 +81,13 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 	}
 	previous, base, memory := source.origin.images, source.origin.images.latest, source.sandbox.Memory()
 	parent := &checkpoint.Parent{
-		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), SpeculativePages: memory.GetPrefetchedPages(),
+		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), PrefetchedPages: memory.GetPrefetchedPages(),
 		UnconfirmedPages: previous.unconfirmedPages, IsFirstGeneration: previous.isFirstGeneration,
-		EvictionProbability: adjustEvictionProbability(previous.evictionProbability, memory.ReadStatistics().WakeMissCount),
-	}
-	if previous.isFirstGeneration {
-		parent.SpeculativePages.AddAll(previous.unconfirmedPages)
 	}
 	if reader.HasBase() {
 		base = previous.base
 	}
-	c.rewrittenPageCount, c.evictionProbability = previous.rewrittenPageCount, parent.EvictionProbability
+	c.rewrittenPageCount = previous.rewrittenPageCount
 	switch {
 	// A wake decodes the whole Hot tier of its base, so the first generation is never one.
 	case previous.isFirstGeneration, uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize/2: // Size includes the pages of zeros

@@ -36,7 +36,7 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 		return newUnsupportedError("more than %d memory mappings", maxMappingCount)
 	}
 	p.markSmallGaps(areas)
-	s.isSparselyWritten = p.isSparselyWritten(areas)
+	s.isPythonProcess = slices.ContainsFunc(areas, isPythonRuntime)
 	executables := map[procfs.FileID]bool{}
 	for _, area := range areas {
 		// The JVM loads and relocates its class data archive like a library.

@@ -28,12 +28,10 @@ type Parent struct {
 	Descriptor int
 	// WorkingSet holds the pages that the instance's wake loaded.
 	WorkingSet pagefile.PageSet
-	// SpeculativePages were loaded although no instance had accessed them: by a prefetch, or as the first generation.
-	SpeculativePages pagefile.PageSet
+	// PrefetchedPages is the part of WorkingSet that was loaded because a neighboring page was missed.
+	PrefetchedPages pagefile.PageSet
 	// UnconfirmedPages is the Suspension.UnconfirmedPages of this image.
 	UnconfirmedPages pagefile.PageSet
-	// EvictionProbability applies to each unconfirmed page that the instance did not write.
-	EvictionProbability float64
 	// IsFirstGeneration means that the image was saved from a booted instance, so its Hot tier is the whole app.
 	IsFirstGeneration bool
 	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.

@@ -39,8 +39,8 @@ type suspensionState struct {
 	newHotPageCount int
 	readSetSize     uint64
 	pageBuffer      []byte
-	// isSparselyWritten describes the process that is being saved.
-	isSparselyWritten bool
+	// isPythonProcess describes the process that is being saved.
+	isPythonProcess bool
 }
 
 func (s *saver) checkAbort() error {

@@ -2,8 +2,11 @@ package checkpoint
 
 import (
 	"math/rand/v2"
-	"os"
+	"path"
 	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
@@ -18,9 +21,13 @@ import (
 const (
 	// maxNewHotPageCount bounds the pages that enter a working set only because they are new.
 	maxNewHotPageCount = 3 << 20 / image.PageSize
-	// A confirmed page that is not accessed stays for meanUnusedGenerationCount generations,
-	// because a miss costs about as much as that many loads.
-	meanUnusedGenerationCount = 32
+
+	// These apply in each generation to a page that the instance did not write.
+	unconfirmedUnusedEvictionProbability = 1.0 / 4
+	// This bounds the set of a long-lived instance, for about ten misses in each wake.
+	unconfirmedMappedEvictionProbability = 1.0 / 128
+	// Another route may need the page, and a miss costs about as much as 32 loads.
+	confirmedUnusedEvictionProbability = 1.0 / 32
 )
 
 // markNextPageHot returns the tier for the page that is written next.
@@ -54,18 +61,10 @@ func (s *saver) selectNewPageTier(p *process, mapping *image.Mapping) pagefile.T
 	return s.markNextPageHot(true)
 }
 
-// isSparselyWritten reports whether it is cheaper to evict all unwritten pages at once, and to learn the read
-// ones from the misses of one wake. An app reads about 0.4 such pages for each that it writes, and a miss
-// costs about 25 loads, so at minUnwrittenRatio the eviction is amortized after four wakes.
-func (p *process) isSparselyWritten(areas []procfs.Area) bool {
-	const minUnwrittenRatio = 2.5
-	var totalBytes, writtenBytes float64
-	for index := range areas {
-		if area := &areas[index]; p.isImageArea(area) {
-			totalBytes, writtenBytes = totalBytes+float64(area.Size()), writtenBytes+float64(area.AnonymousBytes)
-		}
-	}
-	return totalBytes-writtenBytes >= minUnwrittenRatio*writtenBytes
+// isPythonRuntime recognizes the code of CPython. It writes the reference count of each object that it
+// reads, so its written pages are nearly its working set, and one wake can learn the rest from misses.
+func isPythonRuntime(area procfs.Area) bool {
+	return area.Protection&unix.PROT_EXEC != 0 && strings.HasPrefix(strings.TrimPrefix(path.Base(area.Path), "lib"), "python")
 }
 
 func (a *imageArea) containsPage(pages pagefile.PageSet, address uint64) bool {
@@ -73,7 +72,7 @@ func (a *imageArea) containsPage(pages pagefile.PageSet, address uint64) bool {
 }
 
 func (a *imageArea) isUnconfirmed(address uint64) bool {
-	return a.containsPage(a.SpeculativePages, address) || a.containsPage(a.UnconfirmedPages, address)
+	return a.containsPage(a.PrefetchedPages, address) || a.containsPage(a.UnconfirmedPages, address)
 }
 
 func (s *saver) selectUnwrittenPageTier(source *imageArea, address uint64) pagefile.Tier {
@@ -83,24 +82,14 @@ func (s *saver) selectUnwrittenPageTier(source *imageArea, address uint64) pagef
 	isMapped, isUnconfirmed := containsAddress(source.pages.File, address), source.isUnconfirmed(address)
 	var evictionProbability float64
 	switch {
-	case source.IsFirstGeneration && isUnconfirmed && (!isMapped || s.isSparselyWritten):
+	case isUnconfirmed && source.IsFirstGeneration && (!isMapped || s.isPythonProcess), !isMapped && source.containsPage(source.PrefetchedPages, address):
 		evictionProbability = 1
-	case os.Getenv("Y") == "1" && source.containsPage(source.SpeculativePages, address) && source.containsPage(source.UnconfirmedPages, address):
-		evictionProbability = 1
-	case os.Getenv("Y") == "2" && source.containsPage(source.SpeculativePages, address):
-		evictionProbability = 1
-	case os.Getenv("Y") == "3" && isUnconfirmed:
-		evictionProbability = 1
-	case os.Getenv("Y") == "4" && source.containsPage(source.SpeculativePages, address):
-		evictionProbability = 1
-	case os.Getenv("Y") == "4" && isUnconfirmed:
-		evictionProbability = 0.125
-	case !isMapped && source.containsPage(source.SpeculativePages, address):
-		evictionProbability = 1
+	case isUnconfirmed && !isMapped:
+		evictionProbability = unconfirmedUnusedEvictionProbability
 	case isUnconfirmed:
-		evictionProbability = source.EvictionProbability
+		evictionProbability = unconfirmedMappedEvictionProbability
 	case !isMapped:
-		evictionProbability = 1.0 / meanUnusedGenerationCount
+		evictionProbability = confirmedUnusedEvictionProbability
 	}
 	if rand.Float64() < evictionProbability {
 		return pagefile.Cold

@@ -14,7 +14,7 @@ type workspace struct{ input, output []byte }
 
 // freeWorkspaces is no sync.Pool, which would be empty at most wakes: the page faults
 // in a new buffer cost more than decoding into it.
-var freeWorkspaces = make(chan *workspace, 16)
+var freeWorkspaces = make(chan *workspace, 48)
 
 func acquireWorkspace() *workspace {
 	select {

@@ -79,11 +79,7 @@ func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration
 		return prefetchDecision{}
 	}
 	s.statistics.MissCount++
-	if isWaking {
-		s.statistics.WakeMissCount++
-	}
 	s.statistics.DiskTime += duration
-	s.prefetcher.preloaded = s.preloaded
 	return s.prefetcher.recordMiss(firstPage, isWaking)
 }
 

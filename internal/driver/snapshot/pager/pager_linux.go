@@ -151,8 +151,6 @@ type Statistics struct {
 	DiskTime time.Duration
 	// MissCount counts the pages that an app had to wait for.
 	MissCount int
-	// WakeMissCount is the part of MissCount before Memory.EndWake.
-	WakeMissCount int
 	// LoadedBytes is the plaintext that entered the page cache.
 	LoadedBytes int64
 }

@@ -1,6 +1,5 @@
 package pager
 
-import "os"
 import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 
 const (
@@ -24,7 +23,6 @@ type prefetcher struct {
 	isDisabled               bool
 	missCount, lateMissCount int // all misses, and those after the wake
 	missCountByRegion        map[uint32]int
-	preloaded                pagefile.PageSet
 	prefetchedRegions        pagefile.PageSet
 }
 
@@ -52,25 +50,12 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == regionReadMissCount, readsFile: p.missCount == fileReadMissCount}
 	threshold, windowSize := prefetchMissCount, uint32(1)
 	switch {
-	case isWaking && os.Getenv("X") == "a" && p.missCount >= 48:
-		threshold = 1
-	case isWaking && os.Getenv("X") == "b" && p.missCount >= 48:
-		threshold = 2
-	case isWaking && os.Getenv("X") == "c" || isWaking && p.missCount < slowWakeMissCount:
+	case isWaking && p.missCount < slowWakeMissCount:
 		threshold = exactWakeMissCount
 	case isWaking:
 		threshold = prefetchMissCount + 1
 	case p.lateMissCount >= doublingMissCount:
 		threshold, windowSize = 1, 1<<min(p.lateMissCount/doublingMissCount-1, maxWindowShift)
-	}
-	if isWaking && os.Getenv("X") == "d" {
-		absentCount := 0
-		for index := range uint32(regionPageCount) {
-			if !p.preloaded.Contains(region*regionPageCount + index) {
-				absentCount++
-			}
-		}
-		threshold = (threshold*absentCount + regionPageCount - 1) / regionPageCount
 	}
 	if p.isDisabled || p.missCountByRegion[region] < threshold {
 		return decision
