@@ -81,6 +81,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 361 [A pager that dies, pauses or finds a damaged chunk](361-pager-failures.md)
 - 362 [Which pages a wake loads](362-working-sets.md)
 - 363 [Misses](363-misses.md)
+- 364 [Why a resume was slower than a clone](364-resume-working-sets.md)
 - 372 [Wakes on an unwell host](372-unwell-hosts.md)
 - 373 [What runtimes do at a wake](373-runtime-work-at-a-wake.md)
 - 374 [Wakes beside other work](374-wakes-beside-other-work.md)
