@@ -202,3 +202,16 @@ func TestIdleInstanceRecoversFromAbandonedRequests(t *testing.T) {
 	m.sendPoisson(1, 5*time.Second, false)
 	require.Empty(t, m.refused)
 }
+
+func TestOnlyAnInstanceThatUsesTheCPULosesWeight(t *testing.T) {
+	for _, competitorCount := range []int{0, 9} {
+		m := newCPUModel(t, 1, 100)
+		m.config.MaxParallelRestores, m.requestCost = 100, cost{cpuTime: time.Second}
+		for range competitorCount + 1 {
+			m.sendRequest(true)
+		}
+		m.sendPoisson(200, time.Second, false)
+		require.NotEmpty(t, m.refused)
+		require.Equal(t, competitorCount == 0, m.instances[m.lastInstance].sampling.isOverloaded)
+	}
+}

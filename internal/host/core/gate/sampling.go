@@ -126,16 +126,19 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 	if !g.isShortOfCPU(pool) {
 		return
 	}
-	firstReadyAt := now
+	firstReadyAt, usesCPU := now, false
 	for _, instance := range pool.instances {
 		if instance.state == Ready {
 			firstReadyAt = min(firstReadyAt, instance.readyAt)
+			usesCPU = usesCPU || instance.limiter.GetUtilization() >= limiter.IdleFraction
 			g.scheduleNextSample(instance, now)
 		}
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
 		g.returnWaiter(pool.waiters.head, now)
-		pool.overloadEndTime = now + limiter.OverloadDuration
+		if usesCPU || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
+			pool.overloadEndTime = now + limiter.OverloadDuration
+		}
 		pool.service.Observer.NoteGrowth(now)
 	}
 }

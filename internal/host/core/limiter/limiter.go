@@ -27,8 +27,8 @@ const (
 	// busyFraction is the runnable share of a sample from which an instance is busy. The kernel
 	// counts CPU time at its 4 ms tick, so a spinning app can show 80% of a 10 ms sample.
 	busyFraction = 0.75
-	// idleFraction is the runnable share below which an instance is idle.
-	idleFraction = 0.25
+	// IdleFraction is the runnable share below which an instance is idle.
+	IdleFraction = 0.25
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
 	refillFactor = 3
@@ -154,7 +154,7 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 	waitFraction := max(0, float64(sample.WaitTime-previous.WaitTime)/float64(elapsed))
 	runnableCores := max(usedCores, min(1, usedCores+waitFraction))
 	l.idleDuration += elapsed
-	if l.isBusy || runnableCores >= idleFraction {
+	if l.isBusy || runnableCores >= IdleFraction {
 		l.idleDuration = 0
 	}
 	l.isBusy = runnableCores >= busyFraction
@@ -162,7 +162,7 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 		l.growthTime = sample.Time + TargetDelay
 	} else if sample.Time < l.growthTime && l.recentAnswers < latencyFactor {
 		// Each request costs about TargetDelay or more, so none is added on a sample that may only lack stolen time.
-		l.isBusy = runnableCores >= idleFraction
+		l.isBusy = runnableCores >= IdleFraction
 	}
 	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxAbandonedWork))
 	if !l.isBusy {
