@@ -61,6 +61,9 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 340 [Telling that an instance is short of CPU](340-sampling-an-instance.md)
 - 341 [Overload by distinct wakes](341-wake-queue.md)
 - 342 [Load control on real machines](342-load-control-on-real-machines.md)
+- 343 [Apps with a thread that never sleeps](343-background-threads.md)
+- 344 [Cluster-wide overload](344-cluster-wide-overload.md)
+- 345 [Fair wakes, readiness by hosts, and bounded bursts](345-wakes-readiness-and-bursts.md)
 
 ## Snapshots and wakes
 
