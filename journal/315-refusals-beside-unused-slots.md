@@ -36,3 +36,6 @@ Shares rotate each round and a slot needs two rounds to move, so later requests 
 ## Open
 
 A request that holds a slot can be returned for lack of CPU and then be refused. The promise checker does not count it as open. No run has shown a violation from that.
+
+After the change, one of three runs of `TestCapOneAcrossRolloutsAndFailover/pause` still had 91 refusals with nothing open, from 6 s after the paused home had registered again.
+The load average was about 500, and the controllers had repeatedly lost their majority without an injected fault. Its history was not kept, and the cause is unknown.
