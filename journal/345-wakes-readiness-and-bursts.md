@@ -34,4 +34,4 @@ A holder also sets the flag itself only once its home has failed, since a home t
 
 ## Constants
 
-Equal constants with one meaning were merged, and 80 remain in the host core and the router's policy and dispatch, buffer sizes and protocol timeouts included. The aim of 30 is missed.
+Equal constants with one meaning were merged, and 77 remain in the host core and the router's policy and dispatch, buffer sizes and protocol timeouts included. The aim of 30 is missed.
