@@ -2,7 +2,7 @@
 
 ## Method
 
-`TestLab`, in the commit "Experiment: switches and a benchmark for the working sets of generations", which also has most rejected switches.
+`TestLab`, in commit 0fcb6bb, which also has most rejected switches.
 It boots an app of `bench/realapps` with a database, and suspends it 22 times, first before any request. Each wake has four requests to one of five
 routes. There is one image per app; images are evicted, the app's files are cached. The load average was 90 to 600 on 32 cores,
 so **counts are reliable, CPU times vary by 20%, and latencies are useless**. Most variants ran once.
@@ -32,7 +32,16 @@ so **counts are reliable, CPU times vary by 20%, and latencies are useless**. Mo
 | A page that was missed leaves with probability 1/32: FastAPI's mean misses | 58 | 43; no change for the others |
 | Generations share bytecode on the disk: Django's time in `Resume` beyond the load, ms | 31 | 4-8 |
 
-Later wakes of Express, Java, Next.js and Go did not change. The first three still load two to three times what they access.
+All changes together, in three pairs of simultaneous runs. Cells are the mean CPU time of host and app until the first response, in ms.
+
+| Resume | Express | FastAPI | Django | Java | Next.js |
+| --- | --- | --- | --- | --- | --- |
+| First | 79 → 48 | 188 → 75 | 170 → 80 | 310 → 246 | 402 → 160 |
+| Second | 45 → 39 | 63 → 71 | 104 → 124 | 136 → 132 | 226 → 216 |
+| Third | 42 → 53 | 86 → 99 | 81 → 62 | 79 → 102 | 105 → 123 |
+| 4th to 12th | 44 → 48 | 83 → 66 | 79 → 56 | 115 → 120 | 109 → 118 |
+
+Later wakes of Express, Java and Next.js gained nothing, and may have lost 4-9%. They still load two to three times what they access.
 
 ## Rejected
 
