@@ -8,44 +8,80 @@ import (
 	"time"
 )
 
-const maxPauseDuration = 40 * time.Millisecond
+// A pause spends a budget of at most maxPauseDuration, which grows by budgetRate times
+// the time between pauses. So bulk work runs at least a third of the time.
+const (
+	maxPauseDuration = 250 * time.Millisecond
+	budgetRate       = 2
+)
+
+type pause struct {
+	startTime time.Time
+	wakeCount int // guarded by mutex
+	timer     *time.Timer
+	ended     chan struct{}
+}
 
 // The state is global, like the CPUs and the disk that it protects.
 var (
-	// resumed is non-nil during a pause, and is closed at its end.
-	resumed atomic.Pointer[chan struct{}]
-
-	mutex         sync.Mutex
-	nextPauseTime time.Time
+	mutex sync.Mutex
+	// currentPause is written under mutex.
+	currentPause atomic.Pointer[pause]
+	// zeroBudgetTime is when the budget would have been zero, had it grown without interruption.
+	zeroBudgetTime time.Time
 )
 
-// Pause blocks the callers of Yield until resume is called, or for maxPauseDuration. It does nothing during
-// another pause and for half as long afterwards, so bulk work runs at least a third of the time.
-// resume may be called repeatedly.
+// Pause blocks the callers of Yield until every caller of Pause has called resume, or
+// the budget is spent. resume may be called repeatedly.
 func Pause() (resume func()) {
 	mutex.Lock()
 	defer mutex.Unlock()
-	startTime, done := time.Now(), make(chan struct{})
-	if startTime.Before(nextPauseTime) || !resumed.CompareAndSwap(nil, &done) {
-		return func() {}
+	p := currentPause.Load()
+	if p == nil {
+		p = startPauseLocked()
 	}
-	endPause := sync.OnceFunc(func() {
+	p.wakeCount++
+	return sync.OnceFunc(func() {
 		mutex.Lock()
 		defer mutex.Unlock()
-		nextPauseTime = time.Now().Add(min(time.Since(startTime), maxPauseDuration) / 2)
-		resumed.Store(nil)
-		close(done)
+		if p.wakeCount--; p.wakeCount == 0 {
+			p.endLocked()
+		}
 	})
-	timer := time.AfterFunc(maxPauseDuration, endPause)
-	return func() {
-		timer.Stop()
-		endPause()
+}
+
+func startPauseLocked() *pause {
+	p := &pause{startTime: time.Now(), ended: make(chan struct{})}
+	growthTime := min(p.startTime.Sub(zeroBudgetTime), maxPauseDuration/budgetRate)
+	zeroBudgetTime = p.startTime.Add(-growthTime)
+	p.timer = time.AfterFunc(growthTime*budgetRate, func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		p.endLocked()
+	})
+	currentPause.Store(p)
+	return p
+}
+
+func (p *pause) endLocked() {
+	if !currentPause.CompareAndSwap(p, nil) {
+		return
 	}
+	p.timer.Stop()
+	close(p.ended)
+	duration := time.Since(p.startTime) // exceeds maxPauseDuration if the process was stopped
+	zeroBudgetTime = zeroBudgetTime.Add(duration + min(duration, maxPauseDuration)/budgetRate)
 }
 
 // Yield waits for the end of the current pause, if there is one. The caller must hold no lock that a wake needs.
-func Yield() {
-	if done := resumed.Load(); done != nil {
-		<-*done
+func Yield() { YieldUntil(nil) }
+
+// YieldUntil is Yield, but also returns when canceled is closed.
+func YieldUntil(canceled <-chan struct{}) {
+	if p := currentPause.Load(); p != nil {
+		select {
+		case <-p.ended:
+		case <-canceled:
+		}
 	}
 }
