@@ -116,7 +116,7 @@ func (s *suspension) saveInstance() (err error) {
 	killContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
 	defer cancel()
 	options := &checkpoint.Suspension{
-		Parent: parent, CheckAbort: s.checkAbort, Commit: s.commitImage,
+		Parent: parent, CheckAbort: s.checkAbort, Aborted: s.ctx.Done(), Commit: s.commitImage,
 		VerifyConnection: func(source, destination netip.AddrPort) error { return s.pause.VerifyConnection(source, destination) },
 	}
 	err = checkpoint.Save(killContext, checkpoint.Options{

@@ -173,6 +173,9 @@ func (s *saver) openSandbox() (err error) {
 		return err
 	}
 	s.writer, err = image.Create(s.Path, s.Key)
+	if err == nil && s.Suspension != nil {
+		s.writer.StopYieldingAfter(s.Suspension.Aborted)
+	}
 	return err
 }
 

@@ -25,6 +25,8 @@ type Suspension struct {
 	Parent *Parent
 	// CheckAbort is called between short steps. Save returns its error.
 	CheckAbort func() error
+	// Aborted is closed when CheckAbort starts to fail. Save then stops yielding to wakes, since one waits for it.
+	Aborted <-chan struct{}
 	// VerifyConnection accepts an established TCP connection if its other end has no data in transit.
 	VerifyConnection func(source, destination netip.AddrPort) error
 	// Commit is called when the image is complete. If it returns nil, the app never runs again.

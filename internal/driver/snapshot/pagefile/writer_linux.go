@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/pierrec/lz4/v4"
@@ -17,33 +16,29 @@ import (
 	"cirrus.example/cirrus/internal/util/background"
 )
 
-const (
-	// batchSize is the plaintext that one goroutine compresses and encrypts.
-	batchSize = 1 << 20
-	// maxEncoderCount bounds those goroutines for each tier, to leave cores to wakes.
-	maxEncoderCount = 3
-)
+// blockSize is the capacity of one buffer of sealed chunks, and so the size of a write.
+const blockSize = 512 << 10
 
 var (
-	zeroPage     [PageSize]byte
-	batchBuffers = sync.Pool{New: func() any { return new([batchSize]byte) }}
-	compressors  = sync.Pool{New: func() any { return new(lz4.Compressor) }}
+	zeroPage [PageSize]byte
+	// Without these pools, the garbage of each checkpoint would start a collection.
+	blocks   = sync.Pool{New: func() any { return new([blockSize]byte) }}
+	encoders = sync.Pool{New: func() any { return new(encoder) }}
 )
 
-// sealedBatch is consecutive chunks of one tier. Its fields are set when done is closed.
-type sealedBatch struct {
-	done       chan struct{}
-	content    []byte
-	chunkSizes []uint32
+type encoder struct {
+	lz4.Compressor
+	output [(hotChunkPageCount + 1) * PageSize]byte // exceeds lz4.CompressBlockBound of a chunk
 }
 
 type tierStream struct {
-	pending []byte         // pages that are not yet in a batch
-	batches []*sealedBatch // not yet written
+	pending []byte   // the pages of the incomplete chunk
+	sealed  [][]byte // blocks that are not yet written
 }
 
 // Writer writes a logical file sequentially. The index is written last, so a file
 // that was not finished never opens. Renaming and fsync are left to the caller.
+// It compresses on the caller's goroutine, so that it occupies one core at most, and yields to wakes.
 type Writer struct {
 	file    *os.File
 	footer  footer
@@ -56,6 +51,7 @@ type Writer struct {
 	err     error  // of the first failed write to file
 
 	unsharedPageCount int
+	awaited           <-chan struct{}
 }
 
 // Create creates or truncates the file at path.
@@ -83,6 +79,9 @@ func (w *Writer) Offset() uint64 { return w.index.Size }
 
 // SetTier selects the tier of the pages that are completed from now on. It is Cold at first.
 func (w *Writer) SetTier(tier Tier) { w.tier = tier }
+
+// StopYieldingAfter makes the writer ignore wakes once awaited is closed, because one of them waits for it.
+func (w *Writer) StopYieldingAfter(awaited <-chan struct{}) { w.awaited = awaited }
 
 // Write appends data.
 func (w *Writer) Write(data []byte) (int, error) {
@@ -193,60 +192,42 @@ func (w *Writer) addPage(page uint32, content []byte) {
 	w.index.addPage(page, tier, w.index.SlotCounts[tier])
 	w.index.SlotCounts[tier]++
 	stream := &w.streams[tier]
-	if stream.pending == nil {
-		stream.pending = batchBuffers.Get().(*[batchSize]byte)[:0]
-	}
 	stream.pending = append(stream.pending, content...)
-	if len(stream.pending) == batchSize {
-		w.startBatch(tier)
+	if len(stream.pending) == int(tier.getChunkPageCount())*PageSize {
+		w.sealChunk(tier)
 	}
 }
 
-// startBatch seals the pending pages of tier on another goroutine.
-func (w *Writer) startBatch(tier Tier) {
-	stream := &w.streams[tier]
-	if count := len(stream.batches); count >= maxEncoderCount {
-		<-stream.batches[count-maxEncoderCount].done
+// sealChunk compresses and encrypts the pending pages of tier.
+func (w *Writer) sealChunk(tier Tier) {
+	background.YieldUntil(w.awaited)
+	stream, encoder := &w.streams[tier], encoders.Get().(*encoder)
+	defer encoders.Put(encoder)
+	chunk := stream.pending
+	stream.pending = chunk[:0]
+	if size, err := encoder.CompressBlock(chunk, encoder.output[:]); err == nil && size > 0 && size < len(chunk) {
+		chunk = encoder.output[:size]
+	}
+	sealedSize := len(chunk) + tagSize
+	if count := len(stream.sealed); count == 0 || len(stream.sealed[count-1])+sealedSize > blockSize {
 		if tier == Cold { // The other tiers follow it in the file.
-			w.writeOldestBatch(tier)
+			w.writeBlocks(tier)
 		}
+		stream.sealed = append(stream.sealed, blocks.Get().(*[blockSize]byte)[:0])
 	}
-	plain, batch := stream.pending, &sealedBatch{done: make(chan struct{})}
-	firstChunk := (w.index.SlotCounts[tier] - uint32(len(plain)/PageSize)) / tier.getChunkPageCount()
-	stream.pending, stream.batches = nil, append(stream.batches, batch)
-	go func() {
-		batch.sealChunks(w.aead, tier, firstChunk, plain)
-		batchBuffers.Put((*[batchSize]byte)(plain[:batchSize]))
-		close(batch.done)
-	}()
+	block := &stream.sealed[len(stream.sealed)-1]
+	*block = w.aead.Seal(*block, makeNonce(tier, uint32(len(w.index.chunkSizes[tier]))), chunk, nil)
+	w.index.chunkSizes[tier] = append(w.index.chunkSizes[tier], uint32(sealedSize))
 }
 
-func (b *sealedBatch) sealChunks(aead cipher.AEAD, tier Tier, chunkNumber uint32, plain []byte) {
-	compressor := compressors.Get().(*lz4.Compressor)
-	defer compressors.Put(compressor)
-	chunkSize := int(tier.getChunkPageCount()) * PageSize
-	compressed := make([]byte, lz4.CompressBlockBound(chunkSize))
-	b.content = make([]byte, 0, len(plain)/2)
-	for chunk := range slices.Chunk(plain, chunkSize) {
-		background.Yield()
-		if size, err := compressor.CompressBlock(chunk, compressed); err == nil && size > 0 && size < len(chunk) {
-			chunk = compressed[:size]
+func (w *Writer) writeBlocks(tier Tier) {
+	for _, block := range w.streams[tier].sealed {
+		if w.err == nil {
+			_, w.err = w.file.Write(block)
 		}
-		b.content = aead.Seal(slices.Grow(b.content, len(chunk)+tagSize), makeNonce(tier, chunkNumber), chunk, nil)
-		b.chunkSizes = append(b.chunkSizes, uint32(len(chunk)+tagSize))
-		chunkNumber++
+		blocks.Put((*[blockSize]byte)(block[:blockSize]))
 	}
-}
-
-func (w *Writer) writeOldestBatch(tier Tier) {
-	stream := &w.streams[tier]
-	batch := stream.batches[0]
-	stream.batches = slices.Delete(stream.batches, 0, 1)
-	<-batch.done
-	w.index.chunkSizes[tier] = append(w.index.chunkSizes[tier], batch.chunkSizes...)
-	if w.err == nil {
-		_, w.err = w.file.Write(batch.content)
-	}
+	w.streams[tier].sealed = nil
 }
 
 // Finish writes the index, with metadata for Reader.Metadata, and closes the file.
@@ -254,13 +235,9 @@ func (w *Writer) Finish(metadata []byte) error {
 	w.AlignToPage()
 	for tier := range tierCount {
 		if len(w.streams[tier].pending) > 0 {
-			w.startBatch(tier)
+			w.sealChunk(tier)
 		}
-	}
-	for tier := range tierCount {
-		for len(w.streams[tier].batches) > 0 {
-			w.writeOldestBatch(tier)
-		}
+		w.writeBlocks(tier)
 	}
 	w.index.metadata = metadata
 	encoded, err := w.index.encode()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 )
@@ -70,9 +71,14 @@ var zeroPage [image.PageSize]byte
 // IsZero reports whether page, which is at most one page long, is all zero.
 func IsZero(page []byte) bool { return bytes.Equal(page, zeroPage[:len(page)]) }
 
+type readBuffer [256 << 10]byte
+
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
+
 // VisitNonzeroPages calls visit for each page in addresses that is not all zero.
 func (m *Memory) VisitNonzeroPages(addresses image.Range, visit func(address uint64, page []byte) error) error {
-	buffer := make([]byte, min(addresses.Size(), 256<<10))
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
 	for address := addresses.Start; address < addresses.End; {
 		pages := buffer[:min(uint64(len(buffer)), addresses.End-address)]
 		if _, err := m.ReadAt(pages, int64(address)); err != nil {
