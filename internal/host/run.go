@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver/process"
 	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/util/gcpacer"
 )
 
@@ -28,6 +29,10 @@ const (
 	maxPollInterval     = 500 * time.Millisecond
 	// warningInterval is how often a starting host logs that no controller answers.
 	warningInterval = 10 * time.Second
+	// The goroutines that load images would occupy one scheduler P for each CPU, also during their system calls.
+	// An event loop or a page fault then waits up to 30 ms for a P. With extra Ps the kernel
+	// schedules them instead, and prefers a thread that has slept (journal 401).
+	extraProcsPerCPU, maxExtraProcs = 3, 16
 )
 
 var (
@@ -42,6 +47,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	gcpacer.Start(gcpacer.NodeHeadroomPerCPU)
+	extraProcCount := min(extraProcsPerCPU*reactor.CountUsableCPUs(), maxExtraProcs)
+	reactor.AdjustMaxProcs(extraProcCount)
+	defer reactor.AdjustMaxProcs(-extraProcCount)
 	h := &host{
 		config:      config,
 		metrics:     prometheus.NewRegistry(),

@@ -49,14 +49,15 @@ func NewGroup(loopCount int) (*Group, error) {
 		}
 		group.loops = append(group.loops, &Loop{group: group, index: index, poller: poller, done: make(chan struct{}), readBuffer: make([]byte, ReadSize)})
 	}
-	adjustMaxProcs(loopCount)
+	AdjustMaxProcs(loopCount)
 	for _, loop := range group.loops {
 		go loop.run()
 	}
 	return group, nil
 }
 
-func adjustMaxProcs(change int) {
+// AdjustMaxProcs adds change to GOMAXPROCS, without affecting CountUsableCPUs.
+func AdjustMaxProcs(change int) {
 	maxProcsMutex.Lock()
 	defer maxProcsMutex.Unlock()
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + change)
@@ -75,6 +76,6 @@ func (g *Group) Close() {
 		for _, loop := range g.loops {
 			<-loop.done
 		}
-		adjustMaxProcs(-len(g.loops))
+		AdjustMaxProcs(-len(g.loops))
 	})
 }

@@ -2,6 +2,7 @@ package pagefile
 
 import (
 	"cmp"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +10,10 @@ import (
 
 	"cirrus.example/cirrus/internal/util/background"
 )
+
+// decoderSlots is a semaphore for the goroutines of all loads that are not waiting for the disk.
+// More than one for each CPU would only compete with the event loops.
+var decoderSlots = make(chan struct{}, runtime.NumCPU())
 
 // chunkRange is the chunks [first, end) of one tier.
 type chunkRange struct{ first, end uint32 }
@@ -28,9 +33,9 @@ func (r *Reader) listReads(tier Tier) (reads []chunkRange) {
 	return reads
 }
 
-// visitChunks reads a tier on workerCount goroutines, of which the caller's is one.
+// visitChunks reads a tier on workerCount goroutines, of which the caller's is one. Each holds one of slots during visit.
 // diskTime is the mean time for which they waited for reads.
-func (r *Reader) visitChunks(tier Tier, workerCount int, visit func(chunkNumber uint32, sealed, output []byte) error) (diskTime time.Duration, err error) {
+func (r *Reader) visitChunks(tier Tier, workerCount int, slots chan struct{}, visit func(chunkNumber uint32, sealed, output []byte) error) (diskTime time.Duration, err error) {
 	reads := r.listReads(tier)
 	var startedCount, totalDiskTime atomic.Int64
 	runWorker := func() error {
@@ -40,11 +45,13 @@ func (r *Reader) visitChunks(tier Tier, workerCount int, visit func(chunkNumber 
 			read, startTime := reads[index], time.Now()
 			sealed, err := r.readAligned(space.input, r.chunkOffsets[tier][read.first], r.chunkOffsets[tier][read.end])
 			totalDiskTime.Add(int64(time.Since(startTime)))
+			slots <- struct{}{}
 			for number := read.first; number < read.end && err == nil; number++ {
 				size := r.index.chunkSizes[tier][number]
 				err = visit(number, sealed[:size], space.output)
 				sealed = sealed[size:]
 			}
+			<-slots
 			if err != nil {
 				return err
 			}
@@ -109,7 +116,7 @@ func (r *Reader) loadHotBasePages(workerCount int, store func(offset int64, cont
 
 func (r *Reader) loadOwnPages(tier Tier, workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
 	pageBySlot := r.listExtentPages(tier)
-	return r.visitChunks(tier, workerCount, func(chunkNumber uint32, sealed, output []byte) error {
+	return r.visitChunks(tier, workerCount, decoderSlots, func(chunkNumber uint32, sealed, output []byte) error {
 		plain, err := r.decodeChunk(tier, chunkNumber, sealed, output)
 		pages := pageBySlot[chunkNumber*tier.getChunkPageCount():][:len(plain)/PageSize]
 		for len(pages) > 0 && err == nil {
@@ -154,7 +161,7 @@ func (r *Reader) LoadAll(workerCount int, store func(offset int64, content []byt
 // Verify authenticates every chunk of the file and of its base, and bypasses the page cache.
 func (r *Reader) Verify() error {
 	for tier := range tierCount {
-		if _, err := r.visitChunks(tier, 1, func(chunkNumber uint32, sealed, _ []byte) error {
+		if _, err := r.visitChunks(tier, 1, make(chan struct{}, 1), func(chunkNumber uint32, sealed, _ []byte) error {
 			background.Yield()
 			_, err := r.decryptChunk(tier, chunkNumber, sealed)
 			return err
