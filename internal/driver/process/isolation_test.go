@@ -149,27 +149,30 @@ func TestLogFloodIsBounded(t *testing.T) {
 	require.EqualValues(t, 16<<20, deliveredBytes.Load()+droppedBytes.Load())
 }
 
-func TestWokenInstanceReturnsToTheDefaultCPUWeight(t *testing.T) {
+func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing.T) {
 	d := startDriver(t, Config{})
 	if d.poolConfig.Cgroups == nil {
 		t.Skip("needs writable cgroups")
 	}
-	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{}))
+	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Environment: []string{"IGNORE_SIGTERM=1"}}))
 	pid, err := restored.(*instance).sandbox.ReadInitPID()
 	require.NoError(t, err)
 	memberships, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
 	require.NoError(t, err)
 	groupName := regexp.MustCompile(`cirrus-sandboxes-\w+/(\d+)`).FindStringSubmatch(string(memberships))[1]
 	trees := findCgroupTree(t, pid)
-	waitForWeight := func(expectedFactor int) {
+	waitForWeight := func(expectedFactor float64) {
 		require.Eventually(t, func() bool {
 			return slices.ContainsFunc(trees, func(tree string) bool {
 				weight, _ := os.ReadFile(filepath.Join(tree, groupName, "cpu.weight"))
 				shares, _ := os.ReadFile(filepath.Join(tree, groupName, "cpu.shares"))
-				return string(weight) == fmt.Sprintln(100*expectedFactor) || string(shares) == fmt.Sprintln(1024*expectedFactor)
+				return string(weight) == fmt.Sprintln(int(100*expectedFactor)) || string(shares) == fmt.Sprintln(int(1024*expectedFactor))
 			})
 		}, testTimeout, pollInterval)
 	}
+	waitForWeight(1)
+	restored.Stop(30 * time.Second)
+	waitForWeight(1.0 / 16)
 	waitForWeight(1)
 	restored.Stop(0)
 	waitForWeight(16) // for the slot's next wake

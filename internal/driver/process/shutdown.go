@@ -24,7 +24,10 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 	if gracePeriod <= 0 {
 		i.sandbox.SendSignal(unix.SIGKILL)
 	} else if !i.isStopping {
-		go i.sandbox.Terminate(appPort, i.exited)
+		go func() {
+			i.sandbox.LowerCPUWeight(gracePeriod / 10)
+			i.sandbox.Terminate(appPort, i.exited)
+		}()
 		i.killTimer = time.AfterFunc(gracePeriod, func() {
 			i.log.writeNotice(fmt.Sprintf("killing the app, which still runs %v after SIGTERM (see --shutdown-timeout)", gracePeriod))
 			i.sandbox.SendSignal(unix.SIGKILL)

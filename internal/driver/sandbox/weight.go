@@ -12,10 +12,27 @@ const (
 	wakeWeightDuration = 20 * time.Millisecond
 )
 
+// shutdownWeightFactor applies to an app's exit, for which no request waits. Python's costs more CPU time than its wake.
+const shutdownWeightFactor = 1.0 / 16
+
 // raiseCPUWeight is for an idle sandbox, so that its wake writes no cgroup file.
 func (s *slot) raiseCPUWeight() {
 	if s.group != nil {
 		_ = s.group.SetCPUWeight(wakeWeightFactor) // only an optimization
+	}
+}
+
+// LowerCPUWeight lets other sandboxes run before this one's shutdown. The default
+// weight returns after duration, so that a saturated host cannot starve the app.
+func (s *Sandbox) LowerCPUWeight(duration time.Duration) {
+	if s.SetCPUWeight(shutdownWeightFactor) == nil {
+		time.AfterFunc(duration, s.resetCPUWeight)
+	}
+}
+
+func (s *Sandbox) resetCPUWeight() {
+	if s.SetCPUWeight(1) != nil {
+		time.AfterFunc(wakeWeightDuration, s.resetCPUWeight) // the host may have been out of descriptors
 	}
 }
 
