@@ -108,6 +108,8 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 380 [A checkpoint that the app survives](380-abortable-checkpoint.md)
 - 381 [What each generation writes](381-generations.md)
 - 382 [Clone, boot or resume](382-clone-boot-or-resume.md)
+- 383 [The trial of a long sleep for apps that boot](383-sleep-trial-for-booted-apps.md)
+- 384 [Wakes that boot, and resumes of Bun and Rust](384-share-of-boots.md)
 - 390 [Trying start modes and limits with real apps](390-acceptance-with-real-apps.md)
 - 395 [A controller that could not find the leader](395-finding-the-leader.md)
 
