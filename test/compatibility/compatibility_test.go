@@ -115,12 +115,13 @@ func TestRealAppsBehaveAsInContainers(t *testing.T) {
 	}
 
 	runPhase("deploy", (*service).deploy)
-	for _, hosts := range [][2]string{{"host-1", "host-0"}, {"host-0", "host-1"}} {
-		cluster.RunCommand(t, "node", "drain", hosts[1])
-		runPhase("wake on "+hosts[0], func(service *service, t *testing.T) { service.verifyWakes(t, hosts[0]) })
-		cluster.RunCommand(t, "node", "drain", "--cancel", hosts[1])
-	}
+	cluster.RunCommand(t, "node", "drain", "host-0")
+	runPhase("wake on host-1", func(service *service, t *testing.T) { service.verifyWakes(t, "host-1") })
+	cluster.RunCommand(t, "node", "drain", "--cancel", "host-0")
+	cluster.RunCommand(t, "node", "drain", "host-1")
+	runPhase("wake on host-0", func(service *service, t *testing.T) { service.verifyWakes(t, "host-0") })
 
+	// host-1 stays drained, because a home that moves back to it stops its suspended instances.
 	runPhase("resume", (*service).verifyResumes)
 	publishEvents(t)
 	runPhase("wake after a publication", (*service).verifyWakeAfterPublication)
