@@ -278,13 +278,16 @@ func TestCrashedInstanceIsReplaced(t *testing.T) {
 
 func TestDormantServiceCostsUnderOneKilobyte(t *testing.T) {
 	const serviceCount = 20_000
+	shell := newTestShell(t, &fakedriver.Driver{})
 	measureHeap := func() int64 {
+		// What a prefetch allocates during a collection would count as live.
+		require.Eventually(t, func() bool { return !shell.config.Provisioner.IsPrefetching() }, time.Minute, time.Millisecond)
 		var statistics runtime.MemStats
 		runtime.GC()
+		runtime.GC() // A sync.Pool keeps its items for one collection.
 		runtime.ReadMemStats(&statistics)
 		return int64(statistics.HeapAlloc)
 	}
-	shell := newTestShell(t, &fakedriver.Driver{})
 	before := measureHeap()
 	for index := range serviceCount {
 		deployService(shell, "service-"+strconv.Itoa(index), time.Hour)
