@@ -31,7 +31,7 @@ func startLockingService(t *testing.T, options harness.Options) *lockingService 
 	}
 	s := &lockingService{T: t, server: sandboxtest.StartLockServer(t), cluster: harness.StartCluster(t, options)}
 	directory := filepath.Dir(harness.BuildProgram(t, "internal/driver/process/testdata/stateful"))
-	s.cluster.Deploy(t, "web", directory, []string{"--idle-timeout=10ms", "--env=SERVER_ADDRESS=" + sandboxtest.LockServerAddress}, []string{"./stateful"})
+	s.cluster.Deploy(t, "web", directory, []string{"--idle-timeout=10ms", "--env=SERVER_ADDRESS=" + sandboxtest.LockServerAddress}, []string{"./stateful", s.cluster.GetMarker("web")})
 	return s
 }
 
@@ -50,7 +50,11 @@ func (s *lockingService) waitUntilSuspended() {
 		require.NotContains(s, suspension.GetReason(), "could not be")
 		return suspension.GetIsSuspended()
 	})
-	require.Empty(s, s.cluster.ListInstanceProcesses("web"))
+	require.Empty(s, s.listProcesses())
+}
+
+func (s *lockingService) listProcesses() []int {
+	return harness.FindProcesses("./stateful\x00" + s.cluster.GetMarker("web") + "\x00")
 }
 
 // requireGracefulStop suspends a new instance after requestCount requests, and calls cause.
@@ -94,6 +98,10 @@ func TestRequestsRaceWithSuspension(t *testing.T) {
 	require.Regexp(t, `Suspended +yes.*\nKept connection +`+sandboxtest.LockServerAddress, s.cluster.RunCommand(t, "status", "web"))
 	s.requireCount(requestCount + 1)
 	require.Equal(t, connectionCount, s.server.GetState().ConnectionCount)
+
+	s.cluster.RunCommand(t, "update", "web", "--idle-timeout=5m")
+	require.Equal(t, http.StatusOK, s.cluster.Get(t, "web", "/count").Status)
+	require.NotEmpty(t, s.listProcesses(), "listProcesses must find a running instance")
 }
 
 func TestSuspendedInstanceStopsGracefully(t *testing.T) {
