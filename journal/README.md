@@ -88,6 +88,8 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 372 [Wakes on an unwell host](372-unwell-hosts.md)
 - 373 [What runtimes do at a wake](373-runtime-work-at-a-wake.md)
 - 374 [Wakes beside other work](374-wakes-beside-other-work.md)
+- 400 [The CPU time of a wake and its release](400-cpu-of-a-cycle.md)
+- 401 [What delays wakes and event loops under load](401-contention.md)
 - 375 [A JVM that looks idle in the middle of a timer task](375-safepoints-and-the-hold.md)
 - 376 [Where a Java wake goes](376-where-a-java-wake-goes.md)
 - 377 [Costly first requests that did not select suspension](377-costly-first-requests.md)
