@@ -216,3 +216,29 @@ func TestOnlyControllerWithOldDiskStopsWhenNodesReturn(t *testing.T) {
 		})
 	}
 }
+
+// Without a leader, only etcd learns that the member on the old disk was replaced.
+func TestDiskOfReplacedMemberRejoinsAfterStartWithoutLeader(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	a, b, c := site.controllers[0], site.joinNode(pki.RoleController, "controller-1"), site.joinNode(pki.RoleController, "controller-2")
+	store := filepath.Join(c.dataDir, "store")
+	killMachines(c)
+	require.NoError(t, os.Rename(store, store+".old"))
+	c.startProcess()
+	c.waitUntilReady()
+	token, err := site.newClient().CreateToken(t.Context(), &cirrusv1.CreateTokenRequest{Scope: "read", Project: "default"})
+	require.NoError(t, err)
+
+	killMachines(b, c)
+	require.NoError(t, os.RemoveAll(store))
+	require.NoError(t, os.Rename(store+".old", store))
+	c.startProcess()
+	c.waitForProblem("do not answer")
+	b.startProcess()
+	for _, controller := range []*machine{a, b, c} {
+		controller.waitUntilReady()
+	}
+	killMachines(a)
+	require.NoError(t, site.tryToken(t.Context(), token.Secret))
+}

@@ -107,6 +107,22 @@ func (m *Member) retryStartStep(ctx context.Context, goal string, attempt func()
 
 // Start returns once the etcd member has caught up, as a voter or as a learner. The caller closes the server.
 func (m *Member) Start(ctx context.Context) (*Server, error) {
+	for {
+		server, err := m.attemptStart(ctx)
+		if !errors.Is(err, errStopped) {
+			return server, err
+		}
+		// etcd stops when a peer reports that the member was removed. Only a leader can tell checkDisk so.
+		slog.Warn("the store member on this disk may have been removed; checking the disk again", "error", err)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(maxRetryDelay):
+		}
+	}
+}
+
+func (m *Member) attemptStart(ctx context.Context) (*Server, error) {
 	if err := m.repairStore(ctx); err != nil {
 		return nil, err
 	}
@@ -128,6 +144,7 @@ func (m *Member) Start(ctx context.Context) (*Server, error) {
 		err = m.publishStoreAddress(ctx, server)
 	}
 	if err != nil {
+		m.server.Store(nil)
 		server.Close()
 		return nil, err
 	}
