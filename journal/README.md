@@ -197,6 +197,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 196 [Emulated slow machines](196-emulated-slow-machines.md)
 - 198 [The first release's figures on one machine](198-single-machine-figures.md)
 - 225 [Measuring wakes of real apps](225-real-mix.md)
+- 227 [The real mix after the pager and suspension](227-real-mix-results.md)
 
 ## Code and tests
 
