@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -60,6 +61,9 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 func listRecordedRequests(spec *driver.BuildSpec) (requests [][]string) {
 	if len(spec.WarmupPaths) == 0 {
 		return [][]string{slices.Repeat([]string{cmp.Or(spec.ReadinessPath, defaultProbePath)}, recordedRequestCount)}
+	}
+	if lab.Get("all", 0) == 1 {
+		return [][]string{spec.WarmupPaths}
 	}
 	isListed := map[string]bool{}
 	for _, path := range spec.WarmupPaths {

@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // Recorder collects the pages that several instances of one image have used. The
@@ -63,7 +64,7 @@ func (r *Recorder) WriteImage(outputPath string) error {
 			read, written = append(read, next.read...), append(written, next.written...)
 		}
 		majority := len(samples)/2 + 1
-		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, 1)), truncateSet(selectCovered(written, majority))
+		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, lab.Get("rmaj", 1))), truncateSet(selectCovered(written, majority))
 		usedByPID[process.PID] = image.MergeRanges(0, read, written)
 	}
 	if err := rewriteImage(r.source, r.state, usedByPID, outputPath); err != nil {
