@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -61,6 +62,9 @@ func listRecordedRequests(spec *driver.BuildSpec) (requests [][]string) {
 	if len(spec.WarmupPaths) == 0 {
 		return [][]string{slices.Repeat([]string{cmp.Or(spec.ReadinessPath, defaultProbePath)}, recordedRequestCount)}
 	}
+	if lab.Get("all", 0) == 1 {
+		return [][]string{spec.WarmupPaths}
+	}
 	isListed := map[string]bool{}
 	for _, path := range spec.WarmupPaths {
 		if len(requests) < maxRecordedPathCount && !isListed[path] {
@@ -79,12 +83,31 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, req
 	if err != nil {
 		return err
 	}
+	if lab.Get("sl", 0) == 1 {
+		b.recordOverdueTimers(ctx, checkpointPath, recorder)
+	}
 	for _, paths := range requests {
 		if err := b.recordInstance(ctx, checkpointPath, paths, recorder); err != nil {
 			return err
 		}
 	}
 	return recorder.WriteImage(b.spec.OutputPath)
+}
+
+// recordOverdueTimers records what the app does after a sleep, without a request. The trial has no
+// egress, because it runs timers early. checkLongSleep reports an app that fails in it.
+func (b *build) recordOverdueTimers(ctx context.Context, checkpointPath string, recorder *workingset.Recorder) {
+	const timeAsleep, duration = 10 * time.Minute, 5 * time.Millisecond
+	options := restoreOptions{mode: plan.Recording, disablesEgress: true, addedTimeAsleep: timeAsleep}
+	_ = b.runTrial(ctx, checkpointPath, options, func(trial *instance) error {
+		time.Sleep(duration)
+		initPID, err := trial.sandbox.ReadInitPID()
+		if err != nil {
+			return err
+		}
+		return recorder.AddInstance(initPID)
+	})
+	recorder.MarkCommon()
 }
 
 func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths []string, recorder *workingset.Recorder) error {

@@ -1,6 +1,10 @@
 package image
 
-import "slices"
+import (
+	"slices"
+
+	"cirrus.example/cirrus/internal/lab"
+)
 
 // MaxResumeStage bounds the stage of a process in a deep tree.
 const MaxResumeStage = 15
@@ -9,7 +13,7 @@ const MaxResumeStage = 15
 // pid. A parent resumes after its children, so that a supervisor sees their
 // heartbeats before it sees the time asleep. The root process is in the last stage.
 func (s *State) AssignResumeStages() map[int]int {
-	stages, lastStage := map[int]int{}, 0
+	stages, lastStage := s.delayOtherWorkers(), 0
 	for index := range slices.Backward(s.Processes) {
 		if process := &s.Processes[index]; !process.Zombie && process.ParentPID != InitPID {
 			stage := min(stages[process.PID]+1, MaxResumeStage)
@@ -17,6 +21,23 @@ func (s *State) AssignResumeStages() map[int]int {
 		}
 	}
 	stages[RootPID] = lastStage
+	return stages
+}
+
+// delayOtherWorkers returns the stage 1 for each worker of a pre-fork server but the first. The first request
+// then always reaches the same worker, so that a wake loads and pre-faults only that worker's pages.
+func (s *State) delayOtherWorkers() map[int]int {
+	stages, hasWorker := map[int]int{}, map[int]bool{}
+	for index := range s.Processes {
+		process := &s.Processes[index]
+		if process.ParentPID == InitPID || !slices.ContainsFunc(process.Descriptors, func(d Descriptor) bool { return d.File == s.Listener }) {
+			continue
+		}
+		if hasWorker[process.ParentPID] && !process.HasTimerThread && lab.Get("steer", 1) == 1 {
+			stages[process.PID] = 1
+		}
+		hasWorker[process.ParentPID] = true
+	}
 	return stages
 }
 

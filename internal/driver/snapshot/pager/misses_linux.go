@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // Prefetching follows the ski-rental rule: a region of the image is loaded once its misses
@@ -31,6 +32,7 @@ type missTracker struct {
 	// wakePages were read on demand or prefetched during the wake.
 	wakePages    pagefile.PageSet
 	hasWakeEnded bool
+	seen, late   int
 }
 
 type regionState struct {
@@ -77,6 +79,41 @@ func (s *session) readPages(buffer []byte, offset int64) error {
 	if needsReadahead {
 		reader.StartReadahead(regionStart, regionPageCount)
 	}
+	if g := lab.Get("g", 0); g > 0 {
+		s.mutex.Lock()
+		var starts []uint32
+		if s.hasWakeEnded && s.statistics.MissCount != s.seen {
+			s.seen = s.statistics.MissCount
+			s.late++
+			if s.late >= g {
+				n := uint32(1) << min(s.late/g-1, lab.Get("mx", 4))
+				first := firstPage / regionPageCount
+				for k := range n {
+					r := first&^(n-1) + (first+k)%n
+					if !s.regions[r].isPrefetched {
+						s.regions[r] = regionState{isPrefetched: true}
+						starts = append(starts, r)
+					}
+				}
+			}
+		}
+		s.mutex.Unlock()
+		if len(starts) > 0 {
+			go func() {
+				s.closeMutex.RLock()
+				defer s.closeMutex.RUnlock()
+				select {
+				case <-s.closed:
+					return
+				default:
+				}
+				for _, r := range starts {
+					reader.StartReadahead(r*regionPageCount, regionPageCount)
+					_ = unix.Fadvise(s.file, int64(r)*regionPageCount*pagefile.PageSize, regionPageCount*pagefile.PageSize, unix.FADV_WILLNEED)
+				}
+			}()
+		}
+	}
 	if needsPrefetch {
 		// Unlike storePages this never waits: the kernel queues requests for the absent pages.
 		_ = unix.Fadvise(s.file, int64(regionStart)*pagefile.PageSize, regionPageCount*pagefile.PageSize, unix.FADV_WILLNEED)
@@ -88,9 +125,9 @@ func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
-	var threshold uint8 = prefetchMissCount
+	threshold := uint8(lab.Get("th", prefetchMissCount))
 	if !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration {
-		threshold = wakePrefetchMissCount
+		threshold = uint8(lab.Get("wp", wakePrefetchMissCount))
 		for index := range pageCount {
 			s.wakePages.Add(firstPage + index)
 		}
@@ -102,6 +139,9 @@ func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration
 	s.statistics.MissCount++
 	s.statistics.DiskTime += duration
 	region.missCount++
+	if s.statistics.MissCount == 24 && lab.Get("bulk", 0) > 0 && !s.source.DisablesPrefetch {
+		go s.loadInBackground()
+	}
 	region.isPrefetched = region.missCount >= threshold && !s.source.DisablesPrefetch
 	if s.regions == nil {
 		s.regions = map[uint32]regionState{}
@@ -122,4 +162,27 @@ func (s *session) getWorkingSet() pagefile.PageSet {
 	pages := slices.Clone(s.preloaded)
 	pages.AddAll(s.wakePages)
 	return pages
+}
+
+func (s *session) loadInBackground() {
+	reader, _ := s.openReader()
+	for page := uint32(0); uint64(page)*pagefile.PageSize < reader.Size(); page += 256 {
+		s.closeMutex.RLock()
+		select {
+		case <-s.closed:
+		default:
+			reader.StartReadahead(page, 256)
+			if lab.Get("bulk", 0) == 2 {
+				s.mutex.Lock()
+				for r := range uint32(8) {
+					s.regions[page/32+r] = regionState{isPrefetched: true}
+				}
+				s.hasWakeEnded = true
+				s.mutex.Unlock()
+				_ = unix.Fadvise(s.file, int64(page)*pagefile.PageSize, 1<<20, unix.FADV_WILLNEED)
+				time.Sleep(time.Millisecond)
+			}
+		}
+		s.closeMutex.RUnlock()
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // session serves one image, from the start of its first instance until the end of its last.
@@ -82,7 +83,7 @@ func (s *session) openDescriptors() (err error) {
 
 // countWorkers returns the goroutines that load one tier. They exceed a small machine's
 // cores, so that one decodes while another waits for the disk.
-func countWorkers() int { return min(runtime.NumCPU()+2, 8) }
+func countWorkers() int { return lab.Get("w", min(runtime.NumCPU()+2, 8)) }
 
 func (s *session) loadImage() {
 	defer close(s.loaded)
@@ -153,12 +154,19 @@ func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
-	if err != nil {
+	var hotTime time.Duration
+	loadHot := sync.OnceValue(func() (err error) {
+		hotTime, err = reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
 		return err
+	})
+	if lab.Get("par", 0) == 1 {
+		go loadHot()
 	}
-	endStartup()
-	hotTime, err := reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
+	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
+	if err == nil {
+		endStartup()
+	}
+	err = cmp.Or(err, loadHot())
 	<-s.fileOpened
 	s.recordLoad(reader, indexTime+startupTime+hotTime)
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // maxTransferSize is below the kernel's limit for one read or sendfile call.
@@ -47,10 +48,22 @@ func (c *compiler) restoreMemory(process *image.Process) {
 		for _, mapping := range mappingsBySource[key] {
 			c.restoreMapping(mapping, 0, descriptor)
 		}
-		c.closeDescriptor(descriptor)
 		if c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting {
-			c.limitFileReadahead(mappingsBySource[key], process.ReadSet)
+			if lab.Get("ra", 1) == 1 {
+				c.startFileReadahead(descriptor, mappingsBySource[key], process.ReadSet)
+			} else {
+				c.limitFileReadahead(mappingsBySource[key], process.ReadSet)
+			}
 		}
+		if c.mode == Recording && c.state.Inodes[key.inode].Kind == image.InodeExisting && lab.Get("split", 1) == 1 {
+			c.splitLargeFolios(descriptor, mappingsBySource[key])
+		}
+		if c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting && lab.Get("rnd", 0) == 1 {
+			for _, mapping := range mappingsBySource[key] {
+				c.CallOptional("x", unix.SYS_MADVISE, mapping.Start, mapping.Size(), unix.MADV_RANDOM)
+			}
+		}
+		c.closeDescriptor(descriptor)
 	}
 	c.restoreAdvice(process.Mappings)
 	for index := range process.Mappings {

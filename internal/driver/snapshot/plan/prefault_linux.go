@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -50,7 +51,7 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 	for _, step := range steps {
 		totalSize += step.Size()
 	}
-	count := min(totalSize/image.PageSize/faultsPerThread+1, maxPrefaultThreads)
+	count := min(totalSize/image.PageSize/faultsPerThread+1, uint64(lab.Get("pt", maxPrefaultThreads)))
 	partitions := make([][]prefaultStep, count)
 	for _, step := range steps {
 		index := assignedSize * count / totalSize
@@ -62,7 +63,7 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 
 func (c *compiler) prefaultPages(steps []prefaultStep, advice int) {
 	for _, step := range steps {
-		if step.advice == advice {
+		if step.advice == advice && lab.Get(map[int]string{unix.MADV_POPULATE_READ: "pr", unix.MADV_POPULATE_WRITE: "pw"}[advice], 1) == 1 {
 			c.CallOptional("pre-fault", unix.SYS_MADVISE, step.Start, step.Size(), advice)
 		}
 	}

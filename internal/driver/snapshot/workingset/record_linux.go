@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // Recorder collects the pages that several instances of one image have used. The
@@ -20,6 +21,7 @@ type Recorder struct {
 	source  *image.Image
 	state   *image.State
 	samples map[*image.Process][]sample
+	common  map[*image.Process][]sample // see MarkCommon
 }
 
 // sample is the page table of one process of one instance.
@@ -28,7 +30,7 @@ type sample struct{ read, written []image.Range }
 // NewRecorder returns a recorder without samples.
 func NewRecorder(source *image.Image) (*Recorder, error) {
 	state, err := source.ReadState()
-	return &Recorder{source, state, map[*image.Process][]sample{}}, err
+	return &Recorder{source: source, state: state, samples: map[*image.Process][]sample{}}, err
 }
 
 // AddInstance records the descendants of hostPID, which is the caller's pid for pid 1 of
@@ -53,17 +55,20 @@ func (r *Recorder) AddInstance(hostPID int) error {
 	return nil
 }
 
+// MarkCommon declares that every wake uses the pages of the instances that were added so far.
+func (r *Recorder) MarkCommon() { r.common, r.samples = r.samples, map[*image.Process][]sample{} }
+
 // WriteImage writes a copy of the source to outputPath, which must be another file. A restore of it
 // loads the pages that any instance used, and pre-faults those that most instances used.
 func (r *Recorder) WriteImage(outputPath string) error {
 	usedByPID := map[int][]image.Range{}
 	for process, samples := range r.samples {
 		var read, written []image.Range
-		for _, next := range samples {
+		majority := len(samples)/2 + 1
+		for _, next := range slices.Concat(samples, slices.Repeat(r.common[process], majority)) {
 			read, written = append(read, next.read...), append(written, next.written...)
 		}
-		majority := len(samples)/2 + 1
-		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, 1)), truncateSet(selectCovered(written, majority))
+		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, lab.Get("rmaj", 1))), truncateSet(selectCovered(written, majority))
 		usedByPID[process.PID] = image.MergeRanges(0, read, written)
 	}
 	if err := rewriteImage(r.source, r.state, usedByPID, outputPath); err != nil {
