@@ -6,4 +6,4 @@ the one role that uses it, in one mechanical commit before any other work. `depg
 `cluster/client` is imported as `clusterclient`, because the public `client` package has the same name.
 
 The `startup` package (177) postponed etcd's metric registration by relying on the alphabetical order of package
-initialization. It is deleted: the dependence on that order cost more in surprise than it saved in start time.
+initialization. It is deleted because of that dependence. The effect on start time was not measured.

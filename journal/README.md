@@ -198,6 +198,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 198 [The first release's figures on one machine](198-single-machine-figures.md)
 - 225 [Measuring wakes of real apps](225-real-mix.md)
 - 227 [The real mix after the pager and suspension](227-real-mix-results.md)
+- 228 [Concurrent deploys share one verification](228-shared-artifact-verification.md)
 
 ## Code and tests
 
