@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"testing"
 
@@ -18,6 +17,9 @@ var (
 	buildDirectory string
 	builds         sync.Map // package path to func() (string, error)
 )
+
+// packageDirectory is the initial working directory, which tests may change.
+var packageDirectory, _ = os.Getwd()
 
 // Main runs the tests and removes the programs that they built. Call it from TestMain.
 func Main(m *testing.M) {
@@ -35,8 +37,12 @@ func Main(m *testing.M) {
 
 // GetRepositoryPath returns the absolute form of a path relative to the repository's root.
 func GetRepositoryPath(path string) string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", path)
+	for directory := packageDirectory; directory != filepath.Dir(directory); directory = filepath.Dir(directory) {
+		if _, err := os.Stat(filepath.Join(directory, "go.mod")); err == nil {
+			return filepath.Join(directory, path)
+		}
+	}
+	panic("no go.mod above the working directory " + packageDirectory)
 }
 
 // BuildProgram compiles a package, such as "cmd/cirrus", once per test run.
