@@ -34,11 +34,13 @@ func newReportCommand() *cobra.Command {
 		if len(*boundaries) > 0 {
 			report.PrintGoodput(os.Stdout, report.ComputeGoodput(records, firstTime, *boundaries))
 		}
-		summary := report.Summarize(slices.DeleteFunc(records, func(record *history.Record) bool {
+		records = slices.DeleteFunc(records, func(record *history.Record) bool {
 			offset := time.Duration(record.ScheduledTime - firstTime)
 			return offset < *from || (*until > 0 && offset > *until)
-		}))
+		})
+		summary := report.Summarize(records)
 		summary.Print(os.Stdout)
+		report.PrintOutages(os.Stdout, report.FindOutages(records), firstTime)
 		if *plotPath == "" {
 			return nil
 		}
