@@ -21,9 +21,6 @@ import (
 	"cirrus.example/cirrus/internal/cli/login"
 )
 
-// realGroupName names the group of a workload whose services run real apps.
-const realGroupName = "real"
-
 // realMixBenchmark is one run of the real-mix command.
 type realMixBenchmark struct {
 	localRun
@@ -59,9 +56,9 @@ func newRealMixCommand() *cobra.Command {
 		if b.workload, err = workload.Load(arguments[0]); err != nil {
 			return err
 		}
-		groupIndex := slices.IndexFunc(b.workload.Groups, isRealGroup)
+		groupIndex := slices.IndexFunc(b.workload.Groups, workload.Group.RunsRealApps)
 		if groupIndex < 0 {
-			return fmt.Errorf("%s has no group named %q", arguments[0], realGroupName)
+			return fmt.Errorf("%s has no group named %q", arguments[0], workload.RealGroupName)
 		}
 		b.serviceCount = cmp.Or(b.serviceCount, b.workload.Groups[groupIndex].Count)
 		b.workload.Duration.Duration = cmp.Or(*duration, b.workload.Duration.Duration)
@@ -88,8 +85,6 @@ func newRealMixCommand() *cobra.Command {
 	})
 }
 
-func isRealGroup(group workload.Group) bool { return group.Name == realGroupName }
-
 // runLocally deploys on all CPUs, and then restarts the cluster with the host on its own few.
 func (b *realMixBenchmark) runLocally(ctx context.Context) error {
 	cluster, err := b.startCirrus(ctx)
@@ -111,7 +106,7 @@ func (b *realMixBenchmark) runLocally(ctx context.Context) error {
 }
 
 func (b *realMixBenchmark) deployServices(ctx context.Context, api *client.Client) error {
-	background := &workload.Workload{Groups: slices.DeleteFunc(slices.Clone(b.workload.Groups), isRealGroup)}
+	background := &workload.Workload{Groups: slices.DeleteFunc(slices.Clone(b.workload.Groups), workload.Group.RunsRealApps)}
 	if err := deployWorkload(ctx, &load.Deployer{API: api}, background, filepath.Dir(b.testApp)); err != nil {
 		return err
 	}
@@ -138,7 +133,7 @@ func (b *realMixBenchmark) measureWakes(ctx context.Context, api *client.Client,
 
 	generator := &load.Generator{
 		Workload: b.workload, Routers: b.mix.Routers, TLS: target.NewClientTLS(), Domain: target.Domain, Deployer: &load.Deployer{API: api},
-		GroupHandlers: map[string]load.Handler{realGroupName: func(operation workload.Operation, scheduledTime time.Time) {
+		GroupHandlers: map[string]load.Handler{workload.RealGroupName: func(operation workload.Operation, scheduledTime time.Time) {
 			b.mix.Wake(operation.Traffic.Name, b.workload.Seed<<32+uint64(operation.Index), scheduledTime)
 		}},
 	}

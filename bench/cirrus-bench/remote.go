@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,7 @@ import (
 func newDeployCommand() *cobra.Command {
 	deployer := &load.Deployer{}
 	var scale float64
+	var groupNames []string
 	command := &cobra.Command{
 		Use:   "deploy WORKLOAD APP_DIR",
 		Short: "Deploy a workload's services to the configured cluster; APP_DIR contains ./testapp",
@@ -28,6 +30,12 @@ func newDeployCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if len(groupNames) > 0 {
+				description.Groups = slices.DeleteFunc(description.Groups, func(group workload.Group) bool { return !slices.Contains(groupNames, group.Name) })
+				if len(description.Groups) < len(groupNames) {
+					return fmt.Errorf("--groups %q must name distinct groups of %s", groupNames, arguments[0])
+				}
+			}
 			if deployer.API, err = login.Connect(); err != nil {
 				return err
 			}
@@ -35,7 +43,12 @@ func newDeployCommand() *cobra.Command {
 		},
 	}
 	addPartFlags(command, &deployer.PartIndex, &deployer.PartCount)
-	command.Flags().Float64Var(&scale, "scale", 1, scaleUsage)
+	flags := command.Flags()
+	flags.Float64Var(&scale, "scale", 1, scaleUsage)
+	flags.StringSliceVar(&groupNames, "groups", nil, "groups to deploy (default: all)")
+	flags.IntVar(&deployer.RetryCount, "retries", 0, "number of times that a failed deploy is repeated")
+	flags.StringVar(&deployer.AppsDirectory, "apps-directory", "bin/realapps", "directory with the built apps, for the group real")
+	flags.StringVar(&deployer.DatabaseURL, "database-url", os.Getenv("DATABASE_URL"), "PostgreSQL server for half of that group (default: $DATABASE_URL)")
 	return command
 }
 

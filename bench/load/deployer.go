@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strconv"
 
@@ -30,12 +31,24 @@ type Deployer struct {
 	PartIndex, PartCount int
 	// BrokerAddress, if set, is the server for groups with a Broker. Their VERSION is a secret, which each deploy rotates.
 	BrokerAddress string
+	// AppsDirectory has the built real apps. Every second service of each app uses DatabaseURL, if it is set.
+	AppsDirectory, DatabaseURL string
+	// RetryCount is how often DeployAll logs and repeats a service's failed deploy.
+	RetryCount int
+
+	// realDigests has the artifact of each real app by project.
+	realDigests map[string]string
 }
 
 // DeployAll deploys every service of groups. Services with the same VERSION
 // variable and heap size have the same image.
 func (d *Deployer) DeployAll(ctx context.Context, groups []workload.Group) error {
 	for _, group := range groups {
+		if group.RunsRealApps() {
+			if err := d.uploadRealApps(ctx, &group); err != nil {
+				return err
+			}
+		}
 		partCount := cmp.Or(d.PartCount, 1)
 		firstIndex, endIndex := group.Count*d.PartIndex/partCount, group.Count*(d.PartIndex+1)/partCount
 		firstSharingIndex := min(max(firstIndex, group.Images), endIndex)
@@ -54,8 +67,13 @@ func (d *Deployer) deployRange(ctx context.Context, group *workload.Group, first
 	deploys.SetLimit(concurrency)
 	for index := firstIndex; index < endIndex && deployContext.Err() == nil; index++ {
 		deploys.Go(func() error {
-			_, err := d.DeployVersion(deployContext, group, index, group.FormatService(index%group.Images))
-			return err
+			for retryCount := 0; ; retryCount++ {
+				_, err := d.DeployVersion(deployContext, group, index, group.FormatService(index%group.Images))
+				if err == nil || retryCount >= d.RetryCount || deployContext.Err() != nil {
+					return err
+				}
+				slog.Warn("repeating a failed deploy", "error", err)
+			}
 		})
 	}
 	if err := deploys.Wait(); err != nil {
@@ -72,6 +90,9 @@ func (d *Deployer) DeployVersion(ctx context.Context, group *workload.Group, ind
 		Command:        []string{"./testapp"},
 		Env:            map[string]string{"VERSION": version, "HEAP_MB": strconv.Itoa(group.HeapMegabytes)},
 		Settings:       &cirrusv1.Settings{ShareSnapshot: new(true)},
+	}
+	if group.RunsRealApps() {
+		request = d.newRealRequest(group, index)
 	}
 	if group.Broker != "" && d.BrokerAddress != "" {
 		delete(request.Env, "VERSION")

@@ -123,7 +123,12 @@ func (e *exchange) connect() (err error) {
 	return err
 }
 
-func (e *exchange) getHost() string { return e.record.Service + "." + e.generator.Domain }
+func (e *exchange) getHost() string {
+	if e.Group.RunsRealApps() {
+		return e.record.Service + "." + newRealService(e.Group, e.ServiceIndex).Project + "." + e.generator.Domain
+	}
+	return e.record.Service + "." + e.generator.Domain
+}
 
 func (e *exchange) sendRequest(ctx context.Context, target string, bodySize int64) (*http.Response, error) {
 	if bodySize > 0 {
@@ -156,6 +161,9 @@ func (e *exchange) recordResponse(response *http.Response, expectedStatus int) e
 }
 
 func (e *exchange) runRequest(ctx context.Context) error {
+	if e.Group.RunsRealApps() {
+		return e.runRealRequest(ctx)
+	}
 	var target strings.Builder
 	fmt.Fprintf(&target, "/work?id=%s&size=%d", e.record.ID, e.ResponseBytes)
 	if e.AppDelay > 0 {

@@ -42,7 +42,7 @@ type Generator struct {
 	Domain string
 	// Deployer runs the deploy operations. If it is nil, they are skipped.
 	Deployer *Deployer
-	// GroupHandlers run the operations of the groups whose services do not run the test app.
+	// GroupHandlers, by group name, run operations in place of the generator.
 	GroupHandlers map[string]Handler
 	// The generator runs the operations whose index modulo PartCount is PartIndex. Zero means one part.
 	PartIndex, PartCount int
@@ -71,8 +71,13 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 
 	streamContext, abortStreams := context.WithCancel(ctx)
 	var operations sync.WaitGroup
-	var records, clientRecords []*history.Record
-	var clientRecordsMutex sync.Mutex
+	var records, sequenceRecords []*history.Record
+	var sequenceRecordsMutex sync.Mutex
+	addSequence := func(added []*history.Record) {
+		sequenceRecordsMutex.Lock()
+		defer sequenceRecordsMutex.Unlock()
+		sequenceRecords = append(sequenceRecords, added...)
+	}
 	limits := map[string]chan struct{}{}
 	for _, traffic := range g.Workload.Traffic {
 		if traffic.MaxConnections > 0 {
@@ -102,12 +107,11 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 			continue
 		}
 		if operation.Traffic.Arrival.IsClosedLoop() {
-			operations.Go(func() {
-				added := g.runClient(streamContext, start, operation, *record)
-				clientRecordsMutex.Lock()
-				defer clientRecordsMutex.Unlock()
-				clientRecords = append(clientRecords, added...)
-			})
+			operations.Go(func() { addSequence(g.runClient(streamContext, start, operation, *record)) })
+			continue
+		}
+		if operation.Group.RunsRealApps() {
+			operations.Go(func() { addSequence(g.runRealWake(streamContext, operation, *record)) })
 			continue
 		}
 		records = append(records, record)
@@ -125,7 +129,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []*history.Record 
 	operations.Wait()
 	g.pool.closeIdle(0)
 	g.http2Pool.closeAll()
-	return append(records, clientRecords...)
+	return append(records, sequenceRecords...)
 }
 
 // runClient runs a closed-loop client until ctx ends. Each record starts as a copy of template.

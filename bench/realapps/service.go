@@ -1,11 +1,14 @@
 package realapps
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/md5"
 	"crypto/sha256"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,12 +21,25 @@ var AllRoutes = []string{"/query", "/", "/items", "/sign", "/file"}
 type Service struct {
 	Name string
 	App  App
+	// Project, if set, replaces Name in data.txt, so that the services of a project can share one artifact.
+	Project string
+}
+
+// ChooseRoute returns each route half as often as the one before it.
+func (s Service) ChooseRoute(random *rand.Rand) string {
+	for {
+		if index := int(random.ExpFloat64() / math.Ln2); index < len(s.App.Routes) {
+			return s.App.Routes[index]
+		}
+	}
 }
 
 // GetSecret returns the value of $SECRET.
 func (s Service) GetSecret() string { return "secret-of-" + s.Name }
 
-func (s Service) getFileContent() string { return strings.Repeat(s.Name+"\n", 500) }
+func (s Service) getFileContent() string {
+	return strings.Repeat(cmp.Or(s.Project, s.Name)+"\n", 500)
+}
 
 // CreateDirectory fills outputDirectory with hard links to the files of buildDirectory, and adds data.txt.
 func (s Service) CreateDirectory(ctx context.Context, buildDirectory, outputDirectory string) error {

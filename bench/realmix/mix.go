@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/realapps"
 	"cirrus.example/cirrus/bench/report"
 	"cirrus.example/cirrus/bench/target"
@@ -25,8 +26,6 @@ const (
 	clientTimeout = 30 * time.Second
 	// releaseDelay follows the idle timeout, and lets the host stop or suspend the instance.
 	releaseDelay = 2 * time.Second
-	// awakeSampleCount requests to the awake app give the median that is subtracted from a wake.
-	awakeSampleCount = 3
 )
 
 // Mix deploys the services and times their wakes.
@@ -94,7 +93,7 @@ func (m *Mix) Wake(label string, seed uint64, scheduledTime time.Time) {
 }
 
 func (m *Mix) measureWake(label string, service *Service, random *rand.Rand, scheduledTime time.Time) error {
-	route := chooseRoute(service, random)
+	route := service.ChooseRoute(random)
 	m.openWakeCount.Add(1)
 	wakeMillis, header, err := m.timeRequest(service, route, random, scheduledTime)
 	m.openWakeCount.Add(-1)
@@ -106,27 +105,18 @@ func (m *Mix) measureWake(label string, service *Service, random *rand.Rand, sch
 	}
 	// The follow-up requests come first, while the app's memory may still be on disk.
 	if m.FollowUpCount > 0 {
-		followUps, err := m.timeRequests(service, m.FollowUpCount, func() string { return chooseRoute(service, random) }, random)
+		followUps, err := m.timeRequests(service, m.FollowUpCount, func() string { return service.ChooseRoute(random) }, random)
 		if err != nil {
 			return err
 		}
 		m.addLatency(label+" (slowest follow-up)", service, followUps.GetQuantile(1))
 	}
-	awake, err := m.timeRequests(service, awakeSampleCount, func() string { return route }, random)
+	awake, err := m.timeRequests(service, load.AwakeSampleCount, func() string { return route }, random)
 	if err != nil {
 		return err
 	}
 	m.addLatency(label, service, wakeMillis-awake.GetQuantile(0.5))
 	return nil
-}
-
-// chooseRoute returns each route half as often as the one before it.
-func chooseRoute(service *Service, random *rand.Rand) string {
-	for {
-		if index := int(random.ExpFloat64() / math.Ln2); index < len(service.App.Routes) {
-			return service.App.Routes[index]
-		}
-	}
 }
 
 func (m *Mix) timeRequests(service *Service, count int, getRoute func() string, random *rand.Rand) (series report.Series, err error) {

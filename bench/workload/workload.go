@@ -29,7 +29,10 @@ type Workload struct {
 	Traffic  []Traffic `json:"traffic"`
 }
 
-// Group is a set of services that run the test app.
+// RealGroupName names the group whose services run the apps of package realapps.
+const RealGroupName = "real"
+
+// Group is a set of services. They run the test app, unless its name is RealGroupName.
 type Group struct {
 	Name  string `json:"name"`
 	Count int    `json:"count"`
@@ -57,7 +60,10 @@ const (
 )
 
 // FormatService returns the name of the service at index.
-func (g *Group) FormatService(index int) string { return g.Name + "-" + strconv.Itoa(index) }
+func (g Group) FormatService(index int) string { return g.Name + "-" + strconv.Itoa(index) }
+
+// RunsRealApps reports whether the group's name is RealGroupName.
+func (g Group) RunsRealApps() bool { return g.Name == RealGroupName }
 
 // Kind is what an operation does.
 type Kind string
@@ -208,6 +214,9 @@ func (w *Workload) validate() error {
 		err = errors.Join(err, checkChoice("protocol", traffic.Protocol, ProtocolHTTP1, ProtocolHTTP2, ProtocolGRPC), checkChoice("endpoint", traffic.Endpoint, EndpointPlain, EndpointTLS, EndpointProxy))
 		if traffic.Kind == KindWebSocket && traffic.Protocol != ProtocolHTTP1 {
 			err = fmt.Errorf("kind %q cannot use protocol %q", traffic.Kind, traffic.Protocol)
+		}
+		if traffic.Group == RealGroupName && traffic.Kind != KindRequest {
+			err = fmt.Errorf("kind %q cannot use group %q", traffic.Kind, traffic.Group)
 		}
 		if w.findGroup(traffic.Group) == nil {
 			err = fmt.Errorf("group %q is not defined", traffic.Group)

@@ -51,6 +51,8 @@ type service struct {
 	requests       []*request
 	deploys        []*history.Record
 	changes        []Change
+	// reportsEvents is false for real apps, whose deliveries are not observed.
+	reportsEvents bool
 	// peakOpenCount is a lower bound, which checkCap sets.
 	peakOpenCount int
 }
@@ -112,6 +114,7 @@ func (c *checker) groupByService() ([]*service, error) {
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
 			added.isInBootMode, added.brokerUse = group.Settings["start-mode"] == "boot", group.Broker
+			added.reportsEvents = !group.RunsRealApps()
 			services, servicesByName[added.name] = append(services, added), added
 		}
 	}

@@ -36,7 +36,7 @@ func (r *request) hasAppResponse() bool { return r.FirstByteTime != 0 && r.Error
 func (c *checker) checkResults(service *service) {
 	for _, r := range service.requests {
 		c.report.Counts["outcome "+cmp.Or(r.ErrorCode, string(r.Outcome))]++
-		if c.hasAppEvents {
+		if c.hasAppEvents && service.reportsEvents {
 			c.checkDelivery(r)
 		}
 		switch r.Outcome {
