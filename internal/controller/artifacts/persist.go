@@ -19,27 +19,20 @@ import (
 // it counts any copy, so no sweep can delete a blob that it has counted. The error
 // has connect.CodeAborted if the client must upload again. Copies are counted even if
 // the record says durable, since disks may have failed or been replaced after that.
-func (r *Repository) Persist(ctx context.Context, project, digest string) error {
+//
+// Counting reads every byte, so calls for the same artifact share a success until its
+// caller calls release. That caller relies on the count for as long.
+func (r *Repository) Persist(ctx context.Context, project, digest string) (release func(), err error) {
 	if err := validateBlobName(project, digest); err != nil {
-		return err
+		return nil, err
 	}
-	persist := func() error {
+	release, err = r.verifications.run(ctx, store.FormatArtifactKey(project, digest), func() error {
 		return store.RetryConflicts(ctx, func() error { return r.tryPersist(ctx, project, digest) })
-	}
-	// Concurrent deploys of one artifact share a success, since it reads every byte. They do
-	// not share a failure, which may stem from another caller's ctx or precede this one's upload.
-	isOwnResult := false
-	_, err, _ := r.persistCalls.Do(store.FormatArtifactKey(project, digest), func() (any, error) {
-		isOwnResult = true
-		return nil, persist()
 	})
-	if err != nil && !isOwnResult {
-		err = persist()
-	}
 	if errors.Is(err, errBlobMissing) {
-		return rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
+		return nil, rpcerror.New(connect.CodeAborted, "artifact %s is incomplete; upload it again (%v)", digest, err)
 	}
-	return err
+	return release, err
 }
 
 func (r *Repository) tryPersist(ctx context.Context, project, digest string) error {

@@ -14,7 +14,6 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
@@ -69,7 +68,7 @@ type Repository struct {
 	// hasRepairedAll is set by the first pass over all artifacts.
 	hasRepairedAll bool
 
-	persistCalls singleflight.Group
+	verifications verificationGroup
 }
 
 // New returns a repository. Its background work starts with Run.

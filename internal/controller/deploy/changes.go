@@ -40,10 +40,15 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		if err != nil {
 			return 0, err
 		}
-		err = d.runStep(progress, StepStore, "storing the files", func() error { return d.config.Repository.Persist(ctx, projectID, spec.ArtifactDigest) })
+		var releaseVerification func()
+		err = d.runStep(progress, StepStore, "storing the files", func() (err error) {
+			releaseVerification, err = d.config.Repository.Persist(ctx, projectID, spec.ArtifactDigest)
+			return err
+		})
 		if err != nil {
 			return 0, err
 		}
+		defer releaseVerification()
 		revision := appendRevision(a.record, spec, boot.SnapshotKey)
 		if boot.SnapshotKey != preparedSnapshotKey {
 			boot.ChecksSystemFiles = isRedeploy && spec.Settings.GetShareSnapshot()
