@@ -15,6 +15,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		CGO_ENABLED=0 go build -o server gosource/main.go
 		CGO_ENABLED=0 go build -ldflags=-s -o pcg-server gosource/main.go gosource/pcg.go
 		g++ -shared -fPIC -o native.so native.cc; g++ -shared -fPIC -DREENTRANT -o reentrant.so native.cc
+		(cd extension; cargo build --offline --quiet; mv target/debug/libextension.so ../extension.node; rm -r target)
 		cp /usr/lib/x86_64-linux-gnu/libz.so.1 libcrypto.so.99`)
 	build.Dir = base.ArtifactDirectory
 	output, err := build.CombinedOutput()
@@ -51,11 +52,16 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"libc drand48":             {runPython(loadNative+"native.seed_rand48()", "native.lrand48()"), "drand48 of the C library", ""},
 		"std::mt19937":             {runPython(loadNative+"native.seed_twister()", "native.read_twister()"), "std::mt19937", ""},
 		"import of rand_r":         {runPython(`import ctypes; native = ctypes.CDLL("./reentrant.so")`, "native.draw_value()"), "imports rand_r", ""},
-		"Java Random":              {"java Server unseeded", "java/util/Random", ""},
-		"Java seeded Random":       {"java Server seeded", "java/util/Random", "-1170105035"},
-		"Java seeded SHA1PRNG":     {"java Server sha1", "SHA1PRNG", "-720715128"},
-		"Java unreachable Random":  {"java Server garbage", "", ""},
-		"Java fixed-rate Timer":    {"java Server timer", "missed ticks", ""},
+		"Rust in Python":           {runPython(`import ctypes; rust = ctypes.CDLL("./extension.node"); rust.draw_value()`, "rust.draw_value()"), "has Rust code", ""},
+		"Rust in Node": {`node -e 'const drawValue = require("./extension.node"); drawValue();
+			http.createServer((_, response) => response.end(String(drawValue()))).listen(8080)'`, "has Rust code", ""},
+		"known Rust extension":    {runPython("import random, cryptography.hazmat.bindings._rust", "random.random()"), "", ""},
+		"Ruby":                    {"ruby server.rb", `"ruby" cannot be cloned`, ""},
+		"Java Random":             {"java Server unseeded", "java/util/Random", ""},
+		"Java seeded Random":      {"java Server seeded", "java/util/Random", "-1170105035"},
+		"Java seeded SHA1PRNG":    {"java Server sha1", "SHA1PRNG", "-720715128"},
+		"Java unreachable Random": {"java Server garbage", "", ""},
+		"Java fixed-rate Timer":   {"java Server timer", "missed ticks", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -39,7 +39,7 @@ const (
 type finder func(space *memory.Space) error
 
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
-var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite, findKnownHazards, findNativeGenerators}
+var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite, findKnownHazards, findNativeGenerators, findRustLibraries}
 
 var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.22 or later)")
 
