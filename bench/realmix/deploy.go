@@ -7,8 +7,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
@@ -27,6 +30,11 @@ type Service struct {
 	HostName, ArtifactDigest string
 	// Class names the app, its start mode and whether it uses the database.
 	Class string
+
+	request *cirrusv1.DeployRequest
+	// The caller that took the service from Mix.dormant owns these.
+	lastHost           string // that served a wake
+	hasUsedUnseenRoute bool
 }
 
 // BuildApps builds each app that has no subdirectory in AppsDirectory yet.
@@ -48,14 +56,14 @@ func (m *Mix) BuildApps(ctx context.Context) error {
 }
 
 // Deploy deploys serviceCount services, which use the apps in turn. Every second service of an app uses the database.
-func (m *Mix) Deploy(ctx context.Context, api *client.Client, serviceCount int) error {
-	m.Services = make([]*Service, serviceCount)
+func (m *Mix) Deploy(ctx context.Context, api *client.Client, namePrefix string, serviceCount int) ([]*Service, error) {
+	services := make([]*Service, serviceCount)
 	deploys, ctx := errgroup.WithContext(ctx)
 	deploys.SetLimit(deployConcurrency)
 	for index := range serviceCount {
 		app := m.Apps[index%len(m.Apps)]
-		service := &Service{Service: realapps.Service{Name: fmt.Sprintf("%s%s-%d", m.NamePrefix, app.Name, index), App: app}}
-		m.Services[index] = service
+		service := &Service{Service: realapps.Service{Name: fmt.Sprintf("%s%s-%d", namePrefix, app.Name, index), App: app}}
+		services[index] = service
 		deploys.Go(func() error {
 			if err := m.deployService(ctx, api, service, m.DatabaseURL != "" && index/len(m.Apps)%2 == 1); err != nil {
 				return fmt.Errorf("deploy %s: %w", service.Name, err)
@@ -63,7 +71,21 @@ func (m *Mix) Deploy(ctx context.Context, api *client.Client, serviceCount int) 
 			return nil
 		})
 	}
-	return deploys.Wait()
+	return services, deploys.Wait()
+}
+
+// Redeploy deploys a new revision of each of services in turn, until ctx ends.
+func (m *Mix) Redeploy(ctx context.Context, api *client.Client, services []*Service) {
+	for index := 0; ctx.Err() == nil; index++ {
+		service, startTime := services[index%len(services)], time.Now()
+		request := proto.CloneOf(service.request)
+		request.Env = map[string]string{"VERSION": strconv.Itoa(index)}
+		if _, err := api.DeployRevision(ctx, request, nil); err == nil {
+			m.addLatency("deploys", service, time.Since(startTime).Seconds()*1000)
+		} else if ctx.Err() == nil {
+			m.addFailure(fmt.Errorf("redeploy %s: %w", service.Name, err))
+		}
+	}
 }
 
 func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Service, usesDatabase bool) (err error) {
@@ -95,10 +117,11 @@ func (m *Mix) deployService(ctx context.Context, api *client.Client, service *Se
 		service.Class += " with database"
 	}
 	if m.UsesWarmup {
-		for _, route := range service.App.Routes {
+		for _, route := range m.listUsualRoutes(service) {
 			request.Settings.Warmup.Requests = append(request.Settings.Warmup.Requests, &cirrusv1.WarmupRequest{Path: route + "?seed=0", Count: warmupRequestCount})
 		}
 	}
+	service.request = proto.CloneOf(request)
 	result, err := api.DeployRevision(ctx, request, nil)
 	if err != nil {
 		return err

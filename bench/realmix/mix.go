@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,23 +32,27 @@ const (
 
 // Mix deploys the services and times their wakes.
 type Mix struct {
-	Apps                                   []realapps.App
-	AppsDirectory, NamePrefix, DatabaseURL string
-	IdleTimeout                            time.Duration
-	UsesWarmup                             bool
+	Apps                       []realapps.App
+	AppsDirectory, DatabaseURL string
+	IdleTimeout                time.Duration
+	UsesWarmup                 bool
 	// StartMode and Suspend are the settings of those names. Empty selects the default.
 	StartMode, Suspend string
+	// HasUnseenRoute keeps each app's last route out of the warm-up and all requests, except for one wake under load.
+	HasUnseenRoute bool
+	// WakeLog gets one JSON object for each wake.
+	WakeLog *slog.Logger
 	// FollowUpCount requests to any route follow each wake.
 	FollowUpCount int
 	// Routers holds the addresses of TLS listeners.
 	Routers []string
 	// HostDirectories are the data directories of local hosts, whose page cache is evicted.
 	HostDirectories []string
-	Services        []*Service
 
 	dormant       chan *Service // longest asleep first
 	openWakeCount atomic.Int64
 	releases      sync.WaitGroup
+	isUnderLoad   bool
 
 	mutex    sync.Mutex
 	series   map[string]*report.Series
@@ -54,9 +60,9 @@ type Mix struct {
 }
 
 // Start evicts the files of the deployed services and makes them available to Wake.
-func (m *Mix) Start() {
-	m.dormant, m.series = make(chan *Service, len(m.Services)), map[string]*report.Series{}
-	for _, service := range m.Services {
+func (m *Mix) Start(services []*Service) {
+	m.dormant, m.series = make(chan *Service, len(services)), map[string]*report.Series{}
+	for _, service := range services {
 		m.markDormant(service)
 	}
 }
@@ -67,6 +73,9 @@ func (m *Mix) markDormant(service *Service) {
 	}
 	m.dormant <- service
 }
+
+// BeginLoad separates the earlier wakes from those under load. No wake may be in progress.
+func (m *Mix) BeginLoad() { m.isUnderLoad = true }
 
 // WaitUntilDormant returns when every service is dormant again.
 func (m *Mix) WaitUntilDormant() { m.releases.Wait() }
@@ -93,19 +102,31 @@ func (m *Mix) Wake(label string, seed uint64, scheduledTime time.Time) {
 }
 
 func (m *Mix) measureWake(label string, service *Service, random *rand.Rand, scheduledTime time.Time) error {
-	route := service.ChooseRoute(random)
+	route := m.chooseRoute(service, random)
+	if m.HasUnseenRoute && m.isUnderLoad && !service.hasUsedUnseenRoute {
+		route, service.hasUsedUnseenRoute = service.App.Routes[len(service.App.Routes)-1], true
+		label += " (unseen route)"
+	}
 	m.openWakeCount.Add(1)
 	wakeMillis, header, err := m.timeRequest(service, route, random, scheduledTime)
 	m.openWakeCount.Add(-1)
 	if err != nil {
 		return err
 	}
-	if header.Get("Cirrus-Wake") != "true" {
+	instance := header.Get("Cirrus-Instance")
+	host := strings.TrimRight(instance, "0123456789")
+	switch {
+	case header.Get("Cirrus-Wake") != "true":
 		label += " (found awake)"
+	case service.lastHost == "":
+		label += " (first wake)"
+	case service.lastHost != host:
+		label += " (on a standby)"
 	}
+	service.lastHost = host
 	// The follow-up requests come first, while the app's memory may still be on disk.
 	if m.FollowUpCount > 0 {
-		followUps, err := m.timeRequests(service, m.FollowUpCount, func() string { return service.ChooseRoute(random) }, random)
+		followUps, err := m.timeRequests(service, m.FollowUpCount, func() string { return m.chooseRoute(service, random) }, random)
 		if err != nil {
 			return err
 		}
@@ -116,7 +137,22 @@ func (m *Mix) measureWake(label string, service *Service, random *rand.Rand, sch
 		return err
 	}
 	m.addLatency(label, service, wakeMillis-awake.GetQuantile(0.5))
+	m.WakeLog.Info(label, "service", service.Name, "class", service.Class, "route", route, "instance", instance,
+		"scheduled_unix_ns", scheduledTime.UnixNano(), "wake_ms", wakeMillis, "awake_ms", awake.GetQuantile(0.5))
 	return nil
+}
+
+func (m *Mix) listUsualRoutes(service *Service) []string {
+	if m.HasUnseenRoute {
+		return service.App.Routes[:len(service.App.Routes)-1]
+	}
+	return service.App.Routes
+}
+
+func (m *Mix) chooseRoute(service *Service, random *rand.Rand) string {
+	usual := service.Service
+	usual.App.Routes = m.listUsualRoutes(service)
+	return usual.ChooseRoute(random)
 }
 
 func (m *Mix) timeRequests(service *Service, count int, getRoute func() string, random *rand.Rand) (series report.Series, err error) {

@@ -55,12 +55,12 @@ func setAffinity(pid int, set *unix.CPUSet) error {
 	return err
 }
 
-// MeasureUtilization returns a function that reports the busy fraction of the CPUs since this call.
-func (r CPURange) MeasureUtilization() func() float64 {
+// MeasureUtilization returns a function that reports the busy time and fraction of the CPUs since this call.
+func (r CPURange) MeasureUtilization() func() (seconds, fraction float64) {
 	startBusy, startIdle := r.readSeconds()
-	return func() float64 {
+	return func() (seconds, fraction float64) {
 		busy, idle := r.readSeconds()
-		return (busy - startBusy) / (busy - startBusy + idle - startIdle)
+		return busy - startBusy, (busy - startBusy) / (busy - startBusy + idle - startIdle)
 	}
 }
 

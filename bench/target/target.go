@@ -39,8 +39,8 @@ type Target struct {
 	HostDirectories []string
 
 	// proxyPIDs are the processes that carry request bytes, without the apps.
-	proxyPIDs   []int
-	nonHostPIDs []int
+	proxyPIDs             []int
+	hostPIDs, nonHostPIDs []int
 
 	mutex    sync.Mutex // lets children start concurrently
 	children []*exec.Cmd
@@ -69,6 +69,7 @@ func StartCirrus(ctx context.Context, executable, directory string, arguments []
 		}
 		if node.Role == pki.RoleHost {
 			target.HostDirectories = append(target.HostDirectories, node.DataDir)
+			target.hostPIDs = append(target.hostPIDs, node.PID)
 		} else {
 			target.nonHostPIDs = append(target.nonHostPIDs, node.PID)
 		}
@@ -111,6 +112,9 @@ func (t *Target) startServer(ctx context.Context, command *exec.Cmd, address str
 		return connection.Close()
 	})
 }
+
+// KillFirstHost ends one of Cirrus's hosts as a crash would.
+func (t *Target) KillFirstHost() error { return unix.Kill(t.hostPIDs[0], unix.SIGKILL) }
 
 // Stop ends every process of the target.
 func (t *Target) Stop() {
