@@ -24,6 +24,9 @@ const (
 // forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
 const forcedCloneQuiescenceTimeout = 3 * time.Second
 
+// repetitionTimeoutDivisor leaves the rest of the boot timeout to the first request of each remaining path, and to quiescence.
+const repetitionTimeoutDivisor = 2
+
 const unroutedProbePath = "/.cirrus-probe"
 
 var errAnsweringUnavailable = errors.New("answering with status 503")
@@ -108,7 +111,15 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 		client.warmUpNodeServer(ctx)
 		runJavaAgent(ctx, app.sandbox)
 	}
+	// Repetitions only speed up wakes, so a slow or busy host omits some instead of failing the deploy.
+	repetitionDeadline := time.Now().Add(b.plan.BootTimeout / repetitionTimeoutDivisor)
+	isRequested, omittedCount := map[string]bool{}, 0
 	for _, path := range b.spec.WarmupPaths {
+		if isRequested[path] && time.Now().After(repetitionDeadline) {
+			omittedCount++
+			continue
+		}
+		isRequested[path] = true
 		wasUnavailable, err := client.requestUntilAvailable(ctx, path)
 		if err != nil {
 			return fmt.Errorf("warm-up request: %w", err)
@@ -116,6 +127,9 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 		if wasUnavailable {
 			b.plan.LoadingPath = path
 		}
+	}
+	if omittedCount > 0 {
+		b.logChunk(fmt.Appendf(nil, "cirrus: omitted %d repeated warm-up requests to stay within the boot timeout of %s\n", omittedCount, b.plan.BootTimeout))
 	}
 	return nil
 }

@@ -7,8 +7,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +64,16 @@ func TestOnlyConfiguredRequestsHaveOutboundNetwork(t *testing.T) {
 
 	buildSnapshot(t, d, driver.BuildSpec{Environment: environment, WarmupPaths: []string{"/"}})
 	require.EqualValues(t, 2, connectionCount.Load(), "one before the snapshot, and one in the trial")
+}
+
+func TestSlowWarmupOmitsRepetitionsButNoPath(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	var log outputTail
+	paths := slices.Repeat([]string{"/shell?argument=sleep+0.1"}, 100)
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		WarmupPaths: append(paths, "/hook", "/hook"), BootTimeout: 8 * time.Second, StartMode: driver.StartClone, Log: log.writeChunk,
+	})
+	require.Contains(t, log.String(), "repeated warm-up requests to stay within the boot timeout of 8s")
+	require.Equal(t, "1", callApp(t, restoreSnapshot(t, d, spec), "/hook-count", ""))
 }
