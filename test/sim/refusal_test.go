@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 func TestWaitersGetTheUnusedSlotsOfAStalledHolder(t *testing.T) {
@@ -31,4 +33,44 @@ func TestWholeCapIsUsableWhileOtherHostsHaveTheInstances(t *testing.T) {
 	s.runFor(time.Second)
 	s.closeStreams(streams[:20])
 	require.Len(t, s.openStreams(21, s.standby), 20)
+}
+
+// The first request can still fail over and be refused, so it must not cause the refusal of the second.
+func TestUndeliveredRequestCausesNoRefusal(t *testing.T) {
+	s := startScript(t, newSettings(1))
+	s.home.downloadDelay = 400 * time.Millisecond
+	defer func() { s.home.downloadDelay = 0 }()
+	first := s.routers[1].startRequest(&request{service: s.service, duration: time.Hour})
+	s.runFor(50 * time.Millisecond)
+	s.schedule(200*time.Millisecond, func() { first.router.abortRequest(first) })
+	require.Equal(t, failure.None, s.sendRequest().code)
+}
+
+func TestRefusalDoesNotWaitForASlowRestore(t *testing.T) {
+	s := startScript(t, newSettings(1))
+	s.home.downloadDelay = 5 * time.Second
+	defer func() { s.home.downloadDelay = 0 }()
+	s.routers[1].startRequest(&request{service: s.service, duration: time.Hour})
+	s.runFor(50 * time.Millisecond)
+	refused := s.sendRequest()
+	require.Equal(t, failure.ConcurrencyLimit, refused.code)
+	require.Less(t, refused.resultLatency, 1100*time.Millisecond)
+}
+
+func TestStallsBehindOtherWorkCauseNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, stallDuration := range []time.Duration{900 * time.Millisecond, 3 * time.Second} {
+		s := startCPUScript(t, 3, 1, 1000)
+		clients := s.newTraffic(s.service, lightProfile, time.Minute)
+		clients.startPoisson(100, 3*(time.Second+stallDuration))
+		for range 3 {
+			s.runFor(time.Second)
+			for _, h := range s.hosts {
+				h.cpu.runJob(&cpuGroup{weight: 100}, stallDuration, func() {})
+			}
+			s.runFor(stallDuration)
+		}
+		s.waitForResults()
+		require.Zero(t, clients.summarizePeriod(0, s.now).refusalCount, "stalls of %v", stallDuration)
+	}
 }

@@ -79,6 +79,10 @@ func (h *host) deliverRequest(s *stream) {
 	s.request.deliveryCount++
 	h.cluster.checkDelivery(s)
 	s.runHandler()
+	h.schedule(0, func() {
+		h.core.MarkDelivered(s.lease, h.readClock())
+		h.executeOutput()
+	})
 }
 
 // runHandler models the app. It uses its CPU time even if the client leaves meanwhile.

@@ -135,6 +135,9 @@ func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	return decision
 }
 
+// MarkDelivered reports that the instance of a lease is sent its request.
+func (c *Core) MarkDelivered(lease gate.LeaseID, now time.Duration) { c.gate.MarkDelivered(lease, now) }
+
 // MarkAnswered reports the response head of a lease that stays open.
 func (c *Core) MarkAnswered(lease gate.LeaseID, now time.Duration) { c.gate.MarkAnswered(lease, now) }
 

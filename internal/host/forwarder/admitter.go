@@ -56,6 +56,8 @@ type Decision struct {
 
 // Lease is a granted lease, or a position in the queue for one.
 type Lease interface {
+	// MarkDelivered reports that the instance is sent the request.
+	MarkDelivered()
 	// MarkAnswered reports a final response head, unless Release follows it within answerReportDelay.
 	MarkAnswered()
 	// Release must free the slot before it returns, because the last response

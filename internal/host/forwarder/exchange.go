@@ -180,6 +180,7 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 // sendRequest sends head and whatever has arrived of the body.
 func (e *exchange) sendRequest(head *session.RequestHead) {
 	e.state = stateRelaying
+	e.lease.MarkDelivered()
 	if head.Framing != session.BodyNone || e.endpoint.protocol == ProtocolH2C {
 		e.connection.prepareForStreaming()
 	}

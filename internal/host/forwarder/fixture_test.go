@@ -107,6 +107,8 @@ func (f *fixture) Acquire(request Request, waiter Waiter) (Lease, Decision) {
 	return f, f.grant
 }
 
+func (*fixture) MarkDelivered() {}
+
 func (f *fixture) MarkAnswered() { f.answerCount.Add(1) }
 
 func (f *fixture) Release(outcome Outcome, _ bool) {

@@ -49,6 +49,12 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 	return &lease{shell: s, id: decision.Lease}, result
 }
 
+func (l *lease) MarkDelivered() {
+	now := l.shell.lockCore()
+	l.shell.core.MarkDelivered(l.id, now)
+	l.shell.unlockCore(now)
+}
+
 func (l *lease) MarkAnswered() {
 	now := l.shell.lockCore()
 	l.shell.core.MarkAnswered(l.id, now)

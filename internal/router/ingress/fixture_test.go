@@ -80,6 +80,8 @@ func (h *scriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 	return h, h.grantLease(1)
 }
 
+func (*scriptedHost) MarkDelivered() {}
+
 func (*scriptedHost) MarkAnswered() {}
 
 func (h *scriptedHost) Release(forwarder.Outcome, bool) { h.leaseCount.Add(-1) }

@@ -87,7 +87,7 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 		hostGate.ConfirmSaturation(&s.Service, now)
 	}
 	if grant.IsProbe {
-		s.minimumDemand = int32(hostGate.ProbeDemand(&s.Service))
+		s.probe = hostGate.ProbeDemand(&s.Service)
 	}
 }
 
@@ -103,7 +103,7 @@ func (s *service) buildReport(now time.Duration) Report {
 	report := Report{Service: s.Record.Key, HasDeclined: s.hasDeclined, reportState: reportState{
 		GrantSequence: s.appliedSequence, CapVersion: s.Record.CapVersion,
 		Slots: s.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
-		NeedsSaturationProof: usage.NeedsSaturationProof, MinimumDemand: int(s.minimumDemand),
+		NeedsSaturationProof: usage.NeedsSaturationProof, Probe: s.probe,
 	}}
 	if s.GetGrant().IsSpread {
 		report.Load = s.readLoad(now)

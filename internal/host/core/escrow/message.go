@@ -142,8 +142,8 @@ type reportState struct {
 	NeedsSaturationProof bool `json:"needs_proof,omitempty"`
 	// LacksRecord means that the holder accepts no further slots until its next record.
 	LacksRecord bool `json:"lacks_record,omitempty"`
-	// MinimumDemand is the result of the last probe.
-	MinimumDemand int `json:"minimum_demand,omitempty"`
+	// Probe is the result of the last probe.
+	gate.Probe
 }
 
 type messageBatch struct {

@@ -1,8 +1,10 @@
 package escrow
 
 import (
+	"cmp"
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
@@ -16,12 +18,15 @@ import (
 // lies in all those intervals, and the sum is a lower bound at that instant.
 //
 // Every slot must also be in use. Otherwise waiters would prove saturation to each
-// other, and all be refused while a stalled host has their slots.
+// other, and all be refused while a stalled host has their slots. And its request must
+// have been delivered, because until then that request can be refused in turn.
 
 const (
 	roundInterval = 100 * time.Millisecond
 	// urgentIntervalPerHost, times the hosts, is the interval while a request waits for a slot.
 	urgentIntervalPerHost = time.Millisecond
+	// maxRequiredDeliveryCount keeps refusals prompt at a large cap, which always has some undelivered requests.
+	maxRequiredDeliveryCount = 64
 )
 
 // probePhase is the part that an account has in the current round.
@@ -46,6 +51,8 @@ type rounds struct {
 	isUrgent bool
 	// isWatched means that requests are queued at the cap, so that the home must learn of each free slot.
 	isWatched bool
+	// deliveryDeadline is set while undelivered requests fill the cap. From then on they cause refusals too.
+	deliveryDeadline time.Duration
 	spread
 }
 
@@ -138,7 +145,7 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 	rounds.count++
 	rounds.startedAt, rounds.startCap, rounds.isOpen, rounds.isUrgent = now, s.Record.Cap, true, false
 	rounds.isWatched = hasWaiters && s.Record.QueueTimeout > 0
-	s.minimumDemand = int32(s.shard.escrow.gate.ProbeDemand(&s.Service))
+	s.probe = s.shard.escrow.gate.ProbeDemand(&s.Service)
 	for _, link := range s.shard.links {
 		if s.findMember(link.host) != nil && link.canReceiveSlots(s.Record.Key, now) {
 			s.ledger.getOrCreateAccount(link)
@@ -158,22 +165,30 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 // has failed is assumed to use all of its slots.
 func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	rounds := s.ledger.rounds
-	demand, usedSlots, isCapKnown := int(s.minimumDemand), s.GetUsage().OpenCount, true
+	demand, deliveredCount := int(s.probe.MinimumDemand), int(s.probe.DeliveredCount)
+	usedSlots, isCapKnown := s.GetUsage().OpenCount, true
 	for _, account := range s.ledger.accounts {
 		isCapKnown = isCapKnown && account.report.CapVersion <= s.Record.CapVersion
 		switch {
 		case account.probe == probeAnswered:
-			demand += account.report.MinimumDemand
+			demand += int(account.report.MinimumDemand)
+			deliveredCount += int(account.report.DeliveredCount)
 			usedSlots += account.countUsedSlots()
 		case account.probe != probeNone && !account.link.isSilent(now) && now < rounds.startedAt+silenceTimeout:
 			return false
 		case account.link.isSilent(now) && account.link.hasFailed(now):
 			charge := account.computeCharge(s.Record.Key)
-			demand, usedSlots = demand+charge, usedSlots+charge
+			demand, usedSlots, deliveredCount = demand+charge, usedSlots+charge, deliveredCount+charge
 		}
 	}
 	rounds.isOpen = false
 	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap) && usedSlots >= slotCount
+	if isSaturated && deliveredCount < min(slotCount, maxRequiredDeliveryCount) {
+		rounds.deliveryDeadline = cmp.Or(rounds.deliveryDeadline, now+gate.MaxDivertedAge)
+		isSaturated = now >= rounds.deliveryDeadline
+	} else {
+		rounds.deliveryDeadline = 0
+	}
 	for _, account := range s.ledger.accounts {
 		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
 			account.isSaturationProven = true

@@ -248,6 +248,7 @@ func (m *member) addLoad(sample *scaler.Sample) {
 	}
 	seconds := (latest.Time - previous.Time).Seconds()
 	sample.BusyHosts += latest.computeUtilization(previous)
+	sample.CPUTime += max(0, latest.CPUTime-previous.CPUTime)
 	sample.ArrivalRate += float64(latest.ArrivalCount-previous.ArrivalCount) / seconds
 	sample.AdmissionRate += float64(latest.AdmittedCount-previous.AdmittedCount) / seconds
 	sample.Backlog += (latest.QueuedTime - previous.QueuedTime).Seconds() / seconds

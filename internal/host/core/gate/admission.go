@@ -49,8 +49,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 			return g.assignInstance(lease, instance, now)
 		}
 		g.waitForInstance(lease)
-	case service.grant.IsWholeCap && service.Record.QueueTimeout == 0:
-		activity.saturatedUntil = now + 1
+	case service.isKnownSaturated() && service.Record.QueueTimeout == 0:
 		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
 	case request.MayRejectFull:
 		decision := lease.buildDecision(Rejected, now)
@@ -156,6 +155,7 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	g.leaseCount++
 	lease.service.counters.AdmittedCount++
 	lease.service.counters.BusyTime += relayCPUTime
+	lease.service.counters.CPUTime += relayCPUTime
 	decision := lease.buildDecision(Leased, now)
 	decision.Instance, decision.WaitTimeout = instance.id, g.computeWaitTimeout(lease)
 	return decision
@@ -178,12 +178,15 @@ func (g *Gate) detachLease(lease *lease) {
 	}
 	if lease.pool != nil {
 		lease.pool.openCount--
+		if lease.isDelivered {
+			lease.pool.deliveredCount--
+		}
 		if !lease.pool.isOrphaned() {
 			activity.openCount--
 		}
 	}
 	demand := activity.openCount + activity.slotQueue.length
-	activity.probe.minimumDemand = min(activity.probe.minimumDemand, demand)
+	activity.probe.MinimumDemand = min(activity.probe.MinimumDemand, int32(demand))
 	if service.grant.IsWatched || lease.pool != nil && activity.openCount >= service.grant.Slots {
 		service.Observer.MarkDirty()
 	}
@@ -195,7 +198,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 	if !g.CanAdmit(now) || !service.Observer.CanGetSlots() {
 		g.rejectAll(&activity.slotQueue, failure.Unavailable, now)
 	}
-	if service.grant.IsWholeCap {
+	if service.isKnownSaturated() {
 		activity.probe.confirmedSequenceNumber = g.lastSequenceNumber
 	}
 	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
@@ -209,9 +212,6 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			g.takeSlot(lease, revision, now)
 			g.waitForInstance(lease)
 		case g.isDue(service, deadline, now):
-			if code == failure.ConcurrencyLimit {
-				activity.saturatedUntil = now + 1
-			}
 			g.rejectWaiter(lease, code, now)
 			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.HasHomeFailed
 		default:

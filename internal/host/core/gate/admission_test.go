@@ -14,10 +14,14 @@ func TestCapCountsAllRevisionsAndRequestsThatWaitForRestore(t *testing.T) {
 	f := newFixture(t, 2, 10)
 	first := f.acquireLease(Request{})
 	f.setWeights(1, 0, 100)
-	f.queueRequests(1)
-	require.Equal(t, failure.ConcurrencyLimit, f.acquireOne().Code)
+	f.queueRequests(2)
+	f.finishRestores(failure.None)
+	leased := f.takeDecisions()
+	require.Len(t, leased, 1)
+	f.MarkDelivered(leased[0].Lease, f.now)
+	f.requireRejections(1, failure.ConcurrencyLimit)
 	f.Release(first.Lease, Completed, f.now)
-	f.queueRequests(1)
+	f.acquireLease(Request{})
 }
 
 func TestRepeatedReleaseFreesNoOtherLease(t *testing.T) {
@@ -123,7 +127,7 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 	f.queueRequests(2)
 	require.Zero(t, f.ProbeDemand(f.service))
 	f.queueRequests(3)
-	require.Equal(t, 2, f.ProbeDemand(f.service))
+	require.Equal(t, Probe{MinimumDemand: 2}, f.ProbeDemand(f.service))
 	f.ConfirmSaturation(f.service, f.now)
 	f.requireRejections(2, failure.ConcurrencyLimit)
 	f.advanceClock(f.config.SlotTimeout)

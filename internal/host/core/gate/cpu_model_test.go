@@ -44,6 +44,8 @@ type cpuModel struct {
 	restoreCost, requestCost cost
 	// hasSpinningThread adds a thread that never sleeps, on a further CPU.
 	hasSpinningThread bool
+	// foreignThreadCount is the number of busy threads outside instances.
+	foreignThreadCount int
 	// project owns the services that wake.
 	project       string
 	isBoot        bool
@@ -148,7 +150,7 @@ func needsCPU(job *modelJob) bool { return job.cpuTime > 0 }
 
 func (m *cpuModel) runInstances() {
 	var activeIDs []InstanceID
-	runnableCount := 0
+	runnableCount := m.foreignThreadCount
 	for id, running := range m.running {
 		if len(running.jobs) > 0 {
 			activeIDs = append(activeIDs, id)

@@ -6,12 +6,11 @@ import (
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
-// maxDivertedAge is the age from which a request stays: if it is back here, no other host has taken it.
-const maxDivertedAge = time.Second
+// MaxDivertedAge is the age from which a request stays: if it is back here, no other host has taken it.
+const MaxDivertedAge = time.Second
 
 // DivertWaiters sends the requests that wait for a Restoring instance to other hosts, and returns
 // their number. It cancels the restore if none remains. It does nothing if the pool has a Ready instance.
-// A request stays if its slot has caused a refusal: a later request would take that slot, and be diverted in turn.
 func (g *Gate) DivertWaiters(id InstanceID, now time.Duration) (divertedCount int) {
 	instance := g.instances[id]
 	if instance == nil || instance.state != Restoring || instance.pool.countInstances().ready > 0 {
@@ -20,7 +19,7 @@ func (g *Gate) DivertWaiters(id InstanceID, now time.Duration) (divertedCount in
 	pool := instance.pool
 	for waiter := pool.waiters.head; waiter != nil; {
 		next := waiter.next
-		if now-waiter.arrivedAt < maxDivertedAge && waiter.admittedAt >= pool.service.activity.saturatedUntil {
+		if now-waiter.arrivedAt < MaxDivertedAge {
 			g.rejectWaiter(waiter, failure.Unavailable, now)
 			divertedCount++
 		}

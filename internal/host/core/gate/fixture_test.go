@@ -92,7 +92,7 @@ func (f *fixture) finishRestores(code failure.Code) (restoreCount int) {
 	return len(restores)
 }
 
-// acquireLease returns a lease for request, after a restore if one is needed.
+// acquireLease returns a delivered lease for request, after a restore if one is needed.
 func (f *fixture) acquireLease(request Request) Decision {
 	f.t.Helper()
 	decision := f.Acquire(f.service, request, f.now)
@@ -101,6 +101,7 @@ func (f *fixture) acquireLease(request Request) Decision {
 		decision = f.takeDecisions()[0]
 	}
 	require.Equal(f.t, Leased, decision.Status)
+	f.MarkDelivered(decision.Lease, f.now)
 	return decision
 }
 

@@ -44,12 +44,21 @@ type Counters struct {
 	QueuedTime time.Duration
 	// BusyTime is the runnable time of the ready instances, summed over cores, plus the host process's time for the service.
 	BusyTime time.Duration
+	// CPUTime is BusyTime without the waits for a CPU or a page.
+	CPUTime time.Duration
 }
 
-// probeState supports the proof that a service was at its cap. Demand is the
-// number of requests that hold a slot or wait for one.
+// Probe is one host's part of the proof that a service was at its cap. It covers the time since the previous probe.
+type Probe struct {
+	// MinimumDemand is the lowest number of requests that held or awaited a slot. If the intervals
+	// of several hosts overlap, the sum of their values is a lower bound on the demand at one instant.
+	MinimumDemand int32 `json:"minimum_demand,omitempty"`
+	// DeliveredCount counts the requests that were open in an instance at any time.
+	DeliveredCount int32 `json:"delivered,omitempty"`
+}
+
 type probeState struct {
-	minimumDemand int
+	Probe
 	// The last sequence numbers issued before the latest probe and before the one that preceded it.
 	latestSequenceNumber, previousSequenceNumber uint64
 	// Requests up to confirmedSequenceNumber are known to have found the service at its cap.
@@ -94,19 +103,46 @@ func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
 	}
 }
 
-// ProbeDemand returns the lowest number of requests that held or awaited a slot
-// since the previous probe. If the intervals of several hosts overlap, the sum
-// of their results is a lower bound on the demand at one instant.
-func (g *Gate) ProbeDemand(service *Service) int {
+// MarkDelivered reports that the instance of a lease is sent its request. Until then
+// the request can still move to another host or be refused, and leave its slot unused.
+func (g *Gate) MarkDelivered(id LeaseID, now time.Duration) {
+	if lease := g.leases.find(id); lease != nil && lease.instance != nil && !lease.isDelivered {
+		service := lease.service
+		lease.isDelivered = true
+		lease.pool.deliveredCount++
+		probe := &service.activity.probe
+		probe.DeliveredCount = min(probe.DeliveredCount+1, int32(service.Record.Cap))
+		if service.activity.slotQueue.length > 0 && service.isKnownSaturated() {
+			g.updateService(service, now)
+		}
+	}
+}
+
+func (s *Service) countDelivered() (deliveredCount int) {
+	for _, pool := range s.activity.pools {
+		if !pool.isOrphaned() {
+			deliveredCount += pool.deliveredCount
+		}
+	}
+	return deliveredCount
+}
+
+// isKnownSaturated reports whether a refusal needs no proof from the home.
+func (s *Service) isKnownSaturated() bool {
+	return s.grant.IsWholeCap && s.countDelivered() >= s.grant.Slots
+}
+
+// ProbeDemand ends the interval of a Probe, and starts the next.
+func (g *Gate) ProbeDemand(service *Service) Probe {
 	activity := service.activity
 	if activity == nil {
-		return 0
+		return Probe{}
 	}
 	probe := &activity.probe
-	minimumDemand := probe.minimumDemand
-	probe.minimumDemand = activity.openCount + activity.slotQueue.length
+	result := probe.Probe
+	probe.Probe = Probe{MinimumDemand: int32(activity.openCount + activity.slotQueue.length), DeliveredCount: int32(service.countDelivered())}
 	probe.previousSequenceNumber, probe.latestSequenceNumber = probe.latestSequenceNumber, g.lastSequenceNumber
-	return minimumDemand
+	return result
 }
 
 // ConfirmSaturation records that demand exceeded the cap between the last two
@@ -114,7 +150,6 @@ func (g *Gate) ProbeDemand(service *Service) int {
 func (g *Gate) ConfirmSaturation(service *Service, now time.Duration) {
 	if activity := service.activity; activity != nil {
 		activity.probe.confirmedSequenceNumber = max(activity.probe.confirmedSequenceNumber, activity.probe.previousSequenceNumber)
-		activity.saturatedUntil = now + 1
 		g.updateService(service, now)
 	}
 }

@@ -22,6 +22,7 @@ type lease struct {
 	requestedRevision naming.Revision
 	isRamped          bool // applyRamp chose requestedRevision, which therefore does not count as superseded
 	isPreview         bool
+	isDelivered       bool
 	isAnswered        bool
 	sequenceNumber    uint64        // orders the requests that wait for a slot
 	arrivedAt         time.Duration // at the router

@@ -136,6 +136,17 @@ func TestBurstOfWakesIsQueued(t *testing.T) {
 	require.Greater(t, len(m.served), 100)
 }
 
+func TestStallOfWakesIsNoOverload(t *testing.T) {
+	m := newCPUModel(t, 1, 100)
+	for range 5 {
+		m.foreignThreadCount = 100
+		m.sendPoisson(15, 2*time.Second, true)
+		m.foreignThreadCount = 0
+		m.sendPoisson(15, time.Second, true)
+	}
+	require.Empty(t, m.refused)
+}
+
 func TestWakesThatUseNoCPUDoNotDelayOthers(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
 	m.restoreCost, m.isBoot = cost{time.Millisecond, 3 * time.Second}, true

@@ -16,8 +16,9 @@ type pool struct {
 	// instances excludes Stopping ones and is ordered oldest first.
 	instances []*instance
 	// waiters is empty while findFreeInstance has a result.
-	waiters   leaseList
-	openCount int
+	waiters leaseList
+	// openCount counts the requests that hold a slot, and deliveredCount those of them that an instance has received.
+	openCount, deliveredCount int
 	// balancedCount is the number of instances that the pool's CPU use calls for.
 	balancedCount int
 	// Until overloadEndTime, which each returned request extends, the instances have OverloadedCPUWeight.

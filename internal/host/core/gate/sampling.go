@@ -62,7 +62,9 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 	pool, service := instance.pool, instance.pool.service
 	interval := instance.limiter.AddSample(sample)
 	if instance.state != Restoring {
-		service.counters.BusyTime += time.Duration(interval.RunnableCores * float64(min(interval.Duration, streamSampleInterval)))
+		duration := float64(min(interval.Duration, streamSampleInterval))
+		service.counters.BusyTime += time.Duration(interval.RunnableCores * duration)
+		service.counters.CPUTime += time.Duration(interval.UsedCores * duration)
 		if instance.limiter.IsBusy() && instance.leases.length > 1 {
 			service.Observer.NoteGrowth(now)
 		}

@@ -46,8 +46,6 @@ type activity struct {
 	slotQueue leaseList
 	probe     probeState
 	ramp      ramp
-	// saturatedUntil is 1 ns after the latest refusal at the cap or proof of saturation.
-	saturatedUntil time.Duration
 }
 
 // SetRecord replaces the record of service, unless it already has a newer one.

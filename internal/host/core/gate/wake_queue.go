@@ -52,6 +52,16 @@ func (g *Gate) countWakeSlotsByProject() map[string]int {
 	return slotCounts
 }
 
+// areWakesStalled reports whether the wakes wait behind other work, and the queue would drain within MaxBurstDelay without it.
+func (g *Gate) areWakesStalled() bool {
+	usedCores := 0.0
+	for _, instance := range g.wakingInstances {
+		usedCores += instance.limiter.GetUtilization()
+	}
+	drainTime := limiter.TargetDelay * time.Duration(len(g.restoreQueue)/g.config.MaxParallelRestores)
+	return usedCores < limiter.IdleFraction*float64(g.config.CPUCount) && drainTime < limiter.MaxBurstDelay
+}
+
 // admitWake reports whether arriving may join the queue, and otherwise records the overload.
 func (g *Gate) admitWake(arriving *pool, now time.Duration) bool {
 	if len(g.restoreQueue) == 0 {
@@ -61,6 +71,8 @@ func (g *Gate) admitWake(arriving *pool, now time.Duration) bool {
 	slotCount, maxDelay := slotCounts[arriving.getProject()], limiter.MaxBurstDelay
 	if now < g.wakeOverloadEndTime && slotCount >= g.refusedProjectSlotCount {
 		maxDelay = limiter.TargetDelay
+	} else if g.areWakesStalled() {
+		return true
 	}
 	isOverdue := slices.ContainsFunc(g.restoreQueue, func(queued *pool) bool {
 		return now-queued.queuedAt > maxDelay && slotCounts[queued.getProject()] <= slotCount

@@ -135,8 +135,8 @@ func (l *Limiter) GetUtilization() float64 {
 // Interval describes the time between two samples. It is zero for the first sample.
 type Interval struct {
 	Duration time.Duration
-	// RunnableCores is the mean number of cores that the instance used, with a wait for a CPU counted as one.
-	RunnableCores float64
+	// UsedCores is the mean number of cores that the instance used. RunnableCores counts a wait for a CPU as one.
+	UsedCores, RunnableCores float64
 }
 
 // AddSample updates the limit. It ignores a sample that is no newer than the previous one.
@@ -185,5 +185,5 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 		}
 		l.limit = l.unansweredCount + max(l.headroom, int(refillFactor*l.recentAnswers))
 	}
-	return Interval{Duration: elapsed, RunnableCores: runnableCores}
+	return Interval{Duration: elapsed, UsedCores: usedCores, RunnableCores: runnableCores}
 }

@@ -20,6 +20,9 @@ const (
 	maxGrowthFactor   = 16
 	// maxHostCount bounds the home's messages and the size of the shard record.
 	maxHostCount = 256
+	// minOverloadCPUTime is the CPU time per host that a saturated service must have used without emptying its
+	// queue. It is no wall-clock time, because other work can stall a cheap service for any duration.
+	minOverloadCPUTime = 2 * limiter.TargetDelay
 )
 
 // Sample is the load of a service since the previous sample, summed over its hosts.
@@ -27,6 +30,8 @@ type Sample struct {
 	Duration time.Duration
 	// BusyHosts is the sum of the hosts' utilizations by the service, each at most 1.
 	BusyHosts float64
+	// CPUTime is what the service has used. Unlike BusyHosts, it excludes waits behind other work.
+	CPUTime time.Duration
 	// ArrivalRate counts requests per second at routers, and AdmissionRate at instances.
 	ArrivalRate, AdmissionRate float64
 	// Backlog is the mean number of requests in routers' queues. Demand is the current number on hosts.
@@ -71,7 +76,9 @@ type Scaler struct {
 	backlogSum, admissionRateSum float64
 	// minRequestCost is the lowest ratio of busyHostsSum to admissionRateSum so far, in host-seconds.
 	busyHostsSum, minRequestCost float64
-	overloadedUntil              time.Duration
+	// saturatedCPUTime is compared with minOverloadCPUTime.
+	saturatedCPUTime time.Duration
+	overloadedUntil  time.Duration
 }
 
 // RetainHosts keeps Target.MaxCount at hostCount or above for ShrinkDelay.
@@ -109,14 +116,24 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 	minCount := min(desiredCount, maxHostCount)
 	s.RetainHosts(minCount, now)
 
-	// Refusals keep the wait short, so it only decides the start of an overload.
-	isDelayed := now < s.overloadedUntil || s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
+	s.detectOverload(sample, desiredCount, now)
+	return Target{MinCount: minCount, MaxCount: s.peaks[0].hostCount, IsOverloaded: now < s.overloadedUntil}
+}
+
+func (s *Scaler) detectOverload(sample Sample, desiredCount int, now time.Duration) {
+	if sample.Backlog < 1 {
+		s.saturatedCPUTime = 0
+	}
 	sample.Backlog = 0 // The backlog of a burst that has ended is served late, and not refused.
-	isSaturated := sample.AcceptedCount < desiredCount && min(sustainedNeed, sample.computeNeed()) >= BusyUtilization*float64(sample.AcceptedCount)
-	if isDelayed && isSaturated && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
+	if sample.AcceptedCount >= desiredCount || min(slices.Min(s.needs[:]), sample.computeNeed()) < BusyUtilization*float64(sample.AcceptedCount) {
+		return
+	}
+	s.saturatedCPUTime += sample.CPUTime / time.Duration(max(1, sample.ReadyCount))
+	// Refusals keep the queue short, so it only decides the start of an overload.
+	isLasting := s.saturatedCPUTime >= minOverloadCPUTime && s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
+	if (isLasting || now < s.overloadedUntil) && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
 		s.overloadedUntil = now + limiter.OverloadDuration
 	}
-	return Target{MinCount: minCount, MaxCount: s.peaks[0].hostCount, IsOverloaded: now < s.overloadedUntil}
 }
 
 // computeMaxNeed lets a service without a backlog grow only with its request rate. A background

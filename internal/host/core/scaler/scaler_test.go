@@ -1,6 +1,7 @@
 package scaler
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -20,6 +21,7 @@ func newFixture() *fixture { return &fixture{Scaler: Scaler{ShrinkDelay: 10 * ti
 
 func (f *fixture) addSamples(count int, sample Sample) (target Target) {
 	sample.Duration, sample.AcceptedCount = sampleInterval, sample.ReadyCount
+	sample.CPUTime = cmp.Or(sample.CPUTime, time.Duration(sample.BusyHosts*float64(sampleInterval)))
 	for range count {
 		f.now += sampleInterval
 		target = f.AddSample(sample, Limits{Cap: 1000, ReplicaCount: 3, SlotsPerHost: 160}, f.now)
@@ -70,6 +72,11 @@ func TestOverloadNeedsSaturationDelayAndNoFurtherHost(t *testing.T) {
 	require.True(t, f.addSamples(100, shedFlood).IsOverloaded)
 	require.True(t, f.addSamples(9, Sample{ReadyCount: 2}).IsOverloaded)
 	require.False(t, f.addSamples(1, Sample{ReadyCount: 2}).IsOverloaded)
+}
+
+func TestWaitingBehindOtherWorkIsNoOverload(t *testing.T) {
+	stalled := Sample{ReadyCount: 3, BusyHosts: 3, CPUTime: 3 * time.Millisecond, ArrivalRate: 60, AdmissionRate: 5, Backlog: 50, Demand: 20}
+	require.False(t, newFixture().addSamples(50, stalled).IsOverloaded)
 }
 
 func TestDivideSlotsIsExhaustiveAndMaxMinFair(t *testing.T) {
