@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/suspension"
@@ -22,14 +23,17 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 		return nil, err
 	}
 	return suspension.New(suspension.Config{
-		Driver:        h.driver,
-		Catalog:       h.catalog,
-		Logs:          h.logs,
-		ReadClock:     readClock,
-		ReadDiskSpace: readDiskSpace,
-		DiskBytes:     quota.NewPool((usedBytes + freeBytes) / suspendedDiskDivisor),
-		Connections:   quota.NewPool(int64(limit.Cur / keptConnectionDivisor)),
-		Metrics:       h.metrics,
+		HostName:        h.config.Name,
+		Driver:          h.driver,
+		Catalog:         h.catalog,
+		Logs:            h.logs,
+		ReadClock:       readClock,
+		ReadDiskSpace:   readDiskSpace,
+		DiskBytes:       quota.NewPool((usedBytes + freeBytes) / suspendedDiskDivisor),
+		Connections:     quota.NewPool(int64(limit.Cur / keptConnectionDivisor)),
+		Metrics:         h.metrics,
+		IsHostReachable: h.network.IsReachable,
+		GetHostState:    func(hostName string) clusterv1.NodeState { return h.follower.GetNode(hostName).GetState() },
 		SendStartNotice: func(homeName, serviceKey string) {
 			h.network.Send(escrow.Envelope{To: homeName, Message: escrow.Message{Kind: escrow.KindStart, StartingService: serviceKey}})
 		},

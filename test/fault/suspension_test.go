@@ -1,6 +1,8 @@
 package fault
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,13 +25,17 @@ func TestSuspendedLockBlocksNoStandby(t *testing.T) {
 	deploySessionCount := len(cluster.ListSessions())
 	cluster.RunBurst(request)
 	assert.Len(t, cluster.ListSessions(), deploySessionCount, "the standing grants must not stop the deploy's instance")
-	harness.WaitUntil(t, "lock-0 is suspended", func() bool {
-		status, _ := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "lock-0"})
-		return status.GetSuspension().GetIsSuspended()
-	})
-
-	partition := cluster.Partition([]*testbed.Machine{cluster.FindHome("lock-0")}, cluster.Routers)
-	harness.WaitUntil(t, "the standby answers", func() bool { return cluster.RunBurst(request)[0].Outcome == history.Complete })
-	partition.Repair()
+	home := []*testbed.Machine{cluster.FindHome("lock-0")}
+	// The standby's start notice reaches the home in the first partition, and not in the second.
+	for _, otherSide := range [][]*testbed.Machine{cluster.Routers, slices.Concat(cluster.Routers, testbed.Exclude(cluster.Hosts, home...))} {
+		harness.WaitUntil(t, "the home answers", func() bool { return strings.HasPrefix(cluster.RunBurst(request)[0].Instance, home[0].Name+"-") })
+		harness.WaitUntil(t, "lock-0 is suspended", func() bool {
+			status, _ := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "lock-0"})
+			return status.GetSuspension().GetIsSuspended()
+		})
+		partition := cluster.Partition(home, otherSide)
+		harness.WaitUntil(t, "the standby answers", func() bool { return cluster.RunBurst(request)[0].Outcome == history.Complete })
+		partition.Repair()
+	}
 	require.Empty(t, cluster.Finish().ViolationCounts)
 }

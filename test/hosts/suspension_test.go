@@ -143,3 +143,17 @@ func TestLockOfASuspendedInstanceBlocksNoFailover(t *testing.T) {
 	}
 	s.requireCount(1)
 }
+
+func TestLockOfAPausedHomeBlocksNoFailover(t *testing.T) {
+	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 3})
+	if s == nil {
+		return
+	}
+	s.requireCount(1)
+	s.waitUntilSuspended()
+	home := findHome(t, s.cluster, "web")
+	s.cluster.SignalNode(home.Name, syscall.SIGSTOP)
+	defer s.cluster.SignalNode(home.Name, syscall.SIGCONT)
+	harness.WaitUntil(t, "the lock is released", func() bool { return !s.server.GetState().IsLocked })
+	s.requireCount(1)
+}

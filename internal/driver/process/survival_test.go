@@ -54,10 +54,12 @@ func isRunning(pid int) bool {
 	return err == nil && !strings.Contains(string(stat), ") Z ") && !strings.Contains(string(stat), ") X ")
 }
 
-func isPagerSentinel(pid int) bool {
+func hasProcessName(pid int, expectedName string) bool {
 	name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-	return string(name) == "cirrus-pager\n"
+	return string(name) == expectedName+"\n"
 }
+
+func isPagerSentinel(pid int) bool { return hasProcessName(pid, "cirrus-pager") }
 
 // findCgroupTree returns the directories of the cgroup tree that holds pid.
 func findCgroupTree(t *testing.T, pid int) (directories []string) {
@@ -80,7 +82,7 @@ func TestKilledHostLeavesNothing(t *testing.T) {
 	stateDirectory := t.TempDir()
 	processes, stdin := startChildHost(t, stateDirectory)
 	allProcesses := slices.Clone(processes)
-	processes = slices.DeleteFunc(processes, isPagerSentinel)
+	processes = slices.DeleteFunc(processes, func(pid int) bool { return isPagerSentinel(pid) || hasProcessName(pid, "cirrus-egress") })
 	cgroups := findCgroupTree(t, processes[2])
 	require.NoError(t, stdin.Close())
 

@@ -46,14 +46,15 @@ type Config struct {
 
 // Pool keeps sandboxes that are ready for a restore. While idle it runs no timer.
 type Pool struct {
-	config         Config
-	host           resourceview.Host
-	supervisor     *supervisor
-	pager          *pager.Pager
-	access         namespaceAccess
-	firstPrograms  [useCount]*syscallvm.Program // create a slot's first sandbox
-	recycleProgram *syscallvm.Program           // creates each later one
-	permits        *permits
+	config             Config
+	host               resourceview.Host
+	supervisor         *supervisor
+	pager              *pager.Pager
+	stopEgressWatchdog func() // nil without Config.Proxy
+	access             namespaceAccess
+	firstPrograms      [useCount]*syscallvm.Program // create a slot's first sandbox
+	recycleProgram     *syscallvm.Program           // creates each later one
+	permits            *permits
 	// The kernel allocates the lowest free descriptor, so one above
 	// scarceDescriptor shows that the host is near its limit.
 	scarceDescriptor int
@@ -110,6 +111,13 @@ func NewPool(config Config) (*Pool, error) {
 	if err := supervisor.recordIdentity(config.IdentityPath); err != nil {
 		p.Close()
 		return nil, err
+	}
+	if config.Proxy != nil {
+		p.stopEgressWatchdog, err = config.Proxy.StartWatchdog(supervisor.watchdogProcess.Pid, config.DescriptorLimit)
+		if err != nil {
+			p.Close()
+			return nil, err
+		}
 	}
 	if err := p.probeFeatures(); err != nil {
 		p.Close()
@@ -230,6 +238,9 @@ func (p *Pool) Close() {
 		p.shrinkTimer.Stop()
 	}
 	p.mutex.Unlock()
+	if p.stopEgressWatchdog != nil {
+		p.stopEgressWatchdog()
+	}
 	p.supervisor.close()
 	p.slots.Wait()
 	p.pager.Close()

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// saveQueueTimeout bounds how long an idle instance holds its memory while others are saved.
+	// saveQueueTimeout bounds how long an idle instance holds its memory while others are saved. It is then
+	// saved without a slot, because its exit and the boot of its successor would take more CPU time.
 	saveQueueTimeout = 3 * time.Second
 	maxReasonLength  = 300 // in characters
 	benefitOfBoot    = "a new instance would boot"
@@ -51,6 +52,11 @@ func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
 	e := &entry{Identity: identity, spec: spec, saved: make(chan struct{}), stopped: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
+}
+
+// hasKeptConnectionsLocked accepts a nil e.
+func (e *entry) hasKeptConnectionsLocked() bool {
+	return e != nil && e.suspended != nil && e.cost.ConnectionCount > 0
 }
 
 // removeEntry makes the caller the owner of s.entry.
@@ -93,6 +99,7 @@ func (m *Manager) completeEntryLocked(row *service, e *entry, suspended driver.S
 	e.suspended = suspended
 	if row.entry == e {
 		row.refusal = refusal{}
+		m.startProbesLocked(e)
 		e.sleepTimer = time.AfterFunc(sleepLimit, func() { m.stopIfPresent(e, fmt.Errorf("it has slept for %v", sleepLimit)) })
 	}
 	close(e.saved)
@@ -104,12 +111,9 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 	}
 	queued, cancel := context.WithTimeout(e.ctx, saveQueueTimeout)
 	defer cancel()
-	if err := m.saveSlots.Acquire(queued, 1); errors.Is(err, context.Canceled) {
-		return nil, driver.ErrSuspensionAborted
-	} else if err != nil {
-		return nil, errors.New("the host is busy saving other instances")
+	if m.saveSlots.Acquire(queued, 1) == nil {
+		defer m.saveSlots.Release(1)
 	}
-	defer m.saveSlots.Release(1)
 	suspended, err := process.Suspend(e.ctx, driver.SuspendSpec{
 		Admit: func(cost driver.SuspensionCost) error {
 			err := m.acquireBudget(e.spec.Project, cost)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/catalog"
@@ -26,13 +27,17 @@ import (
 
 // Config holds the dependencies of a Manager.
 type Config struct {
-	Driver  driver.Driver
-	Catalog *catalog.Catalog
-	Logs    *logs.Store
+	HostName string
+	Driver   driver.Driver
+	Catalog  *catalog.Catalog
+	Logs     *logs.Store
 	// ReadClock returns the time on the clock of SetAdmissionDeadline.
 	ReadClock func() time.Duration
 	// SendStartNotice makes one attempt to call RecordRemoteStart on the host homeName. It must not block.
 	SendStartNotice func(homeName, serviceKey string)
+	// IsHostReachable reports whether the host accepts a connection before ctx ends.
+	IsHostReachable func(ctx context.Context, hostName string) bool
+	GetHostState    func(hostName string) clusterv1.NodeState
 	// ReadDiskSpace describes the file system of the driver's images.
 	ReadDiskSpace func() (usedBytes, freeBytes int64, err error)
 	// DiskBytes and Connections are the budgets that the projects share.
@@ -52,6 +57,7 @@ type Manager struct {
 
 	mutex             sync.Mutex
 	services          map[string]*service // has no row for which isEmpty is true
+	probedHosts       map[string]bool     // those for which probeHost runs
 	isDraining        bool
 	admissionDeadline time.Duration
 	admissionTimer    *time.Timer
@@ -83,10 +89,11 @@ func (s *service) isEmpty() bool {
 func New(config Config) *Manager {
 	factory := promauto.With(config.Metrics)
 	m := &Manager{
-		config:    config,
-		services:  map[string]*service{},
-		saveSlots: semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
-		stopSlots: semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
+		config:      config,
+		services:    map[string]*service{},
+		probedHosts: map[string]bool{},
+		saveSlots:   semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
+		stopSlots:   semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
 		events: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cirrus_host_suspension_events_total",
 			Help: "Idle instances that were suspended, aborted or refused, and suspended ones that were resumed, stopped or lost.",

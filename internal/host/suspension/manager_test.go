@@ -132,7 +132,7 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 			app := &fakeApp{start: driver.StartDecision{Mode: driver.StartBoot}, cost: driver.SuspensionCost{DiskBytes: 60, ConnectionCount: 6}}
 			startTime := time.Now()
 			f := &fixture{t, New(Config{
-				Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
+				HostName: "host", Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
 				ReadClock:       func() time.Duration { return time.Since(startTime) },
 				SendStartNotice: func(homeName, _ string) { app.recordNotice(homeName) },
 				ReadDiskSpace:   func() (int64, int64, error) { return 0, 1, nil },
@@ -222,6 +222,17 @@ func TestRefusedInstanceIsLeftToItsOwner(t *testing.T) {
 			require.Contains(f, f.getReason(), expectedReason)
 		})
 	}
+}
+
+func TestInstanceIsSavedAlthoughEverySaveSlotIsTaken(t *testing.T) {
+	runTest(t, "after saveQueueTimeout", func(f *fixture) {
+		for f.saveSlots.TryAcquire(1) {
+			continue
+		}
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.startInstance()
+		f.requireCalls("start", "suspend", "resume")
+	})
 }
 
 func TestWake(t *testing.T) {

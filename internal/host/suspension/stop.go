@@ -39,6 +39,7 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 		m.updateService(key, func(row *service) {
 			if row.entry != nil {
 				m.stopIfDisallowedLocked(row)
+				m.startProbesLocked(row.entry)
 			}
 			if row.refusal.reason != "" && m.checkRevision(key, row.refusal.revision) != nil {
 				row.refusal = refusal{}
@@ -116,7 +117,7 @@ func waitForStops(ctx context.Context, entries []*entry) {
 func (m *Manager) waitForConnections(ctx context.Context, key string) {
 	var connected []*entry
 	m.updateService(key, func(row *service) {
-		connected = slices.DeleteFunc(slices.Clone(row.stopping), func(e *entry) bool { return e.suspended == nil || e.cost.ConnectionCount == 0 })
+		connected = slices.DeleteFunc(slices.Clone(row.stopping), func(e *entry) bool { return !e.hasKeptConnectionsLocked() })
 	})
 	if len(connected) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)

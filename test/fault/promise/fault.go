@@ -37,7 +37,7 @@ type Fault struct {
 	// which explains refusals but no cut stream.
 	PartitionedRouters []string `json:"partitioned_routers"`
 	PartitionedHosts   []string `json:"partitioned_hosts"`
-	// LacksControllers is set if PartitionedHosts lost every controller, so that they are fenced.
+	// LacksControllers is set if PartitionedHosts lost a majority of the controllers, so that they may be fenced.
 	LacksControllers bool `json:"lacks_controllers"`
 	// AffectsControllers is set if a controller was dead, paused or cut off from any node. It can delay the death of hosts.
 	AffectsControllers bool `json:"affects_controllers"`

@@ -72,8 +72,8 @@ func (c *checker) checkShutdown(session observe.Session) {
 	}
 }
 
-// checkLockWait accepts a wait for a host that is paused or has lost power, which cannot close its connections,
-// and for one that keeps its lease in a partition between hosts, which cannot learn of the waiter.
+// checkLockWait accepts a wait for a host that has failed, and a waiter whose own host has failed or
+// is being fenced. No partition of the holder explains a wait.
 func (c *checker) checkLockWait(service *service, waiter, holder observe.Session) {
 	start := max(waiter.StartTime, max(holder.LoginTime, holder.LastRequestTime)+int64(service.idleTimeout))
 	end := min(cmp.Or(waiter.LoginTime, waiter.EndTime, math.MaxInt64), cmp.Or(holder.EndTime, math.MaxInt64))
@@ -81,9 +81,8 @@ func (c *checker) checkLockWait(service *service, waiter, holder observe.Session
 		return
 	}
 	explainsWait := func(f *Fault) bool {
-		mayLoseNotices := slices.Contains(f.PartitionedHosts, waiter.Machine) || slices.Contains(f.PartitionedHosts, holder.Machine) && !f.LacksControllers
-		hasFailed := slices.Contains(f.FailedHosts, holder.Machine) || slices.Contains(f.FailedHosts, waiter.Machine)
-		return hasFailed || mayLoseNotices && len(f.PartitionedRouters) == 0 && waiter.Machine != holder.Machine
+		isWaiterFenced := f.LacksControllers && slices.Contains(f.PartitionedHosts, waiter.Machine) && !slices.Contains(f.PartitionedHosts, holder.Machine)
+		return isWaiterFenced || slices.Contains(f.FailedHosts, holder.Machine) || slices.Contains(f.FailedHosts, waiter.Machine)
 	}
 	if !c.hasFault(end-int64(lockReleaseTimeout), end, 0, explainsWait) {
 		c.report.addViolation(BlockingLock, nil, "%s to %s: %+v waited for %+v", formatTime(start), formatTime(end), waiter, holder)

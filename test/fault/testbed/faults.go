@@ -194,7 +194,7 @@ func (c *Cluster) describePartition(side, otherSide []*Machine) []*promise.Fault
 	// To a side with all controllers, the hosts of otherSide are like failed hosts, which have their own entry.
 	hasAllControllers := len(Exclude(c.Controllers, side...)) == 0
 	if hasLostMajority || len(selectRole(otherSide, pki.RoleHost)) > 0 && !hasAllControllers {
-		entries[0].PartitionedHosts, entries[0].LacksControllers = hosts, len(Exclude(c.Controllers, otherSide...)) == 0
+		entries[0].PartitionedHosts, entries[0].LacksControllers = hosts, hasLostMajority
 	}
 	if routers := listRouterAddresses(otherSide); len(routers) > 0 {
 		entries = append(entries, &promise.Fault{PartitionedHosts: hosts, PartitionedRouters: routers})

@@ -8,20 +8,26 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // KeptConnections holds the remote sockets of a suspended app. Nothing reads them, so what
 // a peer sends stays in the kernel until a resumed relay delivers it. Each socket stays
 // charged as a whole transfer, so that its resume cannot exceed the project's share.
 type KeptConnections struct {
-	descriptors *quota.Pool
-	project     string
-	watchers    sync.WaitGroup
+	proxy    *Proxy
+	project  string
+	watchers sync.WaitGroup
 
 	mutex       sync.Mutex
 	connections map[flow]*net.TCPConn // those that have not been resumed or closed
+}
+
+// addConnection precedes any concurrent use of k.
+func (k *KeptConnections) addConnection(key flow, r *relay) {
+	k.proxy, k.project, k.connections[key] = r.endpoint.proxy, r.owner.Project, r.remote
+	k.proxy.config.Descriptors.AddUsage(k.project, descriptorsPerTransfer)
+	k.proxy.heartbeat.addConnections(1)
+	k.proxy.keptTag.applyTo(r.remote)
 }
 
 // ListDestinations returns the sorted remote addresses.
@@ -67,7 +73,8 @@ func (k *KeptConnections) Close() {
 	defer k.mutex.Unlock()
 	for _, connection := range k.connections {
 		connection.Close()
-		k.descriptors.Release(k.project, descriptorsPerTransfer)
+		k.proxy.config.Descriptors.Release(k.project, descriptorsPerTransfer)
+		k.proxy.heartbeat.addConnections(-1)
 	}
 	k.connections = nil
 }
@@ -89,6 +96,7 @@ func (e *Endpoint) resumeConnection(pending *handshake) bool {
 	if remote == nil {
 		return false
 	}
+	e.proxy.heartbeat.addConnections(-1)
 	e.transferCount.Add(1)
 	e.runTransfer(owner, func(*assignment) {
 		transfer := e.activity.addTransfer(pending.syn.destination)

@@ -91,8 +91,7 @@ func (p *Pause) Cancel() {
 func (p *Pause) Detach() *KeptConnections {
 	kept := &KeptConnections{connections: map[flow]*net.TCPConn{}}
 	for key, r := range p.relays {
-		kept.descriptors, kept.project, kept.connections[key] = p.endpoint.proxy.config.Descriptors, r.owner.Project, r.remote
-		kept.descriptors.AddUsage(kept.project, descriptorsPerTransfer)
+		kept.addConnection(key, r)
 		r.isDetached.Store(true)
 		interruptRead(r.app)
 		interruptRead(r.remote)

@@ -63,12 +63,19 @@ type Proxy struct {
 	resolver        *resolver
 	cluster         atomic.Pointer[Cluster]
 	routes, ruleset []byte // netlink requests
+
+	relayedTag, keptTag socketTag
+	heartbeat           *heartbeat
 }
 
 // NewProxy reads the host's resolver configuration.
 func NewProxy(config Config) (proxy *Proxy, err error) {
 	proxy = &Proxy{config: config, routes: encodeRoutes(config.Policy.listProhibitedNetworks())}
 	proxy.SetCluster(&Cluster{})
+	proxy.relayedTag, proxy.keptTag = newSocketTag(), newSocketTag()
+	if proxy.heartbeat, err = newHeartbeat(); err != nil {
+		return nil, err
+	}
 	if proxy.resolver, err = newResolver(config.ResolverPath, config.SandboxResolverPath); err != nil {
 		return nil, err
 	}

@@ -68,6 +68,7 @@ func (e *Endpoint) discardUploads(pending *handshake) {
 func (r *relay) serveHandshake(pending *handshake, greetingTimeout time.Duration) {
 	r.done = make(chan struct{})
 	defer close(r.done)
+	r.endpoint.proxy.relayedTag.applyTo(r.remote)
 	r.app = pending.accept()
 	if r.app != nil {
 		defer r.app.Close()

@@ -1,0 +1,182 @@
+//go:build linux
+
+package egress
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/syscallvm"
+)
+
+// The host process owns the remote sockets, so while it is paused their servers would keep
+// the apps' sessions and locks. A stub process therefore shuts them down. It finds them in the
+// host's descriptor table by a socketTag, so a connection costs no message and no second descriptor.
+
+const (
+	heartbeatInterval = time.Second
+	// heartbeatTimeout exceeds the admission lease by heartbeatInterval, so a host that
+	// misses it has lost its lease, and stops its suspended instances when it continues.
+	heartbeatTimeout = 6 * time.Second
+	// maxScannedDescriptorCount bounds the scan if RLIMIT_NOFILE is huge. The kernel allocates the lowest free descriptor.
+	maxScannedDescriptorCount = 1 << 22
+)
+
+// socketTag is a value of SO_RCVTIMEO in seconds, which has no effect on a non-blocking socket.
+type socketTag int32
+
+var socketTagCount atomic.Int32
+
+// newSocketTag returns a tag that no other Proxy of this process has.
+func newSocketTag() socketTag { return socketTag(math.MaxInt32 - socketTagCount.Add(1)) }
+
+func (t socketTag) applyTo(connection *net.TCPConn) {
+	if socket, err := connection.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { // Both calls fail only for a closed connection.
+			_ = unix.SetsockoptTimeval(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Sec: int64(t)})
+		})
+	}
+}
+
+// heartbeat postpones the expiry of a timerfd while any kept connection exists.
+type heartbeat struct {
+	timerFile *os.File
+
+	mutex           sync.Mutex
+	connectionCount int
+	isRunning       bool // a call of renewLocked is scheduled
+}
+
+func newHeartbeat() (*heartbeat, error) {
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return nil, fmt.Errorf("timerfd_create: %w", err)
+	}
+	return &heartbeat{timerFile: os.NewFile(uintptr(descriptor), "heartbeat timer")}, nil
+}
+
+func (h *heartbeat) addConnections(delta int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.connectionCount += delta
+	if !h.isRunning {
+		h.renewLocked()
+	}
+}
+
+func (h *heartbeat) renewLocked() {
+	var setting unix.ItimerSpec // The zero value disarms the timer.
+	h.isRunning = h.connectionCount > 0
+	if h.isRunning {
+		setting.Value = unix.NsecToTimespec(heartbeatTimeout.Nanoseconds())
+		time.AfterFunc(heartbeatInterval, func() {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.renewLocked()
+		})
+	}
+	_ = unix.TimerfdSettime(int(h.timerFile.Fd()), 0, &setting, nil) // fails only for invalid arguments
+}
+
+// StartWatchdog starts the stub. It shuts down the kept connections whenever this process is paused for
+// heartbeatTimeout. When the process watchedPID exits, which must kill every app, it shuts down the relayed ones and exits.
+func (p *Proxy) StartWatchdog(watchedPID, descriptorLimit int) (stop func(), err error) {
+	executable, err := syscallvm.OpenExecutable()
+	if err != nil {
+		return nil, err
+	}
+	defer executable.Close()
+	channel, childEnd, err := syscallvm.NewChannel()
+	if err != nil {
+		return nil, err
+	}
+	defer channel.Close()
+	process, err := os.StartProcess("/proc/self/fd/4", []string{"cirrus-egress"}, &os.ProcAttr{
+		Env: []string{}, Files: []*os.File{nil, nil, nil, childEnd, executable}, Sys: &syscall.SysProcAttr{Setsid: true},
+	})
+	childEnd.Close()
+	if err != nil {
+		return nil, fmt.Errorf("start the watchdog of outbound connections: %w", err)
+	}
+	var reaper sync.WaitGroup
+	reaper.Go(func() { _, _ = process.Wait() }) // The status has no information.
+	stop = func() {
+		_ = process.Kill() // fails only if it has exited
+		reaper.Wait()
+	}
+	// Yama denies an unprivileged child the descriptors of its parent. Without Yama the call fails.
+	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(process.Pid), 0, 0, 0)
+	startError := channel.Start(p.buildWatchdogProgram(watchedPID, min(descriptorLimit, maxScannedDescriptorCount)), int(p.heartbeat.timerFile.Fd()))
+	if startError == nil {
+		_, err = channel.Wait(context.Background())
+	}
+	if err := errors.Join(startError, err); err != nil {
+		stop()
+		return nil, err
+	}
+	return stop, nil
+}
+
+func (p *Proxy) buildWatchdogProgram(watchedPID, descriptorCount int) *syscallvm.Program {
+	program := syscallvm.NewProgram()
+	program.Call("set the process name", unix.SYS_PRCTL, unix.PR_SET_NAME, "cirrus-egress")
+	// The stub has no standard streams, so the received timer has a descriptor below ControlDescriptor.
+	timer := syscallvm.Received(0)
+	program.Call("close inherited descriptors", unix.SYS_CLOSE_RANGE, syscallvm.ControlDescriptor+1, ^uint32(0), 0)
+	host := program.CallResult("pidfd_open", unix.SYS_PIDFD_OPEN, os.Getpid(), 0)
+	pollRequests := program.Words(unix.POLLIN<<32, unix.POLLIN<<32) // two of struct pollfd
+	timerRequest, exitRequest := pollRequests, pollRequests.Add(8)
+	program.Store(timerRequest, timer)
+	program.Store(exitRequest, program.CallResult("pidfd_open", unix.SYS_PIDFD_OPEN, watchedPID, 0))
+	program.Reply()
+
+	wait, exit := program.NewLabel(), program.NewLabel()
+	program.Bind(wait)
+	program.Call("wait for the timer or the watched process", unix.SYS_POLL, pollRequests, 2, -1)
+	program.JumpIfEqual(program.Try("test the watched process", unix.SYS_POLL, exitRequest, 1, 0), 1, exit)
+	addShutdownLoop(program, host, descriptorCount, p.keptTag, timerRequest)
+	program.CallOptional("clear the expiry", unix.SYS_READ, timer, program.Buffer(8), 8)
+	program.Jump(wait)
+
+	program.Bind(exit)
+	addShutdownLoop(program, host, descriptorCount, p.relayedTag, exitRequest)
+	program.Call("exit", unix.SYS_EXIT_GROUP, 0)
+	return program
+}
+
+// addShutdownLoop shuts down the sockets with tag of the process whose pidfd is host. It ends
+// early if that process has exited, or if the descriptor in pollRequest is no longer ready.
+// What a peer has already sent stays readable.
+func addShutdownLoop(program *syscallvm.Program, host syscallvm.Value, descriptorCount int, tag socketTag, pollRequest syscallvm.Value) {
+	const timevalSize = 16
+	number, timeout := program.Buffer(4), program.Buffer(timevalSize)
+	loop, abort, closeCopy, next, done := program.NewLabel(), program.NewLabel(), program.NewLabel(), program.NewLabel(), program.NewLabel()
+	program.Store(number, 0)
+	program.Bind(loop)
+	socket := program.Try("copy a descriptor of the host", unix.SYS_PIDFD_GETFD, host, number.Load(), 0)
+	program.JumpIfEqual(socket, -int(unix.EBADF), next)
+	program.JumpIfEqual(socket, -int(unix.ESRCH), done)
+	program.JumpIfNotEqual(program.Try("read the tag", unix.SYS_GETSOCKOPT, socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO, timeout, program.Words(timevalSize)), 0, closeCopy)
+	program.JumpIfNotEqual(timeout.Load(), int(tag), closeCopy)
+	program.JumpIfNotEqual(program.Try("test the cause", unix.SYS_POLL, pollRequest, 1, 0), 1, abort)
+	program.CallOptional("shutdown", unix.SYS_SHUTDOWN, socket, unix.SHUT_RDWR)
+	program.Jump(closeCopy)
+	program.Bind(abort)
+	program.Store(number, descriptorCount-1)
+	program.Bind(closeCopy)
+	program.CallOptional("close the copy", unix.SYS_CLOSE, socket)
+	program.Bind(next)
+	program.StoreSum(number, number.Load(), 1)
+	program.JumpIfNotEqual(number.Load(), descriptorCount, loop)
+	program.Bind(done)
+}
