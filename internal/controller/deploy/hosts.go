@@ -23,8 +23,8 @@ import (
 const (
 	// hostWaitTimeout is how long a deploy waits for a replica that can build, such as one that is restarting.
 	hostWaitTimeout = 15 * time.Second
-	// maxBootTimeoutCount is how often boot_timeout can apply in one build: twice to each of a boot, its warm-up and a trial boot.
-	maxBootTimeoutCount = 6
+	// maxBootTimeoutCount is how often boot_timeout can apply in one build: twice to each of a boot, its warm-up, a trial boot and the boot that is suspended.
+	maxBootTimeoutCount = 8
 	// transferTimeout is the time that a host gets, beyond boot_timeout, to queue, download and copy.
 	transferTimeout = 10 * time.Minute
 	// pushTimeout is far longer than it takes to fence a silent host.

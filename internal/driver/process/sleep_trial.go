@@ -54,7 +54,7 @@ func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *
 	if b.spec.StartMode == driver.StartBoot && b.spec.BootReason == "" {
 		return nil // The user chose this mode, which turns automatic suspension off.
 	}
-	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, VerifyConnection: func(_, _ netip.AddrPort) error { return nil }}
+	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, VerifyConnection: func(_, _ netip.AddrPort, _ []byte) error { return nil }}
 	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
 	defer cancel()
 	var saveError error

@@ -14,9 +14,6 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
 
-// maxRepeatedBootTime bounds how much longer a deploy takes so that its first wake is a resume.
-const maxRepeatedBootTime = 3 * time.Second
-
 // reportHazard records a reason why clones could behave differently from booted
 // instances; hazard may be nil. It returns the build's first hazard, or nil if
 // the user has asked for clones regardless.
@@ -69,7 +66,6 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		app.killAndWait()
 		app = nil
 	}
-	trialStartTime := time.Now()
 	if app == nil {
 		if app, err = b.driver.startFromBootPlan(ctx, b.newTrialSpec(b.spec.OutputPath)); err != nil {
 			return attributeToApp(err)
@@ -83,9 +79,8 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := app.runAfterRestoreHook(ctx); err != nil {
 		return attributeToApp(err)
 	}
-	isBootShort := time.Since(trialStartTime) <= maxRepeatedBootTime
 	b.isTrialUnavailable = !b.plan.hasProbePath() && b.probeUnavailable(ctx, app)
-	if b.spec.OfferInstance != nil && !b.isTrialUnavailable && !b.plan.FailsAfterSleep && (b.plan.hasProbePath() || isBootShort) {
+	if b.spec.OfferInstance != nil && !b.isTrialUnavailable && !b.plan.FailsAfterSleep {
 		b.offerInstance(ctx, app)
 	}
 	return nil

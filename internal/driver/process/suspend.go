@@ -117,7 +117,9 @@ func (s *suspension) saveInstance() (err error) {
 	defer cancel()
 	options := &checkpoint.Suspension{
 		Parent: parent, CheckAbort: s.checkAbort, Aborted: s.ctx.Done(), Commit: s.commitImage,
-		VerifyConnection: func(source, destination netip.AddrPort) error { return s.pause.VerifyConnection(source, destination) },
+		VerifyConnection: func(source, destination netip.AddrPort, unreadData []byte) error {
+			return s.pause.VerifyConnection(source, destination, unreadData)
+		},
 	}
 	err = checkpoint.Save(killContext, checkpoint.Options{
 		InitPID:            initPID,

@@ -19,12 +19,20 @@ type KeptConnections struct {
 	watchers sync.WaitGroup
 
 	mutex       sync.Mutex
-	connections map[flow]*net.TCPConn // those that have not been resumed or closed
+	connections map[flow]*keptConnection // those that have not been resumed or closed
+}
+
+type keptConnection struct {
+	*net.TCPConn
+	// isClosedByPeer means that the app had received the peer's close before its suspension, after unreadData.
+	isClosedByPeer bool
+	unreadData     []byte
 }
 
 // addConnection precedes any concurrent use of k.
-func (k *KeptConnections) addConnection(key flow, r *relay) {
-	k.proxy, k.project, k.connections[key] = r.endpoint.proxy, r.owner.Project, r.remote
+func (k *KeptConnections) addConnection(key flow, r *relay, unreadData []byte) {
+	k.proxy, k.project = r.endpoint.proxy, r.owner.Project
+	k.connections[key] = &keptConnection{r.remote, r.downloadEnd.isReached(), unreadData}
 	k.proxy.config.Descriptors.AddUsage(k.project, descriptorsPerTransfer)
 	k.proxy.heartbeat.addConnections(1)
 	k.proxy.keptTag.applyTo(r.remote)
@@ -46,6 +54,9 @@ func (k *KeptConnections) WatchPeers(onEvent func(destination netip.AddrPort)) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for key, connection := range k.connections {
+		if connection.isClosedByPeer {
+			continue
+		}
 		k.watchers.Go(func() {
 			if socket, err := connection.SyscallConn(); err == nil && socket.Read(isReadable) == nil {
 				go onEvent(key.destination)
@@ -59,7 +70,7 @@ func (k *KeptConnections) StopWatching() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	for _, connection := range k.connections {
-		interruptRead(connection)
+		interruptRead(connection.TCPConn)
 	}
 	k.watchers.Wait()
 	for _, connection := range k.connections {
@@ -79,7 +90,7 @@ func (k *KeptConnections) Close() {
 	k.connections = nil
 }
 
-func (k *KeptConnections) takeConnection(key flow) *net.TCPConn {
+func (k *KeptConnections) takeConnection(key flow) *keptConnection {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	defer delete(k.connections, key)
@@ -101,7 +112,7 @@ func (e *Endpoint) resumeConnection(pending *handshake) bool {
 	e.runTransfer(owner, func(*assignment) {
 		transfer := e.activity.addTransfer(pending.syn.destination)
 		defer transfer.recordEnd()
-		(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}).serveHandshake(pending, 0)
+		(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote.TCPConn, unreadData: remote.unreadData}).serveHandshake(pending, 0)
 	})
 	return true
 }

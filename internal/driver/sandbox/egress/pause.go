@@ -12,24 +12,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// closeReactionTime is how long one side of a connection has to react to the other's
+// close. Only then is the connection kept half-closed, and its close no longer an event.
+const closeReactionTime = 200 * time.Millisecond
+
 // ErrBusy means that outbound traffic is in progress, so a later Pause may succeed.
 var ErrBusy = errors.New("an outbound connection or DNS query is opening, closing or transferring data")
 
 // Pause holds the relays of a stopped app between two reads. Cancel or Detach
 // ends it. The zero value has no connection.
 type Pause struct {
-	endpoint      *Endpoint
-	relays        map[flow]*relay
-	verifiedCount int
+	endpoint   *Endpoint
+	relays     map[flow]*relay
+	unreadData map[flow][]byte // has a key for each verified connection
 }
 
 // Pause requires that every thread of the app is stopped. It does not block.
 func (e *Endpoint) Pause() (*Pause, error) {
-	pause, isBusy := &Pause{endpoint: e, relays: map[flow]*relay{}}, e.hasUnhandledPacket()
+	pause, isBusy := &Pause{endpoint: e, relays: map[flow]*relay{}, unreadData: map[flow][]byte{}}, e.hasUnhandledPacket()
 	for key, value := range e.relays.Range {
 		if r := value.(*relay); r.pauseMutex.TryLock() {
 			pause.relays[key.(flow)] = r
-			isBusy = isBusy || r.hasEnded.Load()
+			isBusy = isBusy || r.isClosing()
 		}
 	}
 	if isBusy || e.transferCount.Load() != int64(len(pause.relays)) {
@@ -39,25 +43,31 @@ func (e *Endpoint) Pause() (*Pause, error) {
 	return pause, nil
 }
 
+// isClosing requires pauseMutex.
+func (r *relay) isClosing() bool {
+	isRecent := func(end streamEnd) bool { return end.isFailure || time.Since(end.time) < closeReactionTime }
+	return isRecent(r.uploadEnd) || isRecent(r.downloadEnd) || r.uploadEnd.isReached() && r.downloadEnd.isReached()
+}
+
 // VerifyConnection is called once for each socket of the app. It fails unless the relay has
 // forwarded all that it has received, and the app has acknowledged all that the relay has sent.
-func (p *Pause) VerifyConnection(source, destination netip.AddrPort) error {
+func (p *Pause) VerifyConnection(source, destination netip.AddrPort, unreadData []byte) error {
 	r := p.relays[flow{source, destination}]
 	if r == nil {
-		return fmt.Errorf("the TCP connection to %s is inside the sandbox, and cannot be kept", destination)
+		return fmt.Errorf("the TCP connection to %s has no relay", destination)
 	}
 	socket, err := r.app.SyscallConn()
 	isDrained := false
 	if err == nil {
 		err = socket.Control(func(descriptor uintptr) {
 			unacknowledgedBytes, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-			isDrained = err == nil && unacknowledgedBytes == 0 && !isReadable(descriptor)
+			isDrained = err == nil && unacknowledgedBytes == 0 && (r.uploadEnd.isReached() || !isReadable(descriptor))
 		})
 	}
 	if err != nil || !isDrained {
 		return ErrBusy
 	}
-	p.verifiedCount++
+	p.unreadData[flow{source, destination}] = unreadData
 	return nil
 }
 
@@ -71,12 +81,15 @@ func isReadable(descriptor uintptr) bool {
 	}
 }
 
-// CountConnections returns ErrBusy if a relay was not verified, because the app has closed its socket.
+// CountConnections counts the verified connections. The app has closed its
+// socket of any other, and the result is ErrBusy until the relay has forwarded that.
 func (p *Pause) CountConnections() (int, error) {
-	if p.verifiedCount != len(p.relays) {
-		return 0, ErrBusy
+	for key, r := range p.relays {
+		if _, isVerified := p.unreadData[key]; !isVerified && !r.uploadEnd.isReached() {
+			return 0, ErrBusy
+		}
 	}
-	return len(p.relays), nil
+	return len(p.unreadData), nil
 }
 
 // Cancel lets the relays continue. It does nothing after Cancel or Detach.
@@ -87,11 +100,17 @@ func (p *Pause) Cancel() {
 	p.relays = nil
 }
 
-// Detach resets the app's side of each connection and returns the remote sides.
+// Detach resets the app's side of each verified connection and returns the remote sides.
 func (p *Pause) Detach() *KeptConnections {
-	kept := &KeptConnections{connections: map[flow]*net.TCPConn{}}
+	kept := &KeptConnections{connections: map[flow]*keptConnection{}}
 	for key, r := range p.relays {
-		kept.addConnection(key, r)
+		unreadData, isVerified := p.unreadData[key]
+		if !isVerified {
+			delete(p.relays, key)
+			r.pauseMutex.Unlock()
+			continue
+		}
+		kept.addConnection(key, r, unreadData)
 		r.isDetached.Store(true)
 		interruptRead(r.app)
 		interruptRead(r.remote)

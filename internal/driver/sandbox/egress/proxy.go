@@ -65,7 +65,7 @@ type Proxy struct {
 	routes, ruleset []byte // netlink requests
 
 	relayedTag, keptTag socketTag
-	heartbeat           *heartbeat
+	heartbeat           heartbeat
 }
 
 // NewProxy reads the host's resolver configuration.
@@ -73,9 +73,6 @@ func NewProxy(config Config) (proxy *Proxy, err error) {
 	proxy = &Proxy{config: config, routes: encodeRoutes(config.Policy.listProhibitedNetworks())}
 	proxy.SetCluster(&Cluster{})
 	proxy.relayedTag, proxy.keptTag = newSocketTag(), newSocketTag()
-	if proxy.heartbeat, err = newHeartbeat(); err != nil {
-		return nil, err
-	}
 	if proxy.resolver, err = newResolver(config.ResolverPath, config.SandboxResolverPath); err != nil {
 		return nil, err
 	}

@@ -72,6 +72,9 @@ func (r *relay) serveHandshake(pending *handshake, greetingTimeout time.Duration
 	r.app = pending.accept()
 	if r.app != nil {
 		defer r.app.Close()
+		if len(r.unreadData) > 0 {
+			_, _ = r.app.Write(r.unreadData) // copyStreams finds a failed socket.
+		}
 		r.endpoint.relays.Store(pending.syn.flow, r)
 		defer r.endpoint.relays.CompareAndDelete(pending.syn.flow, r)
 		r.transfer.recordConnected(greetingTimeout)
@@ -108,13 +111,22 @@ type relay struct {
 	owner       *assignment
 	transfer    *trackedTransfer
 	app, remote *net.TCPConn
+	unreadData  []byte        // of a resumed connection: what the app's socket held at the suspension
 	done        chan struct{} // closed when serveHandshake returns
 
 	// pauseMutex is held for reading from each read until the end of its write, and for writing by a Pause.
-	pauseMutex sync.RWMutex
-	hasEnded   atomic.Bool // a read has returned an error or the end of its stream
-	isDetached atomic.Bool // remote belongs to KeptConnections
+	pauseMutex             sync.RWMutex
+	uploadEnd, downloadEnd streamEnd   // each is written only by the goroutine of its direction
+	isDetached             atomic.Bool // remote belongs to KeptConnections
 }
+
+// streamEnd is zero until a read returns an error or the end of its stream.
+type streamEnd struct {
+	time      time.Time
+	isFailure bool
+}
+
+func (e streamEnd) isReached() bool { return !e.time.IsZero() }
 
 // copyStreams passes a half-close on as one, and an error as a reset, so that a
 // truncated stream never looks complete.
@@ -126,22 +138,22 @@ func (r *relay) copyStreams() {
 		}
 	}
 	defer context.AfterFunc(r.endpoint.context, resetBoth)()
-	copyStream := func(destination, source *net.TCPConn) {
+	copyStream := func(destination, source *net.TCPConn, end *streamEnd) {
 		writer := writerFunc(func(data []byte) (int, error) { return r.writeData(destination, source, data) })
-		err := r.copyUntilEOF(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), source)
+		err := r.copyUntilEOF(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), source, end)
 		if err != nil || destination.CloseWrite() != nil {
 			resetBoth()
 		}
 	}
 	var upload sync.WaitGroup
-	upload.Go(func() { copyStream(r.remote, r.app) })
-	copyStream(r.app, r.remote)
+	upload.Go(func() { copyStream(r.remote, r.app, &r.uploadEnd) })
+	copyStream(r.app, r.remote, &r.downloadEnd)
 	upload.Wait()
 }
 
 // copyUntilEOF waits for data without pauseMutex, so all bytes of a paused relay are in its sockets.
 // It does not use splice, which holds two descriptors per direction.
-func (r *relay) copyUntilEOF(destination io.Writer, source *net.TCPConn) error {
+func (r *relay) copyUntilEOF(destination io.Writer, source *net.TCPConn, end *streamEnd) error {
 	socket, err := source.SyscallConn()
 	buffer, length := make([]byte, relayBufferBytes), 0
 	lockAndRead := func(descriptor uintptr) (isLocked bool) {
@@ -165,7 +177,7 @@ func (r *relay) copyUntilEOF(destination io.Writer, source *net.TCPConn) error {
 			_, err = destination.Write(buffer[:length])
 		}
 		if err != nil || length == 0 {
-			r.hasEnded.Store(true)
+			*end = streamEnd{time.Now(), err != nil}
 		}
 		r.pauseMutex.RUnlock()
 		if length == 0 {

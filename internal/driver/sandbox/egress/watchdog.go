@@ -4,7 +4,6 @@ package egress
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -50,19 +49,19 @@ func (t socketTag) applyTo(connection *net.TCPConn) {
 
 // heartbeat postpones the expiry of a timerfd while any kept connection exists.
 type heartbeat struct {
-	timerFile *os.File
-
 	mutex           sync.Mutex
+	timerFile       *os.File // nil while no watchdog runs
 	connectionCount int
 	isRunning       bool // a call of renewLocked is scheduled
 }
 
-func newHeartbeat() (*heartbeat, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
-	if err != nil {
-		return nil, fmt.Errorf("timerfd_create: %w", err)
-	}
-	return &heartbeat{timerFile: os.NewFile(uintptr(descriptor), "heartbeat timer")}, nil
+// replaceTimer closes the previous timer.
+func (h *heartbeat) replaceTimer(timerFile *os.File) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.timerFile.Close()
+	h.timerFile = timerFile
+	h.armTimerLocked()
 }
 
 func (h *heartbeat) addConnections(delta int) {
@@ -75,21 +74,28 @@ func (h *heartbeat) addConnections(delta int) {
 }
 
 func (h *heartbeat) renewLocked() {
-	var setting unix.ItimerSpec // The zero value disarms the timer.
 	h.isRunning = h.connectionCount > 0
 	if h.isRunning {
-		setting.Value = unix.NsecToTimespec(heartbeatTimeout.Nanoseconds())
 		time.AfterFunc(heartbeatInterval, func() {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
 			h.renewLocked()
 		})
 	}
-	_ = unix.TimerfdSettime(int(h.timerFile.Fd()), 0, &setting, nil) // fails only for invalid arguments
+	h.armTimerLocked()
+}
+
+func (h *heartbeat) armTimerLocked() {
+	var setting unix.ItimerSpec // The zero value disarms the timer.
+	if h.isRunning {
+		setting.Value = unix.NsecToTimespec(heartbeatTimeout.Nanoseconds())
+	}
+	_ = unix.TimerfdSettime(int(h.timerFile.Fd()), 0, &setting, nil) // fails only if timerFile is nil
 }
 
 // StartWatchdog starts the stub. It shuts down the kept connections whenever this process is paused for
 // heartbeatTimeout. When the process watchedPID exits, which must kill every app, it shuts down the relayed ones and exits.
+// Only one stub may run at a time.
 func (p *Proxy) StartWatchdog(watchedPID, descriptorLimit int) (stop func(), err error) {
 	executable, err := syscallvm.OpenExecutable()
 	if err != nil {
@@ -113,18 +119,28 @@ func (p *Proxy) StartWatchdog(watchedPID, descriptorLimit int) (stop func(), err
 	stop = func() {
 		_ = process.Kill() // fails only if it has exited
 		reaper.Wait()
+		p.heartbeat.replaceTimer(nil)
 	}
 	// Yama denies an unprivileged child the descriptors of its parent. Without Yama the call fails.
 	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(process.Pid), 0, 0, 0)
-	startError := channel.Start(p.buildWatchdogProgram(watchedPID, min(descriptorLimit, maxScannedDescriptorCount)), int(p.heartbeat.timerFile.Fd()))
-	if startError == nil {
-		_, err = channel.Wait(context.Background())
-	}
-	if err := errors.Join(startError, err); err != nil {
+	if err := p.startWatchdogProgram(channel, watchedPID, min(descriptorLimit, maxScannedDescriptorCount)); err != nil {
 		stop()
 		return nil, err
 	}
 	return stop, nil
+}
+
+func (p *Proxy) startWatchdogProgram(channel *syscallvm.Channel, watchedPID, descriptorCount int) error {
+	timer, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
+		return fmt.Errorf("timerfd_create: %w", err)
+	}
+	p.heartbeat.replaceTimer(os.NewFile(uintptr(timer), "heartbeat timer"))
+	if err := channel.Start(p.buildWatchdogProgram(watchedPID, descriptorCount), timer); err != nil {
+		return err
+	}
+	_, err = channel.Wait(context.Background())
+	return err
 }
 
 func (p *Proxy) buildWatchdogProgram(watchedPID, descriptorCount int) *syscallvm.Program {

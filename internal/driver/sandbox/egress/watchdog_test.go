@@ -34,9 +34,7 @@ func readError(peer net.Conn, timeout time.Duration) error {
 }
 
 func TestWatchdogShutsDownOnlyTheSocketsOfEachCause(t *testing.T) {
-	heartbeat, err := newHeartbeat()
-	require.NoError(t, err)
-	proxy := &Proxy{heartbeat: heartbeat, keptTag: newSocketTag(), relayedTag: newSocketTag()}
+	proxy := &Proxy{keptTag: newSocketTag(), relayedTag: newSocketTag()}
 	// The scan reaches each socket before the one whose shutdown the test awaits.
 	other, relayed, kept := openTaggedConnection(t, newSocketTag()), openTaggedConnection(t, proxy.relayedTag), openTaggedConnection(t, proxy.keptTag)
 	watched := exec.CommandContext(t.Context(), "sleep", "600")
@@ -45,7 +43,7 @@ func TestWatchdogShutsDownOnlyTheSocketsOfEachCause(t *testing.T) {
 	require.NoError(t, err)
 	defer stop()
 
-	require.NoError(t, unix.TimerfdSettime(int(heartbeat.timerFile.Fd()), 0, &unix.ItimerSpec{Value: unix.Timespec{Nsec: 1}}, nil))
+	require.NoError(t, unix.TimerfdSettime(int(proxy.heartbeat.timerFile.Fd()), 0, &unix.ItimerSpec{Value: unix.Timespec{Nsec: 1}}, nil))
 	require.ErrorIs(t, readError(kept, time.Minute), io.EOF)
 	require.NotErrorIs(t, readError(relayed, 10*time.Millisecond), io.EOF)
 

@@ -71,6 +71,9 @@ func (s *saver) saveDescriptors() error {
 	if err := s.matchSocketPairs(); err != nil {
 		return err
 	}
+	if err := s.matchLoopbackConnections(); err != nil {
+		return err
+	}
 	return s.selectListener()
 }
 

@@ -14,7 +14,7 @@ import (
 func (s *saver) saveInternetSocket(open *openFile, file *image.File) error {
 	socket := &file.Socket
 	if socket.Type == unix.SOCK_STREAM {
-		if err := s.saveTCPState(open, file); err != nil || file.Kind == image.FileKeptConnection {
+		if err := s.saveTCPState(open, file); err != nil || file.Kind != image.FileSocket {
 			return err
 		}
 	} else if events, err := pollSocket(open.descriptor); err != nil {
@@ -60,7 +60,7 @@ func (s *saver) saveTCPState(open *openFile, file *image.File) error {
 		// itself, its own socket fails the checkpoint.
 		file.Kind, file.Socket = image.FileConnection, image.Socket{Family: socket.Family, Type: socket.Type}
 	case s.Suspension != nil:
-		return s.saveKeptConnection(open, file, info.State)
+		return s.saveSuspendedConnection(open, file, info.State, events)
 	case socket.PeerAddress == nil:
 		return newUnsupportedError("a TCP connection that is being opened or closed")
 	default:

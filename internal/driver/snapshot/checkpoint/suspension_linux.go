@@ -27,8 +27,9 @@ type Suspension struct {
 	CheckAbort func() error
 	// Aborted is closed when CheckAbort starts to fail. Save then stops yielding to wakes, since one waits for it.
 	Aborted <-chan struct{}
-	// VerifyConnection accepts an established TCP connection if its other end has no data in transit.
-	VerifyConnection func(source, destination netip.AddrPort) error
+	// VerifyConnection accepts an outbound TCP connection if its other end has no data in transit. If that
+	// end has closed the connection, it must repeat unreadData and the close when the restore connects.
+	VerifyConnection func(source, destination netip.AddrPort, unreadData []byte) error
 	// Commit is called when the image is complete. If it returns nil, the app never runs again.
 	Commit func() error
 
@@ -133,34 +134,4 @@ func (p *process) addRestoredCPUTimes() {
 			addTime(&p.Threads[index].CPUTime, entry.CPUTime)
 		}
 	}
-}
-
-// checkQueueEmpty takes SIOCINQ or SIOCOUTQ.
-func checkQueueEmpty(socket int, request uint) error {
-	size, err := unix.IoctlGetInt(socket, request)
-	if err == nil && size != 0 {
-		return &TransientError{errors.New("the socket has unread or unacknowledged data")}
-	}
-	return err
-}
-
-// saveKeptConnection checks the sender of each direction before its receiver, so no byte can pass between the two checks.
-func (s *saver) saveKeptConnection(open *openFile, file *image.File, state uint8) error {
-	socket := &file.Socket
-	if state != unix.BPF_TCP_ESTABLISHED {
-		return &TransientError{errors.New("the TCP connection is being opened, or one side has closed it")}
-	}
-	if err := checkQueueEmpty(open.descriptor, unix.SIOCOUTQ); err != nil {
-		return err
-	}
-	if err := s.Suspension.VerifyConnection(image.ParseInternetAddress(socket.Address), image.ParseInternetAddress(socket.PeerAddress)); err != nil {
-		return err
-	}
-	file.Kind = image.FileKeptConnection
-	// A connected socket reports negotiated values for the first two, and cannot set the others.
-	handshakeOptions := []int{unix.TCP_MAXSEG, unix.TCP_WINDOW_CLAMP, unix.TCP_FASTOPEN, unix.TCP_FASTOPEN_CONNECT}
-	socket.Options = slices.DeleteFunc(socket.Options, func(option image.SocketOption) bool {
-		return option.Level == unix.SOL_TCP && slices.Contains(handshakeOptions, option.Name)
-	})
-	return checkQueueEmpty(open.descriptor, unix.SIOCINQ)
 }

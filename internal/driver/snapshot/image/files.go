@@ -65,20 +65,21 @@ type FileKind uint8
 
 // The kinds of file, with the fields that each one uses.
 const (
-	FileInherited      FileKind = iota // Number: a descriptor of the namespace's init
-	FileInode                          // Inode, Position; Capacity and Queue for a FIFO
-	FileProc                           // Inode, Position: exists only once the process does
-	FilePipe                           // Peer: the first File of the same pipe; Capacity, Queue
-	FileEvent                          // Count, Semaphore
-	FileTimer                          // Clock, Count, Setting, TimerFlags
-	FileSignal                         // SignalMask
-	FileEpoll                          // Watches
-	FileInotify                        // has no watches
-	FileProcess                        // Number: the pid of a pidfd, or 0 if it has been reaped
-	FileSocket                         // Socket: unconnected, listening or datagram
-	FileSocketPair                     // Socket, Queue; Peer, or NoIndex if it is closed
-	FileConnection                     // Socket: a TCP connection, restored as reset
-	FileKeptConnection                 // Socket: a TCP connection, restored by connecting between the same addresses
+	FileInherited          FileKind = iota // Number: a descriptor of the namespace's init
+	FileInode                              // Inode, Position; Capacity and Queue for a FIFO
+	FileProc                               // Inode, Position: exists only once the process does
+	FilePipe                               // Peer: the first File of the same pipe; Capacity, Queue
+	FileEvent                              // Count, Semaphore
+	FileTimer                              // Clock, Count, Setting, TimerFlags
+	FileSignal                             // SignalMask
+	FileEpoll                              // Watches
+	FileInotify                            // has no watches
+	FileProcess                            // Number: the pid of a pidfd, or 0 if it has been reaped
+	FileSocket                             // Socket: unconnected, listening or datagram
+	FileSocketPair                         // Socket, Queue; Peer, or NoIndex if it is closed
+	FileConnection                         // Socket: a TCP connection, restored as reset. ReadShutdown means that no error is pending
+	FileKeptConnection                     // Socket: a TCP connection, restored by connecting between the same addresses
+	FileLoopbackConnection                 // Socket, Queue; Peer, or NoIndex if it is closed: a TCP connection inside the sandbox
 )
 
 // File is an open file description, which descriptors may share.

@@ -87,7 +87,7 @@ func (s *State) isValidFile(index int) bool {
 		return hasIndex(s.Inodes, file.Inode)
 	case FilePipe:
 		return hasIndex(s.Files[:index+1], file.Peer) && s.Files[file.Peer].Kind == FilePipe && s.Files[file.Peer].Peer == file.Peer
-	case FileSocketPair:
+	case FileSocketPair, FileLoopbackConnection:
 		return file.Peer == NoIndex || hasIndex(s.Files, file.Peer) && s.Files[file.Peer].Peer == index
 	}
 	return file.Kind <= FileKeptConnection

@@ -30,6 +30,12 @@ func needsProcess(file *image.File) bool {
 }
 
 func (c *compiler) createFiles() {
+	// Each of these needs a temporary listener, which must precede the app's listener on the same port.
+	for index := range c.state.Files {
+		if c.state.Files[index].Kind == image.FileLoopbackConnection {
+			c.createLoopbackConnection(index)
+		}
+	}
 	for index := range c.state.Files {
 		if !needsProcess(&c.state.Files[index]) {
 			c.createFile(index)
@@ -70,7 +76,7 @@ func (c *compiler) createFile(index int) {
 	case image.FileKeptConnection:
 		c.createKeptConnection(&file.Socket, target)
 	case image.FileConnection:
-		c.createResetConnection(file.Socket.Family, target)
+		c.createResetConnection(&file.Socket, target)
 	}
 	if file.Flags&unix.O_PATH == 0 && (file.Flags&^unix.O_ACCMODE != 0 || file.Kind == image.FileInherited || index == c.state.Listener) {
 		c.Call("set status flags", unix.SYS_FCNTL, target, unix.F_SETFL, file.Flags)

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // ListenBacklog replaces the backlog on the app's port, because every request that waits
@@ -37,6 +38,9 @@ func (c *compiler) createSocket(index int) {
 	}
 	c.moveDescriptor(c.CallResult("create a socket", unix.SYS_SOCKET, socket.Family, socket.Type, 0), target)
 	c.setSocketOptions(target, socket)
+	if c.hasLoopbackConnectionOnPort(socket) {
+		c.allowAddressReuse(target)
+	}
 	if len(socket.Address) > 0 {
 		if path := c.enterSocketDirectory(socket, socket.Address); path != "" {
 			c.CallOptional("remove a stale Unix socket", unix.SYS_UNLINK, path)
@@ -74,9 +78,7 @@ func (c *compiler) createSocketPair(first int) {
 		if len(c.state.Files[index].Queue) > 0 {
 			c.Call("enlarge a send buffer", unix.SYS_SETSOCKOPT, sender, unix.SOL_SOCKET, unix.SO_SNDBUF, c.Words(16<<20), 4)
 		}
-		for _, message := range c.state.Files[index].Queue {
-			c.CallExpect("refill a socket", uint64(len(message)), unix.SYS_SENDTO, sender, message, len(message), unix.MSG_DONTWAIT, 0, 0)
-		}
+		c.sendQueue(sender, c.state.Files[index].Queue)
 	}
 	for end, index := range members {
 		socket, target := &c.state.Files[index].Socket, c.getFileDescriptor(index)
@@ -93,10 +95,17 @@ func (c *compiler) createSocketPair(first int) {
 	c.closeDescriptor(ends.Add(4).Load())
 }
 
+func (c *compiler) sendQueue(sender syscallvm.Value, queue [][]byte) {
+	for _, message := range queue {
+		c.CallExpect("refill a socket", uint64(len(message)), unix.SYS_SENDTO, sender, message, len(message), unix.MSG_DONTWAIT, 0, 0)
+	}
+}
+
 // createResetConnection creates a TCP socket in the state that follows a reset by
 // the peer: it is readable, the first call fails with ECONNRESET, and later
 // writes fail with EPIPE. It connects to itself and then aborts the connection.
-func (c *compiler) createResetConnection(family, target int) {
+func (c *compiler) createResetConnection(socket *image.Socket, target int) {
+	family := socket.Family
 	loopback := netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	encoded := make([]byte, unix.SizeofSockaddrInet6)
 	encoded[0] = byte(family)
@@ -113,15 +122,7 @@ func (c *compiler) createResetConnection(family, target int) {
 	c.Call(description, unix.SYS_CONNECT, target, address, len(encoded))
 	c.Call(description, unix.SYS_CONNECT, target, c.Words(unix.AF_UNSPEC), 8)
 	c.CallOptional(description, unix.SYS_SHUTDOWN, target, unix.SHUT_RDWR) // takes effect despite ENOTCONN
-}
-
-// createKeptConnection connects to the egress relay, which recognizes the connection by its
-// two addresses. Connections to different destinations may have the same local port.
-func (c *compiler) createKeptConnection(socket *image.Socket, target int) {
-	const description = "resume a connection"
-	c.moveDescriptor(c.CallResult(description, unix.SYS_SOCKET, socket.Family, unix.SOCK_STREAM, 0), target)
-	c.Call(description, unix.SYS_SETSOCKOPT, target, unix.SOL_SOCKET, unix.SO_REUSEADDR, c.Words(1), 4)
-	c.Call(description, unix.SYS_BIND, target, socket.Address, len(socket.Address))
-	c.Call(description, unix.SYS_CONNECT, target, socket.PeerAddress, len(socket.PeerAddress))
-	c.setSocketOptions(target, socket)
+	if socket.ReadShutdown {
+		c.Call(description, unix.SYS_GETSOCKOPT, target, unix.SOL_SOCKET, unix.SO_ERROR, c.Buffer(4), c.Words(4))
+	}
 }

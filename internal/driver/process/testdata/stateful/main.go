@@ -145,6 +145,7 @@ func main() {
 	}
 	terminations := make(chan os.Signal, 1)
 	signal.Notify(terminations, syscall.SIGTERM)
+	registerConnectionRoutes()
 	http.HandleFunc("/count", serveCount)
 	http.HandleFunc("/verify", func(http.ResponseWriter, *http.Request) {
 		for index := range pageCount {
