@@ -34,6 +34,8 @@ type SuspendSpec struct {
 	// OnPeerEvent is called when the peer of a kept connection sends data or closes it.
 	// The call can be concurrent with the return of Suspend, Resume or Discard.
 	OnPeerEvent func(remoteAddress string)
+	// OnSleepHazard, if set, is called likewise when an isolated copy of the instance misbehaves in a trial of a long sleep.
+	OnSleepHazard func(hazard error)
 }
 
 // SuspensionCost is what a suspended instance holds.

@@ -70,6 +70,8 @@ type Driver struct {
 	residency           *residency.Cache
 	stopResidency       context.CancelFunc
 	isSamplingResidency atomic.Bool
+	// suspendedTrialMutex lets one suspended instance at a time have its sleep trial.
+	suspendedTrialMutex sync.Mutex
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex

@@ -21,6 +21,7 @@ type instanceOrigin struct {
 	spec        driver.RestoreSpec
 	images      imageChain // zero unless the instance was resumed
 	isSuspended atomic.Bool
+	trials      *trialSchedule // nil unless the instance was resumed
 }
 
 // suspendedInstance implements driver.Suspended.
@@ -29,6 +30,8 @@ type suspendedInstance struct {
 	snapshot    snapshot
 	images      imageChain
 	connections *egress.KeptConnections
+	trials      *trialSchedule
+	cancelTrial func()
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -36,13 +39,14 @@ type suspendedInstance struct {
 }
 
 func newSuspendedInstance(d *Driver) *suspendedInstance {
-	s := &suspendedInstance{driver: d, images: imageChain{latest: d.layers.newImageFile()}, connections: &egress.KeptConnections{}}
+	s := &suspendedInstance{driver: d, images: imageChain{latest: d.layers.newImageFile()}, connections: &egress.KeptConnections{}, cancelTrial: func() {}}
 	rand.Read(s.key[:])
 	return s
 }
 
 // takeKey succeeds once. Its caller then owns the images and the connections.
 func (s *suspendedInstance) takeKey() (key driver.EncryptionKey, isTaken bool) {
+	s.cancelTrial()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	key, isTaken = s.key, !s.isConsumed
@@ -89,7 +93,7 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 		s.images.release()
 		return nil, err
 	}
-	resumed.origin.images = s.images
+	resumed.origin.images, resumed.origin.trials = s.images, s.trials
 	go func() {
 		<-resumed.exited
 		s.images.release()

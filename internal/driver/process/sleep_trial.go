@@ -31,6 +31,8 @@ const (
 	maxCatchUpTime        = 2 * time.Second
 	maxCatchUpSwitchCount = 2000
 	sleepTrialTimeout     = 30 * time.Second
+	// replayCPUFactor is the ratio of CPU times, with and without a sleep, above which an app that is never idle replays ticks.
+	replayCPUFactor = 4
 
 	// trialSaveTimeout bounds the attempts to save an app whose connections are in use.
 	trialSaveTimeout = 5 * time.Second
@@ -42,7 +44,7 @@ var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a ti
 
 // checkLongSleep reports a hazard if clones misbehave after a long sleep.
 func (b *build) checkLongSleep(ctx context.Context) error {
-	hazard, err := b.runSleepTrial(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: true})
+	hazard, err := b.findSleepHazard(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: true})
 	if hazard == nil || err != nil {
 		return err
 	}
@@ -71,7 +73,7 @@ func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *
 func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error {
 	err := saveError
 	if err == nil && !b.plan.FailsAfterSleep {
-		_, err = b.runSleepTrial(ctx, b.checkpointPath, restoreOptions{isolatesEgress: true})
+		_, err = b.findSleepHazard(ctx, b.checkpointPath, restoreOptions{isolatesEgress: true})
 	}
 	if err != nil && b.canFallBackToBoot(ctx, err) {
 		return nil
@@ -79,36 +81,95 @@ func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error 
 	return err
 }
 
-// runSleepTrial restores the image at path as if it had slept for trialTimeAsleep. If the app then behaves
-// worse than after no sleep, it sets b.plan.FailsAfterSleep and returns a hazard.
-// options must disable or isolate egress, because the trial runs the app's timers early.
-func (b *build) runSleepTrial(ctx context.Context, path string, options restoreOptions) (hazard, err error) {
-	observeWake := func(timeAsleep time.Duration) (hazard, err error) {
-		options.addedTimeAsleep = timeAsleep
-		err = b.runTrial(ctx, path, options, func(trial *instance) error {
-			if hazard = trial.findWakeHazard(ctx); hazard == nil && options.isolatesEgress {
-				// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
-				trial.sandbox.DisableEgress()
-				if errors.Is(trial.findWakeHazard(ctx), errReplaysTicks) {
-					hazard = errReplaysTicks
-				}
-			}
-			return ctx.Err()
-		})
-		return hazard, err
-	}
-	if hazard, err = observeWake(trialTimeAsleep); hazard == nil || err != nil {
+// findSleepHazard is Driver.runSleepTrial for the image at path. A hazard sets b.plan.FailsAfterSleep.
+func (b *build) findSleepHazard(ctx context.Context, path string, options restoreOptions) (hazard, err error) {
+	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
+	if err != nil {
 		return nil, err
 	}
-	if baseline, err := observeWake(0); err != nil || baseline != nil && baseline.Error() == hazard.Error() {
-		return nil, err
-	}
-	b.plan.FailsAfterSleep = true
-	return hazard, nil
+	defer source.Close()
+	hazard, err = b.driver.runSleepTrial(ctx, source, b.newTrialSpec(path), options)
+	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || hazard != nil
+	return hazard, err
 }
 
-// findWakeHazard returns an error if the instance stays busy or loses a process.
-func (i *instance) findWakeHazard(ctx context.Context) error {
+// runSleepTrial restores source as if it had slept for trialTimeAsleep, and returns a hazard if the app then behaves
+// worse than after no sleep. options must disable or isolate egress, because the trial runs the app's timers early.
+func (d *Driver) runSleepTrial(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (hazard, err error) {
+	trial := sleepTrial{d, source, spec, options}
+	result, err := trial.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
+	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
+		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
+		result, err = trial.observeWake(ctx, trialTimeAsleep, 0)
+	}
+	if result.hazard == nil || err != nil {
+		return nil, err
+	}
+	if baseline, err := trial.observeWake(ctx, 0, 0); err != nil || !result.isWorseThan(baseline) {
+		return nil, err
+	}
+	return result.hazard, nil
+}
+
+type sleepTrial struct {
+	driver  *Driver
+	source  *snapshot
+	spec    driver.RestoreSpec
+	options restoreOptions
+}
+
+type wakeObservation struct {
+	hazard  error
+	cpuTime time.Duration
+}
+
+// isWorseThan compares CPU times if the app is busy even without a sleep, as with a timer of 1 ms.
+func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
+	return baseline.hazard == nil || baseline.hazard.Error() != o.hazard.Error() ||
+		o.cpuTime > max(replayCPUFactor*baseline.cpuTime, maxCatchUpTime/2)
+}
+
+// observeWake restores the app with its clocks ahead by the given offsets, and kills it.
+func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
+	source := *t.source
+	source.metadata = new(*source.metadata)
+	source.metadata.Realtime -= int64(monotonicOffset)
+	releaseMemory, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
+	if err != nil {
+		return result, err
+	}
+	defer releaseMemory()
+	box, err := t.driver.acquireSandbox(ctx, t.spec.Limits)
+	if err != nil {
+		return result, classifyError(err)
+	}
+	if err := box.AdvanceWallClock(ctx, wallOffset); err != nil {
+		box.Discard()
+		return result, classifyError(err)
+	}
+	trial, err := t.driver.restoreInSandbox(ctx, box, &source, t.spec, t.options)
+	if err != nil {
+		return result, attributeToApp(err)
+	}
+	defer trial.killAndWait()
+	if err := waitUntilResumed(ctx, trial); err != nil {
+		return result, err
+	}
+	if !t.options.isolatesEgress { // The hook of a clone may start a timer. Without egress it may fail.
+		_ = trial.runAfterRestoreHook(ctx)
+	}
+	result.hazard = trial.findWakeHazard(ctx)
+	if result.hazard == nil && t.options.isolatesEgress {
+		// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
+		trial.sandbox.DisableEgress()
+		result.hazard = trial.waitForCatchUp(ctx)
+	}
+	result.cpuTime = trial.sandbox.ReadCPUTime()
+	return result, ctx.Err()
+}
+
+// waitForCatchUp returns errReplaysTicks if the instance stays busy.
+func (i *instance) waitForCatchUp(ctx context.Context) error {
 	startTime, switchCount := time.Now(), i.sandbox.CountVoluntarySwitches()
 	for idleCount := 0; idleCount < idleWindowCount && ctx.Err() == nil; {
 		time.Sleep(idleWindow)
@@ -123,11 +184,17 @@ func (i *instance) findWakeHazard(ctx context.Context) error {
 			idleCount = 0
 		}
 	}
+	return nil
+}
+
+// findWakeHazard returns an error if the instance loses a process or stays busy.
+func (i *instance) findWakeHazard(ctx context.Context) error {
+	replayError := i.waitForCatchUp(ctx)
 	processes := i.sandbox.ListProcesses()
 	for _, pid := range i.snapshot.manifest.PIDs {
 		if process, exists := processes[pid]; !exists || process.IsExiting {
 			return fmt.Errorf("process %d %w", pid, errExitsAfterSleep)
 		}
 	}
-	return nil
+	return replayError
 }

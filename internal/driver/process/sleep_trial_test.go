@@ -58,3 +58,43 @@ func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
 		}
 	}
 }
+
+func TestAppThatCatchesUpByTheWallClockIsNotCloned(t *testing.T) {
+	t.Parallel()
+	d, directory := startDriver(t, Config{}), copyTestApp(t, "ticks", "true")
+	for _, clock := range []string{"clock_gettime", "gettimeofday", "time"} {
+		t.Run(clock, func(t *testing.T) {
+			t.Parallel()
+			built := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"python3", "clocks.py", clock, "1", "boot"}})
+			requireBootReason(t, built, "missed ticks")
+			require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+		})
+	}
+}
+
+func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), Command: []string{"python3", "clocks.py", "monotonic", "1", "/start"}})
+	require.False(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
+	suspendAfterRequest := func(path string, onHazard func(error)) *suspendedInstance {
+		app := restoreSnapshot(t, d, spec).(driver.Suspender)
+		callApp(t, app, path, "")
+		suspended, err := app.Suspend(t.Context(), driver.SuspendSpec{Admit: func(driver.SuspensionCost) error { return nil }, OnSleepHazard: onHazard})
+		require.NoError(t, err)
+		t.Cleanup(suspended.Discard)
+		return suspended.(*suspendedInstance)
+	}
+	hazards := make(chan error, 1)
+	withoutTimer := suspendAfterRequest("/", func(hazard error) { t.Errorf("an instance without a timer has the hazard %q", hazard) })
+	withTimer := suspendAfterRequest("/start", func(hazard error) { hazards <- hazard })
+	require.Eventually(t, func() bool { return len(hazards) > 0 && withoutTimer.trials.dueAge.Load() > 0 }, minSleepBeforeTrial+4*sleepTrialTimeout, pollInterval)
+	require.ErrorIs(t, <-hazards, errReplaysTicks)
+	for _, suspended := range []*suspendedInstance{withoutTimer, withTimer} {
+		resumed, err := suspended.Resume(t.Context(), spec)
+		require.NoError(t, err, "a trial must not consume the image")
+		callApp(t, resumed, "/", "")
+		resumed.Stop(0)
+		require.NoError(t, waitForExit(t, resumed))
+	}
+}

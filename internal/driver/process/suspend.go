@@ -3,6 +3,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -141,6 +142,10 @@ func (s *suspension) saveInstance() (err error) {
 		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
 	}
 	s.instance.killAndWait()
+	s.result.trials = cmp.Or(s.instance.origin.trials, &trialSchedule{startTime: s.instance.createTime})
+	if s.spec.OnSleepHazard != nil {
+		s.result.scheduleSleepTrial(s.instance.origin.spec, s.spec.OnSleepHazard)
+	}
 	s.result.connections.WatchPeers(s.newPeerCallback())
 	go s.result.images.latest.evictFromPageCache()
 	return nil

@@ -3,10 +3,24 @@
 package sandbox
 
 import (
+	"context"
 	"os"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
+
+// AdvanceWallClock applies restore.AddWallClockOffset. It precedes StartRestore.
+func (s *Sandbox) AdvanceWallClock(ctx context.Context, offset time.Duration) error {
+	program := syscallvm.NewProgram()
+	if err := restore.AddWallClockOffset(program, int32(offset/time.Second)); err != nil {
+		return err
+	}
+	_, err := s.channel.Run(ctx, program)
+	return err
+}
 
 // Settled is restore.Target.Settled, for a sandbox whose owner calls WaitRestored.
 func (s *Sandbox) Settled() <-chan struct{} { return s.target.Settled() }

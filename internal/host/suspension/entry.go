@@ -122,7 +122,8 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 			}
 			return err
 		},
-		OnPeerEvent: func(address string) { m.stopIfPresent(e, fmt.Errorf("%s sent data or closed its connection", address)) },
+		OnSleepHazard: func(hazard error) { m.handleSleepHazard(e, hazard) },
+		OnPeerEvent:   func(address string) { m.stopIfPresent(e, fmt.Errorf("%s sent data or closed its connection", address)) },
 	})
 	if err != nil {
 		m.releaseBudget(e.spec.Project, e.cost)

@@ -1,0 +1,19 @@
+package suspension
+
+import (
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+)
+
+// sleepHazardBackoff outlasts the revision, or the host process.
+const sleepHazardBackoff = 10 * 365 * 24 * time.Hour
+
+// handleSleepHazard stops e before it misses more ticks, and keeps its revision from being suspended again.
+func (m *Manager) handleSleepHazard(e *entry, hazard error) {
+	revision, exists := m.config.Catalog.FindRevision(e.ServiceKey, e.Revision)
+	if exists && revision.SuspendMode != clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS {
+		m.stopIfPresent(e, hazard)
+		m.recordRefusal(e.Identity, hazard.Error(), sleepHazardBackoff)
+	}
+}

@@ -1,0 +1,23 @@
+package suspension
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSleepHazard(t *testing.T) {
+	runTest(t, "stops the instance and ends the revision's suspensions", func(f *fixture) {
+		instance := f.startInstance()
+		require.True(f, endIdleInstance(instance))
+		f.handleSleepHazard(instance.entry, errors.New("the app replays ticks"))
+		synctest.Wait()
+		time.Sleep(maxSleep)
+		require.False(f, endIdleInstance(f.startInstance()))
+		require.Equal(f, "the app replays ticks", f.getReason())
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
+	})
+}
