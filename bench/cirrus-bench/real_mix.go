@@ -41,7 +41,7 @@ func newRealMixCommand() *cobra.Command {
 	b := &realMixBenchmark{}
 	command := &cobra.Command{Use: "real-mix WORKLOAD", Short: "Measure the overhead of waking real apps from disk, under load", Args: cobra.ExactArgs(1)}
 	flags := command.Flags()
-	appNames := flags.StringSlice("apps", nil, "apps to deploy (default: all six)")
+	appNames := flags.StringSlice("apps", nil, "apps to deploy (default: the six of the mix)")
 	duration := flags.Duration("duration", 0, "timed part of the run (default: the workload's)")
 	flags.IntVar(&b.serviceCount, "services", 0, "number of real services (default: the workload's)")
 	flags.IntVar(&b.earlierWakeCount, "earlier-wakes", 12, "wakes of each service, one at a time, before the load starts")
@@ -74,11 +74,14 @@ func newRealMixCommand() *cobra.Command {
 		}
 		b.serviceCount = cmp.Or(b.serviceCount, b.workload.Groups[groupIndex].Count)
 		b.workload.Duration.Duration = cmp.Or(*duration, b.workload.Duration.Duration)
-		b.mix.Apps = slices.DeleteFunc(slices.Clone(realapps.MixApps), func(app realapps.App) bool {
-			return len(*appNames) > 0 && !slices.Contains(*appNames, app.Name)
-		})
+		b.mix.Apps = realapps.MixApps
+		if len(*appNames) > 0 {
+			b.mix.Apps = slices.DeleteFunc(slices.Concat(realapps.MixApps, realapps.OtherApps), func(app realapps.App) bool {
+				return !slices.Contains(*appNames, app.Name)
+			})
+		}
 		if len(b.mix.Apps) < len(*appNames) {
-			return fmt.Errorf("--apps %q must be among express, nextjs, fastapi, django, java and go", *appNames)
+			return fmt.Errorf("--apps %q must be among express, nextjs, fastapi, django, java, go, bun, rust and php", *appNames)
 		}
 		if err := b.mix.BuildApps(ctx); err != nil || *onlyBuilds {
 			return err
