@@ -41,15 +41,22 @@ func (f *imageFile) evictFromPageCache() {
 	_ = pagefile.EvictFromPageCache(f.path) // fails if the image has already been deleted
 }
 
-// imageChain holds the files of one generation of an instance.
+// imageChain holds the files of one generation of an instance. An image is one of:
+//   - a root, which has every page;
+//   - an intermediate base, which has the working set and the pages that differ from the root;
+//   - a delta, which has the pages that differ from the newest base of either kind.
 type imageChain struct {
 	latest *imageFile
-	// base has the pages that latest omits. It is nil if there are none, or they are in the deploy's snapshot.
-	base *imageFile
+	// bases has the files that latest depends on, by pagefile.Reader.Level. The deploy's snapshot is nil.
+	bases []*imageFile
+	// sharing is nil if latest is a root.
+	sharing *pagefile.Sharing
+	// rewrittenPageCount is the sum, over the deltas since the newest base, of the unchanged pages that each stored.
+	rewrittenPageCount int
+	// rewrittenColdPageCount is that sum for the Cold pages of the intermediate bases before latest.
+	rewrittenColdPageCount int
 	// layer is nil unless the instance's files are extracted on the disk.
 	layer *extractedLayer
-	// rewrittenPageCount is the sum, over the generations since the last full image, of the unchanged pages that each stored.
-	rewrittenPageCount int
 	// isFirstGeneration means that latest was saved from a booted instance, and so has no recorded working set.
 	isFirstGeneration bool
 	// unconfirmedPages is checkpoint.Suspension.UnconfirmedPages of latest.
@@ -58,14 +65,13 @@ type imageChain struct {
 
 func (c *imageChain) release() {
 	c.latest.release()
-	c.base.release()
+	for _, base := range c.bases {
+		base.release()
+	}
 	c.layer.removeInstance()
 }
 
-// openParent returns the image that source was restored from, or nil, and selects c.base.
-//
-// Each generation stores all pages that differ from the base. By the ski-rental
-// rule, a full image replaces the base once those have cost as much as it does.
+// openParent returns the image that source was restored from, or nil, and selects c.bases.
 func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 	if source.sandbox.Memory() == nil {
 		return nil, nil
@@ -79,25 +85,42 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 		unix.Close(descriptor)
 		return nil, err
 	}
-	previous, base, memory := source.origin.images, source.origin.images.latest, source.sandbox.Memory()
+	previous, memory := source.origin.images, source.sandbox.Memory()
 	parent := &checkpoint.Parent{
 		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), PrefetchedPages: memory.GetPrefetchedPages(),
 		UnconfirmedPages: previous.unconfirmedPages, IsFirstGeneration: previous.isFirstGeneration,
 	}
-	if reader.HasBase() {
-		base = previous.base
-	}
-	c.rewrittenPageCount = previous.rewrittenPageCount
-	switch {
-	// A wake decodes the whole Hot tier of its base, so the first generation is never one.
-	case previous.isFirstGeneration, uint64(c.rewrittenPageCount) > reader.Size()/pagefile.PageSize/2: // Size includes the pages of zeros
-		parent.IsCopied, c.rewrittenPageCount = true, 0
-	case base != nil:
-		base.referenceCount.Add(1)
-		c.base = base
-	}
+	c.selectBases(&previous)
+	parent.Sharing = c.sharing
 	reader.AdviseSequential()
 	return parent, nil
+}
+
+// selectBases chooses the kind of c.latest. previous is zero for a clone. By the ski-rental rule, a new
+// base is written once the unchanged pages that were copied for lack of it exceed the pages that it would add.
+func (c *imageChain) selectBases(previous *imageChain) {
+	sharing, coldPageCount, isIntermediate := previous.sharing, previous.rewrittenColdPageCount, false
+	switch {
+	case previous.isFirstGeneration: // It has the whole app in its Hot tier, whose large chunks would slow every miss.
+		return
+	case sharing == nil:
+		c.bases = []*imageFile{previous.latest}
+	case sharing.CopiesHotPages:
+		c.bases = []*imageFile{previous.bases[0], previous.latest}
+		coldPageCount += sharing.CopiedColdPageCount
+	case previous.rewrittenPageCount <= sharing.OtherSharedPageCount:
+		c.bases, c.rewrittenPageCount = previous.bases, previous.rewrittenPageCount
+	case coldPageCount <= sharing.RootPageCount:
+		c.bases, isIntermediate = previous.bases[:1], true
+	default:
+		return
+	}
+	c.sharing, c.rewrittenColdPageCount = &pagefile.Sharing{BaseLevel: len(c.bases) - 1, CopiesHotPages: isIntermediate}, coldPageCount
+	for _, base := range c.bases {
+		if base != nil {
+			base.referenceCount.Add(1)
+		}
+	}
 }
 
 func closeParent(parent *checkpoint.Parent) {
@@ -110,14 +133,17 @@ func (c *imageChain) recordVersion() (driver.SuspensionCost, error) {
 	var status unix.Stat_t
 	err := unix.Stat(c.latest.path, &status)
 	c.latest.size, c.latest.version = status.Size, fileversion.Compute(&status)
-	diskBytes := status.Size + cmp.Or(c.base, &imageFile{}).size + cmp.Or(c.layer, &extractedLayer{}).diskBytes
+	diskBytes := status.Size + cmp.Or(c.layer, &extractedLayer{}).diskBytes
+	for _, base := range c.bases {
+		diskBytes += cmp.Or(base, &imageFile{}).size
+	}
 	return driver.SuspensionCost{WrittenBytes: status.Size, DiskBytes: diskBytes}, err
 }
 
 // checkVersions finds a modified file while another instance can still take the request.
 // The pager would find it only when the app accesses the page.
 func (c *imageChain) checkVersions() error {
-	for _, file := range []*imageFile{c.latest, c.base} {
+	for _, file := range append([]*imageFile{c.latest}, c.bases...) {
 		var status unix.Stat_t
 		if file != nil && (unix.Stat(file.path, &status) != nil || fileversion.Compute(&status) != file.version) {
 			return fmt.Errorf("the image %s was modified or deleted", file.path)

@@ -108,7 +108,7 @@ func TestGenerationsKeepStateAndConnections(t *testing.T) {
 		}
 		writtenBytes += app.cost.WrittenBytes
 		require.Less(t, app.cost.DiskBytes, 3*fullSize)
-		require.Eventually(t, func() bool { return len(app.listImages()) <= 2 }, testTimeout, pollInterval)
+		require.Eventually(t, func() bool { return len(app.listImages()) <= 3 }, testTimeout, pollInterval)
 		require.Equal(t, []string{sandboxtest.LockServerAddress}, suspended.ListConnections())
 		if generation%3 == 0 {
 			jobs = append(jobs, server.SendJob(generation))

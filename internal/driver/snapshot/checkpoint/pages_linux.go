@@ -34,10 +34,10 @@ type Parent struct {
 	UnconfirmedPages pagefile.PageSet
 	// IsFirstGeneration means that the image was saved from a booted instance, so its Hot tier is the whole app.
 	IsFirstGeneration bool
-	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.
-	IsCopied bool
+	// Sharing selects the unchanged pages to which the new image refers. Nil makes it independent.
+	Sharing *pagefile.Sharing
 
-	// UnsharedPageCount is set by Save: see pagefile.Writer.CountUnsharedPages.
+	// UnsharedPageCount is set by Save to the number of pages that Sharing had to copy.
 	UnsharedPageCount int
 }
 
@@ -157,19 +157,23 @@ func (s *saver) copyWrittenPages(p *process, source *imageArea, addresses image.
 	})
 }
 
+func (s *saver) appendParentPage(parent *Parent, offset uint64) error {
+	if parent.Sharing == nil {
+		return s.writer.CopyFrom(parent.Reader, offset, image.PageSize)
+	}
+	err := s.writer.ShareFrom(parent.Reader, parent.Sharing, offset, image.PageSize)
+	parent.UnsharedPageCount = parent.Sharing.CopiedHotPageCount + parent.Sharing.CopiedColdPageCount
+	return err
+}
+
 func (s *saver) shareUnchangedPages(source *imageArea, addresses image.Range) error {
 	if source.Offset == gapOffset {
 		s.writer.SkipToPage(uint32((s.writer.Offset() + addresses.Size()) / image.PageSize))
 		return nil
 	}
-	defer func() { source.UnsharedPageCount = s.writer.CountUnsharedPages() }()
-	appendPages := s.writer.ShareFrom
-	if source.IsCopied {
-		appendPages = s.writer.CopyFrom
-	}
 	for address := addresses.Start; address < addresses.End; address += image.PageSize {
 		s.writer.SetTier(s.selectUnwrittenPageTier(source, address))
-		if err := appendPages(source.Reader, source.getOffset(address), image.PageSize); err != nil {
+		if err := s.appendParentPage(source.Parent, source.getOffset(address)); err != nil {
 			return err
 		}
 		if err := s.checkAbortAt(s.writer.Offset()); err != nil {

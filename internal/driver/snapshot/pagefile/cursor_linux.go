@@ -1,10 +1,6 @@
 package pagefile
 
-import (
-	"math"
-
-	"golang.org/x/sys/unix"
-)
+import "golang.org/x/sys/unix"
 
 // maxReadSize bounds one read of consecutive chunks.
 const maxReadSize = 192 << 10
@@ -33,8 +29,8 @@ func (w *workspace) release() {
 }
 
 // cursor reads single pages. Consecutive pages alternate between tiers, so it keeps the last chunk that
-// it decoded from each tier of a file and of its base. The zero value is ready for use.
-type cursor [2 * tierCount]decodedChunk
+// it decoded from each tier of a file and of its bases. The zero value is ready for use.
+type cursor [(maxLevel + 1) * tierCount]decodedChunk
 
 type decodedChunk struct {
 	space   *workspace
@@ -63,10 +59,7 @@ func (c *cursor) readPage(source *Reader, page uint32) (content []byte, err erro
 	if !isStored {
 		return zeroPage[:], nil
 	}
-	last := &c[chunk.tier]
-	if chunk.reader != source {
-		last = &c[tierCount+chunk.tier]
-	}
+	last := &c[Tier(chunk.reader.Level())*tierCount+chunk.tier]
 	if chunk != last.address {
 		if err := last.load(chunk); err != nil {
 			return nil, err
@@ -104,21 +97,27 @@ func (c *cursor) release() {
 // StartReadahead starts to read the chunks of the Cold pages in a range into the
 // page cache, still encrypted, so that ReadAt does not wait for the disk.
 func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
-	// A page that has left the working set may still be Hot in the base.
-	for _, source := range []chunkAddress{{reader: r, tier: Cold}, {reader: r.base, tier: Cold}, {reader: r.base, tier: Hot}} {
-		file := source.reader
-		var first, end uint32 = math.MaxUint32, 0
-		for page := firstPage; file != nil && page < firstPage+pageCount; page++ {
-			if chunk, _, isStored := r.findChunk(page); isStored && chunk.reader == file && chunk.tier == source.tier {
-				if tier, _, _ := r.index.findPage(page); tier != hotInBase {
-					first, end = min(first, chunk.number), max(end, chunk.number+1)
-				}
-			}
+	// A page that has left the working set may still be Hot in a base.
+	var ranges [maxLevel + 1][tierCount]chunkRange
+	for page := firstPage; page < firstPage+pageCount; page++ {
+		if tier, _, _ := r.index.findPage(page); tier != Cold && tier != inBase {
+			continue
 		}
-		if first < end {
-			offsets := file.chunkOffsets[source.tier]
-			end = min(end, first+pageCount) // Neighboring pages may refer to distant parts of the base.
-			_ = unix.Fadvise(file.cached, offsets[first], offsets[end]-offsets[first], unix.FADV_WILLNEED)
+		if chunk, _, isStored := r.findChunk(page); isStored {
+			chunks := &ranges[chunk.reader.Level()][chunk.tier]
+			if chunks.end == 0 {
+				chunks.first = chunk.number
+			}
+			chunks.first, chunks.end = min(chunks.first, chunk.number), max(chunks.end, chunk.number+1)
+		}
+	}
+	for file := r; file != nil; file = file.base {
+		for tier, chunks := range ranges[file.Level()] {
+			if chunks.end > 0 {
+				offsets := file.chunkOffsets[tier]
+				end := min(chunks.end, chunks.first+pageCount) // Neighboring pages may refer to distant parts of a base.
+				_ = unix.Fadvise(file.cached, offsets[chunks.first], offsets[end]-offsets[chunks.first], unix.FADV_WILLNEED)
+			}
 		}
 	}
 }

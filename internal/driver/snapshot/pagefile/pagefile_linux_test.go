@@ -120,7 +120,7 @@ func TestGenerationsStoreOnlyChangedPagesAndNeedOnlyTheBase(t *testing.T) {
 					writer.SetTier(Hot)
 					fallthrough
 				default:
-					require.NoError(t, writer.ShareFrom(parent, offset, PageSize))
+					require.NoError(t, writer.ShareFrom(parent, &Sharing{}, offset, PageSize))
 				}
 				next = append(next, page...)
 			}
@@ -153,10 +153,11 @@ func TestHotPagesOfTheBaseAreLoadedWithoutBeingStoredAgain(t *testing.T) {
 	child := writeFile(t, testKey, func(writer *Writer) {
 		writer.SetTier(Hot)
 		_, _ = writer.Write(content[:PageSize])
+		var sharing Sharing
 		for range 2 { // as after a fork
-			require.NoError(t, writer.ShareFrom(base, sharedOffset, size-sharedOffset))
+			require.NoError(t, writer.ShareFrom(base, &sharing, sharedOffset, size-sharedOffset))
 		}
-		require.Zero(t, writer.CountUnsharedPages())
+		require.Zero(t, sharing.CopiedHotPageCount+sharing.CopiedColdPageCount)
 	})
 	require.Less(t, len(readStoredFile(t, child)), 2*PageSize)
 	loaded := make([]byte, child.Size())

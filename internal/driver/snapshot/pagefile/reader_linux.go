@@ -202,9 +202,6 @@ func (r *Reader) ReadAt(buffer []byte, offset int64) (done int, err error) {
 // ID identifies the file.
 func (r *Reader) ID() ID { return r.footer.getID() }
 
-// HasBase reports whether the file refers to pages of another one.
-func (r *Reader) HasBase() bool { return r.base != nil }
-
 // Size returns the size of the logical file, which is a multiple of PageSize.
 func (r *Reader) Size() uint64 { return r.index.Size }
 

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"os"
 	"sync"
 
@@ -50,8 +49,7 @@ type Writer struct {
 	source  cursor // of CopyFrom and ShareFrom
 	err     error  // of the first failed write to file
 
-	unsharedPageCount int
-	awaited           <-chan struct{}
+	awaited <-chan struct{}
 }
 
 // Create creates or truncates the file at path.
@@ -127,50 +125,6 @@ func (w *Writer) CopyFrom(source *Reader, offset, size uint64) error {
 	}
 	return nil
 }
-
-// ShareFrom is CopyFrom for whole pages, but stores Cold pages, and pages that stay Hot,
-// as references to the base of source, or to source if it has no base. That file becomes the base,
-// and must stay at its path. A base therefore never has a base. All calls must pass one source.
-func (w *Writer) ShareFrom(source *Reader, offset, size uint64) error {
-	if (offset|size|w.Offset())%PageSize != 0 {
-		return fmt.Errorf("offset %d, size %d or the writer's offset %d is not a multiple of %d", offset, size, w.Offset(), PageSize)
-	}
-	base := source
-	if source.base != nil {
-		base = source.base
-	}
-	if w.index.basePath != "" && w.index.BaseID != base.ID() {
-		return fmt.Errorf("source %s differs from the base %s", base.path, w.index.basePath)
-	}
-	for end := offset + size; offset < end; offset += PageSize {
-		basePage := uint32(offset / PageSize)
-		tier, slot, isShared := source.index.findPage(basePage)
-		if source.base != nil {
-			basePage, isShared = slot, isShared && tier.isInBase()
-		}
-		referenceTier := inBase
-		if w.selectTier() != Cold {
-			baseTier, _, isStored := base.index.findPage(basePage)
-			referenceTier, isShared = hotInBase, isShared && isStored && baseTier == Hot && w.selectTier() == Hot
-		}
-		if isShared {
-			w.index.basePath, w.index.BaseKey, w.index.BaseID = base.path, base.key, base.ID()
-			w.index.addPage(uint32(w.index.Size/PageSize), referenceTier, basePage)
-			w.index.Size += PageSize
-			continue
-		}
-		if _, _, isStored := source.findChunk(uint32(offset / PageSize)); isStored {
-			w.unsharedPageCount++
-		}
-		if err := w.CopyFrom(source, offset, PageSize); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// CountUnsharedPages returns the number of pages that ShareFrom had to copy.
-func (w *Writer) CountUnsharedPages() int { return w.unsharedPageCount }
 
 func (w *Writer) selectTier() Tier {
 	tier := w.tier

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unsafe"
 
@@ -56,7 +57,7 @@ func ParseAreas(text string) ([]Area, error) {
 			areas[last].Flags = strings.Fields(value)
 		case key == "Anonymous:" || key == "Swap:":
 			var kilobytes uint64
-			_, err = fmt.Sscan(value, &kilobytes)
+			kilobytes, err = strconv.ParseUint(strings.Trim(value, " kB\n"), 10, 64)
 			areas[last].AnonymousBytes += kilobytes << 10
 		}
 		if err != nil {
@@ -66,20 +67,32 @@ func ParseAreas(text string) ([]Area, error) {
 	return slices.DeleteFunc(areas, func(area Area) bool { return area.Path == "[vsyscall]" }), nil
 }
 
-func parseAreaHeader(line string, area *Area) error {
-	var permissions string
-	var major, minor uint32
-	if _, err := fmt.Sscanf(line, "%x-%x %s %x %x:%x %d", &area.Start, &area.End, &permissions, &area.Offset, &major, &minor, &area.File.Inode); err != nil {
+// parseAreaHeader avoids fmt.Sscanf, which would take 5% of a checkpoint's CPU time.
+func parseAreaHeader(line string, area *Area) (err error) {
+	columns := strings.SplitN(line, " ", 6)
+	if len(columns) < 5 {
+		return fmt.Errorf("the line has %d columns, expected at least 5", len(columns))
+	}
+	parseNumber := func(text string, base int) uint64 {
+		number, parseError := strconv.ParseUint(text, base, 64)
+		err = errors.Join(err, parseError)
+		return number
+	}
+	start, end, _ := strings.Cut(columns[0], "-")
+	permissions := columns[1]
+	major, minor, _ := strings.Cut(columns[3], ":")
+	area.Start, area.End, area.Offset = parseNumber(start, 16), parseNumber(end, 16), parseNumber(columns[2], 16)
+	area.File = FileID{unix.Mkdev(uint32(parseNumber(major, 16)), uint32(parseNumber(minor, 16))), parseNumber(columns[4], 10)}
+	if err != nil {
 		return err
 	}
-	area.File.Device = unix.Mkdev(major, minor)
 	for bit, letter := range "rwx" {
 		if strings.ContainsRune(permissions, letter) {
 			area.Protection |= 1 << bit
 		}
 	}
 	area.Shared = strings.HasSuffix(permissions, "s")
-	if columns := strings.SplitN(line, " ", 6); len(columns) == 6 {
+	if len(columns) == 6 {
 		area.Path = strings.ReplaceAll(strings.TrimLeft(columns[5], " "), `\012`, "\n")
 	}
 	return nil
