@@ -49,6 +49,9 @@ func NewTree() (*Tree, error) {
 			return nil, errors.Join(err, tree.Close())
 		}
 	}
+	if err := tree.raiseCPUWeight(parent); err != nil {
+		return nil, errors.Join(err, tree.Close())
+	}
 	return tree, nil
 }
 

@@ -1,0 +1,25 @@
+//go:build linux
+
+package cgroup
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+)
+
+// raiseCPUWeight gives the tree the weight of one thread per CPU where it competes with single threads.
+// All instances together would otherwise get no more than one busy thread of any other process.
+func (t *Tree) raiseCPUWeight(parent location) error {
+	if parent.isUnified || isInAutogroup(parent) { // The whole host has one default weight, and would starve.
+		return nil
+	}
+	return (&Group{location: t.location}).SetCPUWeight(float64(runtime.NumCPU()))
+}
+
+func isInAutogroup(own location) bool {
+	_, err := os.Stat(filepath.Join(own.cpu, "release_agent")) // only in the root, where autogroups apply
+	isEnabled, _ := os.ReadFile("/proc/sys/kernel/sched_autogroup_enabled")
+	autogroup, _ := os.ReadFile("/proc/self/autogroup")
+	return err == nil && string(isEnabled) == "1\n" && len(autogroup) > 0
+}
