@@ -19,6 +19,8 @@ const (
 	// minLongPollDuration is the egress.Activity.LongestPossiblePoll from which booted instances
 	// do not wait for quiescence. A MongoDB client that uses TLS would delay every wake by 10 s.
 	minLongPollDuration = 3 * time.Second
+	// A build waits for possible long polls during 1/longPollTimeoutDivisor of the boot timeout.
+	longPollTimeoutDivisor = 4
 )
 
 // forcedCloneQuiescenceTimeout is short because driver.StartClone is the way to clone an app that is never quiescent.
@@ -28,6 +30,8 @@ const forcedCloneQuiescenceTimeout = 3 * time.Second
 const repetitionTimeoutDivisor = 2
 
 const unroutedProbePath = "/.cirrus-probe"
+
+var errLongPoll = errors.New("as in a long poll")
 
 var errAnsweringUnavailable = errors.New("answering with status 503")
 
@@ -69,12 +73,37 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 		ctx, cancel = context.WithTimeout(ctx, forcedCloneQuiescenceTimeout)
 		defer cancel()
 	}
+	ctx, stopWaiting := context.WithCancelCause(ctx)
+	defer stopWaiting(nil)
+	go func() { stopWaiting(detectLongPoll(ctx, app, b.plan.BootTimeout/longPollTimeoutDivisor)) }()
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
+	if cause := context.Cause(ctx); work != nil && errors.Is(cause, errLongPoll) {
+		_ = b.reportHazard(cause)
+		return nil
+	}
 	if waitTime := time.Since(readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
 		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*waitTime + quiescenceTimeoutMargin
 	}
 	b.recordUnfinishedWork(work)
 	return nil
+}
+
+// detectLongPoll returns errLongPoll once the app has spent timeout in waits for a server that
+// may hold its replies until an event, or nil if ctx ends first. Inside TLS, nothing else identifies a long poll.
+func detectLongPoll(ctx context.Context, app *instance, timeout time.Duration) (err error) {
+	var waitTime time.Duration
+	sampleTime := time.Now()
+	pollUntil(ctx, func() bool {
+		activity := app.sandbox.ReadEgressActivity()
+		waitTime += min(time.Since(sampleTime), activity.OldestPossiblePoll)
+		sampleTime = time.Now()
+		isSlow := max(activity.OldestPossiblePoll, activity.LongestPossiblePoll) >= minLongPollDuration
+		if activity.OldestPossiblePoll > 0 && isSlow && waitTime >= timeout {
+			err = fmt.Errorf("the app was still waiting for a reply from %s after %s, %w", activity.AwaitedDestinations[0], waitTime.Round(time.Second), errLongPoll)
+		}
+		return err != nil
+	})
+	return err
 }
 
 // waitUntilAvailable polls an app whose trial answered 503. The last request

@@ -122,6 +122,13 @@ func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 		require.Zero(t, plan.QuiescenceTimeout)
 		require.Empty(t, plan.LoadingPath)
 	})
+	startSubtest("an unrecognized long poll ends the build before the boot timeout", func(t *testing.T) {
+		spec := buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: directory, Command: []string{"./loading", "unanswered query"}, Environment: environment, BootTimeout: 24 * time.Second,
+		})
+		requireBootReason(t, spec, "as in a long poll")
+		require.Equal(t, "done\n", callApp(t, restoreSnapshot(t, d, spec), "/query", ""))
+	})
 	startSubtest("wakes wait for long work that no probe shows", func(t *testing.T) {
 		spec := buildSnapshot(t, d, driver.BuildSpec{
 			ArtifactDirectory: directory, Command: []string{"./loading", "compute"}, Environment: []string{environment[0], "HAS_ONE_ROUTE=1"}, StartMode: driver.StartBoot,

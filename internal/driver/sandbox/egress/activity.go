@@ -26,6 +26,8 @@ type Activity struct {
 	EventCount uint64
 	// LongestPossiblePoll is the longest ended wait for a reply, except on connections to SQL servers.
 	LongestPossiblePoll time.Duration
+	// OldestPossiblePoll is the longest such wait in progress. It is zero while an SQL server's reply is outstanding.
+	OldestPossiblePoll time.Duration
 }
 
 // activityTracker records the transfers of one Endpoint. The zero value is ready for use.
@@ -65,9 +67,23 @@ func (e *Endpoint) ReadActivity() Activity {
 			activity.AwaitedDestinations = append(activity.AwaitedDestinations, transfer.destination)
 		}
 	}
+	activity.OldestPossiblePoll = tracker.findOldestPossiblePollLocked()
 	slices.SortFunc(activity.Destinations, netip.AddrPort.Compare)
 	slices.SortFunc(activity.AwaitedDestinations, netip.AddrPort.Compare)
 	return activity
+}
+
+func (t *activityTracker) findOldestPossiblePollLocked() (age time.Duration) {
+	for transfer := range t.transfers {
+		switch {
+		case !transfer.isAwaitingReply || transfer.lastDataTime.IsZero():
+		case transfer.isSQL:
+			return 0
+		default:
+			age = max(age, time.Since(transfer.lastDataTime))
+		}
+	}
+	return age
 }
 
 // BlockUploads stops relaying what the app sends, until Close. The app's connections stay open.
