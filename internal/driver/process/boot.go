@@ -103,6 +103,7 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 		_, _ = app.newClient().requestUntilAvailable(ctx, p.LoadingPath)
 		return nil
 	}
+	app.waitForLoadingTimers(ctx)
 	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout))
 	defer cancel()
 	_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)

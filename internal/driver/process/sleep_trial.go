@@ -131,8 +131,7 @@ func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
 
 // observeWake restores the app with its clocks ahead by the given offsets, and kills it.
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
-	source := *t.source
-	source.metadata = new(*source.metadata)
+	source := snapshot{metadata: new(*t.source.metadata), manifest: t.source.manifest, layer: t.source.layer}
 	source.metadata.Realtime -= int64(monotonicOffset)
 	releaseMemory, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
 	if err != nil {

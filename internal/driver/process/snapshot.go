@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
@@ -62,6 +63,8 @@ type snapshot struct {
 	manifest *manifest       // shared between snapshots
 	layer    *extractedLayer // nil if the boot layer is empty
 	secrets  secretList
+	// unavailableStartCount counts the calls of RecordUnavailableStart.
+	unavailableStartCount atomic.Uint32
 }
 
 // OpenSnapshot implements driver.Driver.

@@ -20,5 +20,8 @@ func (*Instance) CountConnections() (driver.ConnectionCounts, error) {
 // EndWake implements driver.Inspector.
 func (*Instance) EndWake() {}
 
+// RecordUnavailableStart implements driver.Inspector.
+func (*Instance) RecordUnavailableStart() {}
+
 // ReadDiskTime implements driver.Inspector.
 func (*Instance) ReadDiskTime() time.Duration { return 0 }

@@ -275,7 +275,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	}
 	if !head.IsInterim() {
 		e.hasResponse = true
-		e.endpoint.silence.recordResponse()
+		e.endpoint.silence.recordStatus(head.Status)
 		e.isAnswerUnreported = true
 		e.startTimer()
 	}

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"net/http"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,7 +29,8 @@ type Silence struct {
 
 // silenceTracker is safe for concurrent use. A response writes to it only to end a silence.
 type silenceTracker struct {
-	hasResponded atomic.Bool
+	hasResponded, wasInitiallyUnavailable atomic.Bool
+
 	timeoutCount atomic.Int32
 	number       atomic.Int64
 	// ignoredNumber is the number of the latest silence whose abandonedConn is open.
@@ -41,6 +43,9 @@ type silenceTracker struct {
 // HasResponded reports whether the instance has ever sent a response head.
 func (e *Endpoint) HasResponded() bool { return e.silence.hasResponded.Load() }
 
+// WasInitiallyUnavailable reports whether the instance's first response had the status 503.
+func (e *Endpoint) WasInitiallyUnavailable() bool { return e.silence.wasInitiallyUnavailable.Load() }
+
 // FirstResponse delivers the time of the instance's first response head, once.
 func (e *Endpoint) FirstResponse() <-chan time.Time { return e.silence.firstResponse }
 
@@ -51,6 +56,13 @@ func (e *Endpoint) SilenceStarted() <-chan struct{} { return e.silence.started }
 func (e *Endpoint) GetSilence() Silence {
 	number := e.silence.number.Load()
 	return Silence{Number: number, TimeoutCount: int(e.silence.timeoutCount.Load()), IgnoresClose: e.silence.ignoredNumber.Load() == number}
+}
+
+func (s *silenceTracker) recordStatus(status int) {
+	if status == http.StatusServiceUnavailable && !s.hasResponded.Load() {
+		s.wasInitiallyUnavailable.Store(true)
+	}
+	s.recordResponse()
 }
 
 func (s *silenceTracker) recordResponse() {

@@ -59,6 +59,9 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			return
 		case responseTime := <-i.endpoint.FirstResponse():
 			s.recordWake(i, responseTime)
+			if i.endpoint.WasInitiallyUnavailable() {
+				i.process.RecordUnavailableStart()
+			}
 		case <-i.endpoint.SilenceStarted():
 		case <-timer.C:
 			isTimerActive = false
