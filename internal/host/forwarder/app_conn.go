@@ -78,7 +78,7 @@ func (c *appConn) OnTimer() {
 	loop, endpoint := c.pool.worker.loop, c.pool.endpoint
 	capacity, waitTime := endpoint.provenCapacity.Load(), loop.Now()-c.idleSince
 	// Without reuse, the only idle connection measures the keep-alive timeout. It can block only a single thread.
-	if endpoint.openCount.Load() <= max(capacity, 1) || capacity > 1 && endpoint.reuse.computeWindow(loop.Now()) <= 0 {
+	if endpoint.openCount.Load() <= max(capacity, 1) || capacity > 1 && endpoint.reuse.ComputeWindow(loop.Now()) <= 0 {
 		return
 	}
 	// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
@@ -177,4 +177,16 @@ func (c *appConn) detachSocket() *reactor.Conn {
 		c.pool.endpoint.keptAliveCount.Add(-1)
 	}
 	return c.conn
+}
+
+// detachTimedOut is detachSocket for an unanswered request. It returns nil if the request is still buffered.
+func (c *appConn) detachTimedOut() (conn *reactor.Conn, isH2C bool) {
+	if c.conn.Buffered() > 0 {
+		return nil, false
+	}
+	h2c, isH2C := c.upstream.(*h2cConn)
+	if isH2C {
+		h2c.cancelStream()
+	}
+	return c.detachSocket(), isH2C
 }

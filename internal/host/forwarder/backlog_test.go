@@ -6,15 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/host/forwarder/backlog"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// slowInstance uses the whole startBudget for each connection.
+// slowInstance uses the whole backlog.StartBudget for each connection.
 type slowInstance struct{ *fakeInstance }
 
 func (i slowInstance) Connect() (int, error) {
-	time.Sleep(startBudget)
+	time.Sleep(backlog.StartBudget)
 	return i.fakeInstance.Connect()
 }
 
@@ -53,7 +54,7 @@ func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 func TestBacklogReturnsExpiredRequestsToTheRouter(t *testing.T) {
 	f, calls := startBurst(t, "hot", 3000)
 	completedCount := countCompleted(t, calls)
-	require.GreaterOrEqual(t, completedCount, maxStartsPerRound)
+	require.GreaterOrEqual(t, completedCount, backlog.MaxStartsPerRound)
 	require.Less(t, completedCount, len(calls)/2)
 	require.EqualValues(t, completedCount, f.instance.connectCount.Load(), "a rejected request reached the app")
 	require.Zero(t, f.leaseCount.Load())

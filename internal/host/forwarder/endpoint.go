@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
+	"cirrus.example/cirrus/internal/host/forwarder/privatepath"
+	"cirrus.example/cirrus/internal/host/forwarder/silence"
 )
 
 // Protocol is what an app speaks on its port: the service setting `protocol`.
@@ -28,13 +31,17 @@ type Instance interface {
 	FindWorker(clientPort int, waitsForFork bool) driver.Worker
 }
 
+// Silence is the result of Endpoint.GetSilence.
+type Silence = silence.Period
+
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
+	*silence.Tracker
+
 	instance    Instance
 	protocol    Protocol
-	privatePath *privatePath // nil unless HidePath has set it
-	reuse       reusePolicy
-	silence     silenceTracker
+	privatePath *privatepath.Matcher // nil unless HidePath has set it
+	reuse       keepalive.Policy
 
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
@@ -55,7 +62,7 @@ type Endpoint struct {
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
 func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, silence: silenceTracker{started: make(chan struct{}, 1), firstResponse: make(chan time.Time, 1)}}
+	return &Endpoint{instance: instance, protocol: protocol, Tracker: silence.NewTracker()}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.
@@ -120,3 +127,6 @@ func isSignaled(signal <-chan struct{}) bool {
 		return false
 	}
 }
+
+// HidePath answers clients' requests for target with 404. It must precede the first lease.
+func (e *Endpoint) HidePath(target string) { e.privatePath = privatepath.NewMatcher(target) }

@@ -22,7 +22,7 @@ const (
 	stateFinished                            // the lease is released
 )
 
-// exchange is one stream, from its ACQUIRE to the release of its lease.
+// exchange is one stream, from its ACQUIRE to the release of its lease. It implements backlog.Request.
 type exchange struct {
 	router     *routerSession
 	stream     *session.ServerStream
@@ -95,10 +95,10 @@ func (e *exchange) applyDecision(decision *Decision) {
 		if e.early == nil {
 			return
 		}
-		if e.router.backlog.canStartNow() {
-			e.relayEarlyRequest()
+		if e.router.backlog.CanStartNow() {
+			e.Start()
 		} else {
-			e.router.backlog.pushExchange(e)
+			e.router.backlog.Push(e.service, e)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (e *exchange) OnTimer() {
 // startRelay takes a connection only now that the head is here, so that a
 // reused one cannot age while the head is on its way.
 func (e *exchange) startRelay(head *session.RequestHead) {
-	if e.endpoint.privatePath.matchesRequest(head.Text) {
+	if e.endpoint.privatePath.MatchesRequest(head.Text) {
 		e.answerNotFound()
 		return
 	}
@@ -196,7 +196,9 @@ func (e *exchange) sendRequest(head *session.RequestHead) {
 	e.early = nil
 }
 
-func (e *exchange) relayEarlyRequest() { e.startRelay(&e.early.head) }
+func (e *exchange) IsPending() bool { return e.state == stateAdmitting }
+
+func (e *exchange) Start() { e.startRelay(&e.early.head) }
 
 func (e *exchange) holdHead(head *session.RequestHead) {
 	if e.early == nil {
@@ -207,13 +209,13 @@ func (e *exchange) holdHead(head *session.RequestHead) {
 
 func (e *exchange) OnHead(head *session.RequestHead) {
 	e.hasRequestEnded = head.Framing == session.BodyNone || head.Framing == session.BodyUpgrade
-	if e.endpoint != nil && e.router.backlog.canStartNow() {
+	if e.endpoint != nil && e.router.backlog.CanStartNow() {
 		e.startRelay(head)
 		return
 	}
 	e.holdHead(head)
 	if e.endpoint != nil {
-		e.router.backlog.pushExchange(e)
+		e.router.backlog.Push(e.service, e)
 	}
 }
 
@@ -275,7 +277,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	}
 	if !head.IsInterim() {
 		e.hasResponse = true
-		e.endpoint.silence.recordStatus(head.Status)
+		e.endpoint.RecordStatus(head.Status)
 		e.isAnswerUnreported = true
 		e.startTimer()
 	}

@@ -3,10 +3,12 @@ package forwarder
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"syscall"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder/silence"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -86,8 +88,8 @@ func (e *exchange) reject(outcome Outcome, code failure.Code, retry session.Retr
 	e.stream.Reject(&session.Rejection{Code: code, Retry: retry})
 }
 
-// returnToRouter returns a leased request to the router, unless that may have dropped its copy of the body.
-func (e *exchange) returnToRouter() (isReturned bool) {
+// ReturnToRouter returns a leased request to the router, unless that may have dropped its copy of the body.
+func (e *exchange) ReturnToRouter() (isReturned bool) {
 	isComplete := e.early.hasEnded || e.early.head.Framing == session.BodyNone || e.early.head.Framing == session.BodyUpgrade
 	if !isComplete || e.early.body.Len() > reactor.ReadSize {
 		return false
@@ -101,7 +103,7 @@ func (e *exchange) returnToRouter() (isReturned bool) {
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
 	if e.isTimeout(outcome) {
-		e.endpoint.silence.recordTimeout(e.connection)
+		e.endpoint.RecordTimeout(e.connection.detachTimedOut)
 	}
 	e.state = stateFinished
 	e.router.loop.StopTimer(&e.timer)
@@ -126,5 +128,13 @@ func (e *exchange) release(outcome Outcome) {
 func (e *exchange) isTimeout(outcome Outcome) bool {
 	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded) && e.state == stateRelaying &&
 		e.hasRequestEnded && !e.hasResponse && !e.isProtocolOverridden && !e.connection.isClosed &&
-		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= minTimeoutWait
+		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= silence.MinTimeoutWait
+}
+
+// answerNotFound ends an exchange that has no app connection.
+func (e *exchange) answerNotFound() {
+	e.release(OutcomeCanceled)
+	e.sendDeferredLeased()
+	e.stream.WriteHead(&session.ResponseHead{Status: http.StatusNotFound, Text: []byte("HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n")})
+	e.stream.End(nil)
 }

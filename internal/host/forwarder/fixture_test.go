@@ -153,7 +153,7 @@ func newFixture(t testing.TB, protocol Protocol) *fixture {
 // setServerModel also gives the endpoint the model at once.
 func (f *fixture) setServerModel(model driver.ServerModel) {
 	f.instance.serverModel.Store(uint32(model))
-	f.grant.Endpoint.reuse.serverModel.Store(uint32(model))
+	f.grant.Endpoint.reuse.SetServerModel(model)
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {

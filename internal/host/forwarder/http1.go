@@ -176,7 +176,7 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	if endpoint := c.pool.endpoint; c.wasKeptAlive {
 		endpoint.recordResponseTime(c.pool.worker.loop.Now() - c.exchange.startTime)
 	} else {
-		endpoint.reuse.recordAnnouncedTimeout(response.ParseKeepAliveTimeout())
+		endpoint.reuse.RecordAnnouncedTimeout(response.ParseKeepAliveTimeout())
 	}
 	c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
 	c.isSuccessful = response.Status < http.StatusMultipleChoices

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"syscall"
 
+	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -35,8 +36,8 @@ func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 func (p *idlePool) takeConnection() (*appConn, error) {
 	if count := len(p.connections); count > 0 {
 		newest, now := p.connections[count-1], p.worker.loop.Now()
-		p.endpoint.reuse.recordSurvival(now - p.connections[0].idleSince)
-		if now-newest.idleSince < p.endpoint.reuse.computeWindow(now) && !p.hasInput(newest) {
+		p.endpoint.reuse.RecordSurvival(now - p.connections[0].idleSince)
+		if now-newest.idleSince < p.endpoint.reuse.ComputeWindow(now) && !p.hasInput(newest) {
 			p.removeAt(count - 1)
 			return newest, nil
 		}
@@ -62,7 +63,7 @@ func (p *idlePool) hasInput(idle *appConn) bool {
 // putConnection keeps a connection whose exchange is complete, or closes it.
 func (p *idlePool) putConnection(idle *appConn) {
 	reuse := &p.endpoint.reuse
-	isUseful := reuse.computeWindow(p.worker.loop.Now()) > 0 || reuse.recordUnreused(p.endpoint.instance)
+	isUseful := reuse.ComputeWindow(p.worker.loop.Now()) > 0 || reuse.RecordUnreused(p.endpoint.instance)
 	if !isUseful || p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
 		idle.close()
 		return
@@ -71,14 +72,14 @@ func (p *idlePool) putConnection(idle *appConn) {
 	p.connections = append(p.connections, idle)
 	p.worker.idleCount.Add(1)
 	if !p.timer.IsActive() {
-		p.worker.loop.StartTimer(&p.timer, maxIdleTime, p)
+		p.worker.loop.StartTimer(&p.timer, keepalive.MaxIdleTime, p)
 	}
 }
 
 // discardConnection removes a connection on which the app sent a close or stray bytes.
 func (p *idlePool) discardConnection(idle *appConn) {
 	now := p.worker.loop.Now()
-	p.endpoint.reuse.recordClose(now-idle.idleSince, now)
+	p.endpoint.reuse.RecordClose(now-idle.idleSince, now)
 	p.removeAt(slices.Index(p.connections, idle))
 	idle.close()
 }
@@ -97,11 +98,11 @@ func (p *idlePool) closeOldest() {
 
 func (p *idlePool) OnTimer() {
 	for len(p.connections) > 0 {
-		if remaining := p.connections[0].idleSince + maxIdleTime - p.worker.loop.Now(); remaining > 0 {
+		if remaining := p.connections[0].idleSince + keepalive.MaxIdleTime - p.worker.loop.Now(); remaining > 0 {
 			p.worker.loop.StartTimer(&p.timer, remaining, p)
 			return
 		}
-		p.endpoint.reuse.recordSurvival(maxIdleTime)
+		p.endpoint.reuse.RecordSurvival(keepalive.MaxIdleTime)
 		p.closeOldest()
 	}
 }

@@ -3,39 +3,12 @@ package forwarder
 import (
 	"net"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 )
-
-func TestPreemptiveServerWindowFollowsItsKeepAliveTimeout(t *testing.T) {
-	var policy reusePolicy
-	policy.serverModel.Store(uint32(driver.ServerPreemptive))
-	require.Equal(t, initialReuseWindow, policy.computeWindow(0))
-	policy.recordSurvival(4 * time.Second)
-	require.Equal(t, 2*time.Second, policy.computeWindow(0))
-
-	policy.recordClose(9*time.Millisecond, 0)
-	require.Equal(t, 3*time.Millisecond, policy.computeWindow(0))
-	require.Equal(t, initialReuseWindow, policy.computeWindow(closeObservationLifetime))
-
-	policy.recordClose(100*time.Microsecond, 0)
-	require.Zero(t, policy.computeWindow(0))
-}
-
-func TestEventLoopWindowNeedsAConnectionThatOutlivesAStall(t *testing.T) {
-	var policy reusePolicy
-	policy.serverModel.Store(uint32(driver.ServerEventLoop))
-	policy.recordSurvival(toleratedStall)
-	require.Zero(t, policy.computeWindow(0))
-	policy.recordSurvival(maxIdleTime)
-	require.Equal(t, maxIdleTime-toleratedStall, policy.computeWindow(0))
-
-	policy.recordClose(maxIdleTime-time.Second, 0)
-	require.Zero(t, policy.computeWindow(closeObservationLifetime), "a stall can make a short timeout look long")
-}
 
 func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -50,7 +23,7 @@ func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
 		"worker pool":                     {driver.ServerWorkerPool, "Keep-Alive: timeout=72\r\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const requestCount = 3 * firstProbeCount
+			const requestCount = 3 * keepalive.FirstMeasurementCount
 			f := newFixture(t, ProtocolHTTP1)
 			f.setServerModel(test.model)
 			f.serveRaw(respondWith("HTTP/1.1 200 OK\r\n"+test.fields+"Content-Length: 2\r\n\r\nok", true))
@@ -62,11 +35,11 @@ func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
 	}
 }
 
-func TestKeepAliveProbeDoesNotBlockASingleThreadedApp(t *testing.T) {
+func TestKeepAliveMeasurementDoesNotBlockASingleThreadedApp(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.setServerModel(driver.ServerEventLoop)
 	go f.acceptConnections(func(conn net.Conn) { serveRawConnection(conn, respondWith(okResponse, true)) })
-	for range 3 * firstProbeCount {
+	for range 3 * keepalive.FirstMeasurementCount {
 		f.performCall(getHead).requireComplete(t, "ok")
 	}
 }

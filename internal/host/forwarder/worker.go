@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"cirrus.example/cirrus/internal/host/forwarder/backlog"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -23,7 +24,7 @@ type worker struct {
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
 	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
-	backlog        backlog
+	backlog        *backlog.Queue
 
 	// Every exchange on the loop reuses these within one callback.
 	response http1.Response
@@ -53,7 +54,7 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *work
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
 		idleCount:      idleCount,
-		backlog:        backlog{loop: loop, queues: map[string]*serviceQueue{}},
+		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
 	}
 }

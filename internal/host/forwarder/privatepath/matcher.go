@@ -1,4 +1,5 @@
-package forwarder
+// Package privatepath recognizes requests for a target that only the platform may send to an app.
+package privatepath
 
 import (
 	"bytes"
@@ -8,8 +9,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"cirrus.example/cirrus/internal/transport/session"
 )
 
 var (
@@ -17,18 +16,19 @@ var (
 	segmentParameters  = regexp.MustCompile(`;[^/]*`)
 )
 
-// privatePath is a request target that only the platform may send to an app.
-type privatePath struct {
+// Matcher matches the equivalent spellings of one request target.
+type Matcher struct {
 	path       string   // from normalizePath
 	queryNames []string // a request matches only if it has them all
 }
 
-// HidePath answers clients' requests for target with 404. It must precede the first lease.
-func (e *Endpoint) HidePath(target string) {
-	if target != "" {
-		rawPath, query := splitTarget(target)
-		e.privatePath = &privatePath{path: normalizePath(rawPath), queryNames: listQueryNames(query)}
+// NewMatcher returns nil, which matches nothing, if target is empty.
+func NewMatcher(target string) *Matcher {
+	if target == "" {
+		return nil
 	}
+	rawPath, query := splitTarget(target)
+	return &Matcher{path: normalizePath(rawPath), queryNames: listQueryNames(query)}
 }
 
 func splitTarget(target string) (rawPath, query string) {
@@ -58,31 +58,23 @@ func listQueryNames(query string) (names []string) {
 	return names
 }
 
-// matchesRequest is true for any method, because many handlers do not check it. The
-// root path is the exception, since it is also the home page. p may be nil.
-func (p *privatePath) matchesRequest(head []byte) bool {
-	if p == nil {
+// MatchesRequest is true for any method, because many handlers do not check it. The
+// root path is the exception, since it is also the home page. m may be nil.
+func (m *Matcher) MatchesRequest(head []byte) bool {
+	if m == nil {
 		return false
 	}
 	method, rest, _ := bytes.Cut(head, []byte(" "))
 	target, _, _ := bytes.Cut(rest, []byte(" "))
 	rawPath, query := splitTarget(string(target))
 	requestPath := normalizePath(rawPath)
-	if p.path == "/" {
+	if m.path == "/" {
 		if requestPath != "/" || string(method) != http.MethodPost {
 			return false
 		}
-	} else if requestPath != p.path && requestPath != p.path+path.Ext(requestPath) { // Rails accepts a format suffix
+	} else if requestPath != m.path && requestPath != m.path+path.Ext(requestPath) { // Rails accepts a format suffix
 		return false
 	}
 	names := listQueryNames(query)
-	return !slices.ContainsFunc(p.queryNames, func(name string) bool { return !slices.Contains(names, name) })
-}
-
-// answerNotFound ends an exchange that has no app connection.
-func (e *exchange) answerNotFound() {
-	e.release(OutcomeCanceled)
-	e.sendDeferredLeased()
-	e.stream.WriteHead(&session.ResponseHead{Status: http.StatusNotFound, Text: []byte("HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n")})
-	e.stream.End(nil)
+	return !slices.ContainsFunc(m.queryNames, func(name string) bool { return !slices.Contains(names, name) })
 }

@@ -1,4 +1,4 @@
-package forwarder
+package privatepath
 
 import (
 	"testing"
@@ -18,10 +18,9 @@ func TestPrivatePathMatchesEquivalentTargets(t *testing.T) {
 		"/index.php?restored": {"POST /index.php?a=b&%72estored=1": true, "POST /index.php?a=b": false},
 		"":                    {"POST /": false},
 	} {
-		var endpoint Endpoint
-		endpoint.HidePath(target)
+		matcher := NewMatcher(target)
 		for request, expected := range requests {
-			assert.Equal(t, expected, endpoint.privatePath.matchesRequest([]byte(request+" HTTP/1.1\r\n\r\n")), "%s against %s", request, target)
+			assert.Equal(t, expected, matcher.MatchesRequest([]byte(request+" HTTP/1.1\r\n\r\n")), "%s against %s", request, target)
 		}
 	}
 }

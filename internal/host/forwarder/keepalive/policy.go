@@ -1,4 +1,5 @@
-package forwarder
+// Package keepalive decides whether an idle connection to an app can be reused without losing a request.
+package keepalive
 
 import (
 	"cmp"
@@ -14,18 +15,19 @@ const (
 	initialReuseWindow = 20 * time.Millisecond
 	// toleratedStall is how long an event loop may block without losing a request to reuse.
 	toleratedStall = 25 * time.Second
-	// maxIdleTime is the age at which the forwarder closes an idle connection. It
+	// MaxIdleTime is the age at which the forwarder closes an idle connection. It
 	// exceeds toleratedStall, so that an idle connection can prove a long timeout.
-	maxIdleTime = 30 * time.Second
+	MaxIdleTime = 30 * time.Second
 	// closeObservationLifetime keeps a close with another cause than the timeout from restricting reuse for good.
 	closeObservationLifetime = time.Minute
 
 	// Learning costs as much as several dials, so it starts at these numbers of connections that were not reused.
 	modelDetectionCount = 4
-	firstProbeCount     = 64
+	// FirstMeasurementCount is the first of them that stays open to measure the keep-alive timeout.
+	FirstMeasurementCount = 64
 )
 
-// reusePolicy decides whether an idle connection is safe to use. A request is lost,
+// Policy decides whether an idle connection is safe to use. A request is lost,
 // and may not be replayed, if the app closes its connection without reading it:
 //
 //   - An event loop that has blocked runs its expired keep-alive timers before it
@@ -36,7 +38,7 @@ const (
 // The timeout is announced in Keep-Alive, or bounded from below by connections
 // seen open, and from above by connections that the app closed. The policy is
 // safe for concurrent use; a lost update only delays the learning.
-type reusePolicy struct {
+type Policy struct {
 	serverModel      atomic.Uint32 // a driver.ServerModel
 	announcedTimeout atomic.Int64
 	longestSurvival  atomic.Int64
@@ -44,10 +46,18 @@ type reusePolicy struct {
 	unreusedCount    atomic.Uint64
 }
 
+// ModelDetector is the part of driver.Instance that a Policy uses.
+type ModelDetector interface {
+	DetectServerModel() driver.ServerModel
+}
+
+// SetServerModel records how the app schedules its connections.
+func (p *Policy) SetServerModel(model driver.ServerModel) { p.serverModel.Store(uint32(model)) }
+
 type closeObservation struct{ idleTime, expiry time.Duration }
 
-// computeWindow returns the idle time below which a connection may be reused.
-func (p *reusePolicy) computeWindow(now time.Duration) (window time.Duration) {
+// ComputeWindow returns the idle time below which a connection may be reused.
+func (p *Policy) ComputeWindow(now time.Duration) (window time.Duration) {
 	switch driver.ServerModel(p.serverModel.Load()) {
 	case driver.ServerPreemptive:
 		window = max(initialReuseWindow, time.Duration(p.longestSurvival.Load())/2)
@@ -60,34 +70,34 @@ func (p *reusePolicy) computeWindow(now time.Duration) (window time.Duration) {
 	return window
 }
 
-// recordUnreused counts a connection that the policy cannot reuse, and reports whether
-// it should stay open to measure the keep-alive timeout. Such probes become
+// RecordUnreused counts a connection that the policy cannot reuse, and reports whether
+// it should stay open to measure the keep-alive timeout. Such measurements become
 // exponentially rarer, because each one may delay a single-threaded server.
-func (p *reusePolicy) recordUnreused(instance Instance) (isProbe bool) {
+func (p *Policy) RecordUnreused(detector ModelDetector) (shouldStayOpen bool) {
 	count := p.unreusedCount.Add(1)
 	if count == modelDetectionCount {
-		go func() { p.serverModel.Store(uint32(instance.DetectServerModel())) }()
+		go func() { p.SetServerModel(detector.DetectServerModel()) }()
 	}
-	return count >= firstProbeCount && bits.OnesCount64(count) == 1 &&
+	return count >= FirstMeasurementCount && bits.OnesCount64(count) == 1 &&
 		driver.ServerModel(p.serverModel.Load()) == driver.ServerEventLoop && p.announcedTimeout.Load() == 0
 }
 
-// recordAnnouncedTimeout takes zero for a response without a timeout.
-func (p *reusePolicy) recordAnnouncedTimeout(timeout time.Duration) {
+// RecordAnnouncedTimeout takes zero for a response without a timeout.
+func (p *Policy) RecordAnnouncedTimeout(timeout time.Duration) {
 	if timeout != 0 && p.announcedTimeout.Load() != int64(timeout) {
 		p.announcedTimeout.Store(int64(timeout))
 	}
 }
 
-// recordSurvival notes that a connection is still open after idleTime.
-func (p *reusePolicy) recordSurvival(idleTime time.Duration) {
+// RecordSurvival notes that a connection is still open after idleTime.
+func (p *Policy) RecordSurvival(idleTime time.Duration) {
 	if int64(idleTime) > p.longestSurvival.Load() {
 		p.longestSurvival.Store(int64(idleTime))
 	}
 }
 
-// recordClose notes that the app closed a connection after idleTime.
-func (p *reusePolicy) recordClose(idleTime, now time.Duration) {
+// RecordClose notes that the app closed a connection after idleTime.
+func (p *Policy) RecordClose(idleTime, now time.Duration) {
 	if idleTime < time.Millisecond {
 		idleTime = 0 // the app closes after each response, without announcing it
 	}

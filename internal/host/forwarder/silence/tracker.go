@@ -1,4 +1,5 @@
-package forwarder
+// Package silence tracks the timeouts since an instance's last response, which distinguish a hung app from a slow one.
+package silence
 
 import (
 	"net/http"
@@ -10,15 +11,15 @@ import (
 )
 
 const (
-	// minTimeoutWait is how long a request must have waited for its end to count as a timeout.
-	minTimeoutWait = 100 * time.Millisecond
+	// MinTimeoutWait is how long a request must have waited for its end to count as a timeout.
+	MinTimeoutWait = 100 * time.Millisecond
 	// An abandonedConn checks at abandonedCheckInterval whether it is still needed.
 	abandonedCheckInterval = time.Second
 )
 
-// Silence describes the time since an instance's last response, from its first timeout on.
+// Period describes the time since an instance's last response, from its first timeout on.
 // A timeout is a whole request that its client or its deadline ended before the response head.
-type Silence struct {
+type Period struct {
 	// Number differs between the silences of an instance.
 	Number       int64
 	TimeoutCount int
@@ -27,8 +28,8 @@ type Silence struct {
 	IgnoresClose bool
 }
 
-// silenceTracker is safe for concurrent use. A response writes to it only to end a silence.
-type silenceTracker struct {
+// Tracker is safe for concurrent use. A response writes to it only to end a silence.
+type Tracker struct {
 	hasResponded, wasInitiallyUnavailable atomic.Bool
 
 	timeoutCount atomic.Int32
@@ -40,32 +41,38 @@ type silenceTracker struct {
 	firstResponse chan time.Time
 }
 
-// HasResponded reports whether the instance has ever sent a response head.
-func (e *Endpoint) HasResponded() bool { return e.silence.hasResponded.Load() }
-
-// WasInitiallyUnavailable reports whether the instance's first response had the status 503.
-func (e *Endpoint) WasInitiallyUnavailable() bool { return e.silence.wasInitiallyUnavailable.Load() }
-
-// FirstResponse delivers the time of the instance's first response head, once.
-func (e *Endpoint) FirstResponse() <-chan time.Time { return e.silence.firstResponse }
-
-// SilenceStarted delivers a signal after the first timeout of a Silence.
-func (e *Endpoint) SilenceStarted() <-chan struct{} { return e.silence.started }
-
-// GetSilence returns the current Silence. Its TimeoutCount is zero if there is none.
-func (e *Endpoint) GetSilence() Silence {
-	number := e.silence.number.Load()
-	return Silence{Number: number, TimeoutCount: int(e.silence.timeoutCount.Load()), IgnoresClose: e.silence.ignoredNumber.Load() == number}
+// NewTracker returns the Tracker of an instance that has not responded yet.
+func NewTracker() *Tracker {
+	return &Tracker{started: make(chan struct{}, 1), firstResponse: make(chan time.Time, 1)}
 }
 
-func (s *silenceTracker) recordStatus(status int) {
+// HasResponded reports whether the instance has ever sent a response head.
+func (s *Tracker) HasResponded() bool { return s.hasResponded.Load() }
+
+// WasInitiallyUnavailable reports whether the instance's first response had the status 503.
+func (s *Tracker) WasInitiallyUnavailable() bool { return s.wasInitiallyUnavailable.Load() }
+
+// FirstResponse delivers the time of the instance's first response head, once.
+func (s *Tracker) FirstResponse() <-chan time.Time { return s.firstResponse }
+
+// SilenceStarted delivers a signal after the first timeout of a Period.
+func (s *Tracker) SilenceStarted() <-chan struct{} { return s.started }
+
+// GetSilence returns the current Period. Its TimeoutCount is zero if there is none.
+func (s *Tracker) GetSilence() Period {
+	number := s.number.Load()
+	return Period{Number: number, TimeoutCount: int(s.timeoutCount.Load()), IgnoresClose: s.ignoredNumber.Load() == number}
+}
+
+// RecordStatus records a final response head, which ends the current Period.
+func (s *Tracker) RecordStatus(status int) {
 	if status == http.StatusServiceUnavailable && !s.hasResponded.Load() {
 		s.wasInitiallyUnavailable.Store(true)
 	}
 	s.recordResponse()
 }
 
-func (s *silenceTracker) recordResponse() {
+func (s *Tracker) recordResponse() {
 	if !s.hasResponded.Load() || s.timeoutCount.Load() != 0 {
 		if !s.hasResponded.Swap(true) {
 			s.firstResponse <- time.Now()
@@ -74,24 +81,20 @@ func (s *silenceTracker) recordResponse() {
 	}
 }
 
-// recordTimeout takes the connection of the first timeout of a silence. The app sees
-// its FIN as it would see a client's, but can still show that it is alive.
-func (s *silenceTracker) recordTimeout(connection *appConn) {
+// RecordTimeout counts a timeout. For the first of a Period, it takes the connection that detach returns, unless
+// that is nil. The app sees its FIN as it would see a client's, but can still show that it is alive.
+func (s *Tracker) RecordTimeout(detach func() (conn *reactor.Conn, isH2C bool)) {
 	if s.timeoutCount.Add(1) > 1 {
 		return
 	}
 	number := s.number.Add(1)
-	if connection.conn.Buffered() == 0 {
-		h2c, isH2C := connection.upstream.(*h2cConn)
-		if isH2C {
-			h2c.cancelStream()
-		}
-		abandoned := &abandonedConn{tracker: s, number: number, conn: connection.detachSocket(), isH2C: isH2C}
+	if conn, isH2C := detach(); conn != nil {
+		abandoned := &abandonedConn{tracker: s, number: number, conn: conn, isH2C: isH2C}
 		s.ignoredNumber.Store(number)
-		abandoned.conn.SetHandler(abandoned)
-		abandoned.conn.Flush()
+		conn.SetHandler(abandoned)
+		conn.Flush()
 		// CloseWrite would wait for the end of the iteration, but the FIN must precede the release.
-		_ = syscall.Shutdown(abandoned.conn.FD(), syscall.SHUT_WR) // a failure is also reported as an event
+		_ = syscall.Shutdown(conn.FD(), syscall.SHUT_WR) // a failure is also reported as an event
 		abandoned.OnTimer()
 	}
 	select {
@@ -103,7 +106,7 @@ func (s *silenceTracker) recordTimeout(connection *appConn) {
 // abandonedConn is a half-closed connection that waits for a late response.
 type abandonedConn struct {
 	reactor.NopHandler
-	tracker *silenceTracker
+	tracker *Tracker
 	conn    *reactor.Conn
 	timer   reactor.Timer
 	number  int64
