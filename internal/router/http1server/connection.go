@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (

@@ -8,16 +8,17 @@ import (
 
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/linger"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // Config configures a Server.
 type Config struct {
 	Dispatchers  *dispatch.Group
-	LargeUploads *quota.LargeUploads
+	LargeUploads *uploads.LargeBuffers
 	// HeaderTimeout runs from the first byte of a request head to its last.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no request.

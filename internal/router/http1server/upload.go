@@ -8,9 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/router/quota"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // An upload stalls when its app does not read. The client's FIN then waits behind
@@ -19,7 +21,7 @@ import (
 
 const (
 	// uploadBufferSize is SO_RCVBUF for a connection that is beyond autotunedUploadSize body bytes and gets no
-	// quota.UploadCharge. The kernel doubles it. Autotuning follows the read rate up to tcp_rmem, and a stall
+	// uploads.Charge. The kernel doubles it. Autotuning follows the read rate up to tcp_rmem, and a stall
 	// would fill all of that. Setting it earlier would enlarge the buffers of uploads whose app never reads.
 	uploadBufferSize    = 256 << 10
 	autotunedUploadSize = 1 << 20
@@ -32,7 +34,7 @@ type upload struct {
 	// timer runs while isLeased and isPaused.
 	timer         reactor.Timer
 	stallCharge   quota.Charge
-	bufferCharge  quota.UploadCharge
+	bufferCharge  uploads.Charge
 	byteCount     int32 // over all requests of the connection, until autotunedUploadSize
 	isBufferFixed bool  // SO_RCVBUF is set, which ends autotuning for good
 	isLeased      bool
@@ -94,10 +96,11 @@ func (s *Server) getStallThreshold() time.Duration {
 
 func (h *uploadTimerHandler) OnTimer() {
 	c, server := (*connection)(h), h.worker.server
+	project, _ := naming.SplitKey(c.exchange.GetService())
 	switch config := &server.config; {
 	case c.upload.stallCharge.IsHeld():
 		c.failUpload(fmt.Sprintf("the app neither read the request body nor responded within the upload stall timeout of %v", config.UploadStallTimeout))
-	case c.upload.stallCharge.TryAcquire(&server.stalledUploads, c.exchange.GetService(), config.MaxStalledUploads):
+	case c.upload.stallCharge.TryAcquire(&server.stalledUploads, project, config.MaxStalledUploads):
 		c.worker.loop.StartTimer(&c.upload.timer, config.UploadStallTimeout-server.getStallThreshold(), h)
 	default:
 		c.failUpload(fmt.Sprintf("the app does not read the request body, and its project is at the limit of %d stalled uploads", config.MaxStalledUploads))

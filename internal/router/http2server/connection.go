@@ -8,9 +8,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/router/dispatch"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 type connectionState uint8

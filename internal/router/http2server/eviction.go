@@ -1,31 +1,29 @@
 package http2server
 
 import (
+	"time"
+
 	"golang.org/x/net/http2"
 
+	"cirrus.example/cirrus/internal/router/eviction"
 	"cirrus.example/cirrus/internal/router/linger"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // AppendIdleConnections appends the connections of loop that have no stream. It must be called on loop.
-func (s *Server) AppendIdleConnections(idle []quota.IdleConnection, loop *reactor.Loop) []quota.IdleConnection {
-	connections := s.workers[loop.Index()].connections
-	for open := range connections {
-		if !open.isIdle() {
-			continue
-		}
-		idleTime := open.idleTime
-		idle = append(idle, quota.IdleConnection{Project: open.projectCharge.GetProject(), IdleTime: idleTime, LoopIndex: loop.Index(), Close: func() {
-			if _, isOnLoop := connections[open]; isOnLoop && open.isIdle() && open.idleTime == idleTime {
-				open.writeFinalGoAway(http2.ErrCodeNo)
-				open.close(false)
-			}
-		}})
-	}
-	return idle
+func (s *Server) AppendIdleConnections(idle []eviction.IdleConnection, loop *reactor.Loop) []eviction.IdleConnection {
+	return eviction.AppendIdle(idle, s.workers[loop.Index()].connections, loop.Index())
 }
 
-// isIdle is false while the kernel still sends a response, since the client's next
+// GetIdleTime reports false while the kernel still sends a response, since the client's next
 // WINDOW_UPDATE would make a closed socket discard it.
-func (c *connection) isIdle() bool { return len(c.streams) == 0 && linger.IsOutputAcknowledged(c.conn) }
+func (c *connection) GetIdleTime() (idleTime time.Duration, isIdle bool) {
+	return c.idleTime, len(c.streams) == 0 && linger.IsOutputAcknowledged(c.conn)
+}
+
+func (c *connection) GetProject() string { return c.projectCharge.GetProject() }
+
+func (c *connection) Evict() {
+	c.writeFinalGoAway(http2.ErrCodeNo)
+	c.close(false)
+}

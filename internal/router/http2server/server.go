@@ -13,10 +13,11 @@ import (
 
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/linger"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // The protocol's initial values.
@@ -31,7 +32,7 @@ const (
 	// A stream has defaultWindow until its lease. The connection's window covers every
 	// stream's, or queued uploads would block the one whose slot they wait for.
 	leasedStreamWindow = 256 << 10
-	// A stream gets largeStreamWindow, if a quota.UploadCharge is free, once its app has read leasedStreamWindow
+	// A stream gets largeStreamWindow, if a uploads.Charge is free, once its app has read leasedStreamWindow
 	// within fastUploadInterval. A slower stream is not limited by its window.
 	largeStreamWindow  = 3 << 20
 	fastUploadInterval = time.Second
@@ -45,7 +46,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	Dispatchers  *dispatch.Group
-	LargeUploads *quota.LargeUploads
+	LargeUploads *uploads.LargeBuffers
 	// HeaderTimeout bounds the connection preface and each request head.
 	HeaderTimeout time.Duration
 	// IdleTimeout closes a connection that has no stream, and resets a stream

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -39,7 +39,7 @@ type stream struct {
 	requestData     reactor.Buffer // bounded by receiveWindow
 	requestTrailers []byte
 	receiveWindow   receiveWindow
-	windowCharge    quota.UploadCharge // held while the window is largeStreamWindow
+	windowCharge    uploads.Charge // held while the window is largeStreamWindow
 	// The app has read sampledBytes since sampleTime.
 	sampledBytes int
 	sampleTime   time.Duration

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"cirrus.example/cirrus/internal/router/quota"
+	"cirrus.example/cirrus/internal/router/eviction"
 )
 
 // Parts of the connection limit, as divisors.
@@ -41,7 +41,7 @@ func (i *Ingress) runEviction(ctx context.Context) {
 
 func (i *Ingress) evictIdleConnections() (selectedCount int) {
 	loops, counter := i.config.Loops.Loops(), i.config.Connections
-	var idle []quota.IdleConnection
+	var idle []eviction.IdleConnection
 	for _, loop := range loops {
 		loop.Call(func() {
 			idle = i.http2Server.AppendIdleConnections(i.http1Server.AppendIdleConnections(idle, loop), loop)
@@ -49,7 +49,7 @@ func (i *Ingress) evictIdleConnections() (selectedCount int) {
 	}
 	limit := counter.limit.Load()
 	targetCount := limit - limit/evictionStartDivisor - limit/evictionBatchDivisor
-	selected := quota.SelectEvictions(idle, int(counter.GetCount()-targetCount), int(limit/retainedIdleDivisor)+1)
+	selected := eviction.SelectEvictions(idle, int(counter.GetCount()-targetCount), int(limit/retainedIdleDivisor)+1)
 	for _, connection := range selected {
 		loops[connection.LoopIndex].Post(connection.Close)
 	}

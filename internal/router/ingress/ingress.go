@@ -20,8 +20,8 @@ import (
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
-	"cirrus.example/cirrus/internal/router/quota"
 	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -80,7 +80,7 @@ type Ingress struct {
 	config       Config
 	http1Server  *http1server.Server
 	http2Server  *http2server.Server
-	largeUploads quota.LargeUploads
+	largeUploads uploads.LargeBuffers
 	acceptLoop   *reactor.Loop
 	stopEviction context.CancelFunc
 	listeners    []*reactor.Listener // belongs to acceptLoop

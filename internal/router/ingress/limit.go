@@ -11,9 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/router/quota"
+	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // ConnectionCounter counts and limits a router's client connections, so that
@@ -112,7 +113,8 @@ func (c *ConnectionCounter) chargeConnection(charge *quota.Charge, service strin
 		return true
 	}
 	freeCount := c.limit.Load() - c.count.Load() + 1 // count includes this connection
-	return charge.TryAcquire(&c.projects, service, maxHeldPerFree*max(freeCount, 1))
+	project, _ := naming.SplitKey(service)
+	return charge.TryAcquire(&c.projects, project, maxHeldPerFree*max(freeCount, 1))
 }
 
 func sendSignal(signal chan<- struct{}) {

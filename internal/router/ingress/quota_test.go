@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/router/quota"
+	"cirrus.example/cirrus/internal/router/uploads"
 )
 
 const (
@@ -149,7 +149,7 @@ func TestStalledUploadBeyondTheLargeOnesKeepsLittleSocketMemory(t *testing.T) {
 		<-t.Context().Done()
 	}, func(f *fixture) { f.options.UploadStallTimeout = 4 * time.Second })
 	for isAcquired := true; isAcquired; {
-		isAcquired = new(quota.UploadCharge).TryAcquire(&f.ingress.largeUploads, "app")
+		isAcquired = new(uploads.Charge).TryAcquire(&f.ingress.largeUploads, "app")
 	}
 	client := f.startEndlessUpload("app")
 	<-hasStalled

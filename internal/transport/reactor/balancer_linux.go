@@ -33,7 +33,7 @@ const (
 	// An open stream cannot move, so quiet ones are spread before they all turn active.
 	connectionsPerLoop = 3000
 
-	// Open streams can saturate one active loop while the others have room. A loop that is above
+	// Open streams can overload one active loop while the others have room. A loop that is above
 	// divertPercent, and divertMarginPercent above the least busy one, passes keys on to the others.
 	divertPercent       = 75
 	divertMarginPercent = 20
@@ -106,8 +106,8 @@ func (s *loadSample) computeMeans(activeCount int) (utilization, peerUtilization
 
 func (s *loadSample) isUnderloaded(activeCount int) bool {
 	utilization, peerUtilization, iterationTime := s.computeMeans(activeCount)
-	hasSaturatedPeer := float64(s.maxPeerBusyTime) > growUtilization*float64(s.interval)
-	return (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization && !hasSaturatedPeer
+	hasOverloadedPeer := float64(s.maxPeerBusyTime) > growUtilization*float64(s.interval)
+	return (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization && !hasOverloadedPeer
 }
 
 // recordIteration runs at the end of each iteration. Whichever loop first passes

@@ -18,7 +18,7 @@ func TestEachProjectLeavesAQuarterOfWhatWasFree(t *testing.T) {
 	pool.Release("a", 768)
 	pool.Release("c", 48)
 	require.EqualValues(t, 576, acquireAll("b"))
-	require.Len(t, pool.usage, 1)
+	require.Len(t, pool.accounts, 1)
 }
 
 func TestExcessStopsOnlyItsProject(t *testing.T) {

@@ -1,4 +1,5 @@
-package quota
+// Package eviction selects the idle client connections that a router closes near its connection limit.
+package eviction
 
 import (
 	"cmp"
@@ -17,6 +18,35 @@ type IdleConnection struct {
 	LoopIndex int
 
 	rank int // the number of its project's connections that became idle later
+}
+
+// Connection is a client connection of any protocol.
+type Connection interface {
+	comparable
+	// GetIdleTime returns when the connection became idle, if it is idle.
+	GetIdleTime() (idleTime time.Duration, isIdle bool)
+	GetProject() string
+	// Evict closes an idle connection.
+	Evict()
+}
+
+// AppendIdle appends the idle members of connections. It must run on the loop at loopIndex, which owns them.
+func AppendIdle[C Connection](idle []IdleConnection, connections map[C]struct{}, loopIndex int) []IdleConnection {
+	for connection := range connections {
+		idleTime, isIdle := connection.GetIdleTime()
+		if !isIdle {
+			continue
+		}
+		idle = append(idle, IdleConnection{Project: connection.GetProject(), IdleTime: idleTime, LoopIndex: loopIndex, Close: func() {
+			if _, isOnLoop := connections[connection]; !isOnLoop {
+				return
+			}
+			if latestIdleTime, isIdle := connection.GetIdleTime(); isIdle && latestIdleTime == idleTime {
+				connection.Evict()
+			}
+		}})
+	}
+	return idle
 }
 
 // SelectEvictions returns at most maxCount elements of idle, which it reorders. Each

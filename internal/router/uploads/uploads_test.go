@@ -1,4 +1,4 @@
-package quota
+package uploads
 
 import (
 	"fmt"
@@ -10,11 +10,11 @@ import (
 )
 
 func TestLargeUploadsAreLimitedByProjectAndInTotal(t *testing.T) {
-	var uploads LargeUploads
-	var charges []*UploadCharge
+	var uploads LargeBuffers
+	var charges []*Charge
 	acquireAll := func(projectIndex int) (acquiredCount int) {
 		service := naming.JoinKey(fmt.Sprint("project-", projectIndex), "app")
-		for charge := new(UploadCharge); charge.TryAcquire(&uploads, service); charge = new(UploadCharge) {
+		for charge := new(Charge); charge.TryAcquire(&uploads, service); charge = new(Charge) {
 			charges = append(charges, charge)
 			acquiredCount++
 		}
