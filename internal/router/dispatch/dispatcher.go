@@ -1,4 +1,4 @@
-// Package dispatch is the admission path that every client protocol shares. An
+// Package dispatch is the request path that every client protocol shares. An
 // Exchange holds one request in the activator buffer, asks the hosts that package
 // policy chooses for a lease, and relays it over a session, at most once.
 //

@@ -60,8 +60,8 @@ type Request struct {
 // rejected. A rejection guarantees that no byte reached an instance.
 type Exchange struct {
 	dispatcher *Dispatcher
-	client     Client     // nil when the exchange is not active
-	admission  *admission // nil after the final response head
+	client     Client          // nil when the exchange is not active
+	pending    *pendingRequest // nil after the final response head
 	session    *hostSession
 	stream     *session.ClientStream
 	logEntry   *accesslog.Entry // nil without an access log
@@ -91,7 +91,7 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 		isPreview:  request.Route.Preview != 0,
 		isPooled:   request.Peer.IsPooling,
 	}
-	e.admission = newAdmission(e, request)
+	e.pending = newPendingRequest(e, request)
 	dispatcher.counters.openRequests++
 	if dispatcher.config.AccessLog != nil {
 		e.logEntry = accesslog.NewEntry(request.Head, request.Peer)
@@ -101,16 +101,16 @@ func (e *Exchange) Begin(dispatcher *Dispatcher, request Request, client Client)
 // Start looks for a host.
 func (e *Exchange) Start() {
 	switch {
-	case e.admission.refusalCode != failure.None:
-		e.refuse(e.admission.refusalCode)
+	case e.pending.refusalCode != failure.None:
+		e.refuse(e.pending.refusalCode)
 	case !e.dispatcher.config.Table.IsLoaded():
 		e.refuse(failure.Unavailable)
 	case e.service == "":
 		e.refuse(failure.ServiceNotFound)
-	case !e.admission.reserveBuffer():
+	case !e.pending.reserveBuffer():
 		e.refuse(failure.QueueFull)
 	default:
-		e.dispatcher.scheduler.Submit(&e.admission.scheduled, e.service, e.admission, e.startTime)
+		e.dispatcher.scheduler.Submit(&e.pending.scheduled, e.service, e.pending, e.startTime)
 	}
 }
 
@@ -121,16 +121,16 @@ func (e *Exchange) WriteBody(data []byte) (mayContinue bool) {
 	if e.logEntry != nil {
 		e.logEntry.RequestBytes += int64(len(data))
 	}
-	if e.admission != nil {
-		return e.admission.writeBody(data)
+	if e.pending != nil {
+		return e.pending.writeBody(data)
 	}
 	return e.stream.Write(data)
 }
 
 // EndBody completes a request that has a body, or half-closes an upgraded connection.
 func (e *Exchange) EndBody(trailers []byte) {
-	if e.admission != nil {
-		e.admission.request.end(trailers)
+	if e.pending != nil {
+		e.pending.request.end(trailers)
 	}
 	if e.isSent {
 		e.stream.End(trailers)
@@ -160,7 +160,7 @@ func (e *Exchange) RejectBody(refusal rewrite.Refusal) {
 	if e.isSent {
 		refusal.Delivery = failure.DeliveryUnknown
 	}
-	if e.admission == nil {
+	if e.pending == nil {
 		e.finishExchange(refusal.Name).OnAborted(&refusal)
 		return
 	}
@@ -191,8 +191,8 @@ func (e *Exchange) refuse(code failure.Code) {
 		e.shouldClose = true
 	}
 	refusal := rewrite.NewRefusal(code)
-	if e.admission.failureCause != "" {
-		refusal.Message += ": " + e.admission.failureCause
+	if e.pending.failureCause != "" {
+		refusal.Message += ": " + e.pending.failureCause
 	}
 	e.dispatcher.counters.recordFailure(code)
 	e.sendRefusal(refusal)
@@ -200,7 +200,7 @@ func (e *Exchange) refuse(code failure.Code) {
 
 // sendRefusal ends an exchange that has had no final response head.
 func (e *Exchange) sendRefusal(refusal rewrite.Refusal) {
-	refusal.GRPCContentType = rewrite.FindGRPCContentType(e.admission.request.head.Text)
+	refusal.GRPCContentType = rewrite.FindGRPCContentType(e.pending.request.head.Text)
 	e.recordStatus(refusal.Status)
 	e.finishExchange(refusal.Name).OnRefused(&refusal)
 }
@@ -215,7 +215,7 @@ func (e *Exchange) recordStatus(status int) {
 // finishExchange releases everything and returns the client, for the last callback.
 func (e *Exchange) finishExchange(outcome string) Client {
 	e.closeStream()
-	e.endAdmission()
+	e.endPendingRequest()
 	e.dispatcher.counters.openRequests--
 	if entry := e.logEntry; entry != nil {
 		entry.RequestID, entry.Service, entry.Outcome = e.id, e.service, outcome
@@ -245,10 +245,10 @@ func (e *Exchange) closeStream() {
 	e.session.removeExchange(e)
 }
 
-func (e *Exchange) endAdmission() {
-	if e.admission != nil {
-		e.admission.recycle()
-		e.admission = nil
+func (e *Exchange) endPendingRequest() {
+	if e.pending != nil {
+		e.pending.recycle()
+		e.pending = nil
 	}
 }
 

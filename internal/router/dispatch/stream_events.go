@@ -9,16 +9,16 @@ import (
 // streamHandler is an Exchange in its role as session.ClientStreamHandler.
 type streamHandler Exchange
 
-func (h *streamHandler) OnLeased(leased *session.Leased) { h.admission.handleLease(leased) }
+func (h *streamHandler) OnLeased(leased *session.Leased) { h.pending.handleLease(leased) }
 
 func (h *streamHandler) OnRejected(rejection *session.Rejection) {
-	h.admission.handleRejection(rejection)
+	h.pending.handleRejection(rejection)
 }
 
 func (h *streamHandler) OnHead(head *session.ResponseHead) {
 	e, d := (*Exchange)(h), h.dispatcher
 	if !head.IsInterim() {
-		lease := &e.admission.lease
+		lease := &e.pending.lease
 		d.counters.recordLatency(d.loop.Now()-e.startTime, lease.WakeDuration > 0)
 		e.recordStatus(head.Status)
 		if e.logEntry != nil {
@@ -26,8 +26,8 @@ func (h *streamHandler) OnHead(head *session.ResponseHead) {
 		}
 		d.headBuffer = lease.AppendFields(append(d.headBuffer[:0], head.Text...), &e.id)
 		head.Text = d.headBuffer
-		e.admission.scheduled.HandleResponse()
-		e.endAdmission()
+		e.pending.scheduled.HandleResponse()
+		e.endPendingRequest()
 	}
 	e.client.OnResponseHead(head)
 }
@@ -43,8 +43,8 @@ func (h *streamHandler) OnData(data []byte) {
 func (h *streamHandler) OnEarlyEnd(trailers []byte) { h.client.OnEarlyResponseEnd(trailers) }
 
 func (h *streamHandler) OnCause(cause string) {
-	if h.admission != nil {
-		h.admission.failureCause = cause
+	if h.pending != nil {
+		h.pending.failureCause = cause
 	}
 }
 
@@ -53,23 +53,23 @@ func (h *streamHandler) OnEnd(trailers []byte) {
 }
 
 func (h *streamHandler) OnWritable() {
-	if h.admission == nil {
+	if h.pending == nil {
 		h.client.OnWritable()
 		return
 	}
-	h.admission.isStreamBlocked = false
-	h.admission.resumeBody()
+	h.pending.isStreamBlocked = false
+	h.pending.resumeBody()
 }
 
 func (h *streamHandler) OnReset(code failure.Code) {
 	switch e := (*Exchange)(h); {
-	case e.admission == nil:
+	case e.pending == nil:
 		e.dispatcher.counters.recordFailure(code)
 		cause := rewrite.NewRefusal(code)
 		cause.Delivery = failure.DeliveryUnknown
 		e.finishExchange(cause.Name).OnAborted(&cause)
 	case !e.isSent && code != failure.DeadlineExceeded:
-		e.admission.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
+		e.pending.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
 	case code.Describe().Delivery == failure.DeliveryNone:
 		e.refuse(failure.HostLost) // only a rejection proves that nothing was delivered
 	default:

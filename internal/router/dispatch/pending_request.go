@@ -1,0 +1,193 @@
+package dispatch
+
+import (
+	"sync"
+	"time"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/policy"
+	"cirrus.example/cirrus/internal/router/rewrite"
+	"cirrus.example/cirrus/internal/router/routing"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+const (
+	// optimisticPeriod is how long after its last lease a host counts as alive,
+	// so that request bytes accompany the ACQUIRE and save a round trip. Such a
+	// request cannot fail over.
+	optimisticPeriod = 50 * time.Millisecond
+	// overdueDelay ends that period early when such a request has had no lease for this long.
+	overdueDelay = 10 * time.Millisecond
+)
+
+var pendingRequestPool = sync.Pool{New: func() any { return new(pendingRequest) }}
+
+// pendingRequest is the part of an Exchange that is needed only until the final
+// response head, so that an idle stream does not pay for it.
+// It implements policy.Handler.
+type pendingRequest struct {
+	exchange  *Exchange
+	scheduled policy.Request
+	request   heldRequest
+	lease     rewrite.Lease
+	domain    string // routing.Route.Domain
+
+	refusalCode failure.Code // Request.Refusal
+	// failureCause is the host's explanation of the stream's reset.
+	failureCause string
+
+	reservedSize     int64 // in the activator buffer; zero while the request has a lease
+	isAwaited        bool
+	isPinnedPageLoad bool // rewrite.IsPageLoad, on a pinned connection
+	isClientPaused   bool // WriteBody returned false
+	isStreamBlocked  bool // the stream's Write returned false
+}
+
+func newPendingRequest(exchange *Exchange, request Request) *pendingRequest {
+	p := pendingRequestPool.Get().(*pendingRequest)
+	p.exchange, p.refusalCode, p.isAwaited = exchange, request.Refusal, request.IsAwaited
+	p.domain = request.Route.Domain
+	p.isPinnedPageLoad = exchange.isPinned() && rewrite.IsPageLoad(request.Head, request.Peer)
+	p.request.initialize(request, &exchange.id)
+	exchange.dispatcher.load.unansweredRequests.Add(1)
+	return p
+}
+
+func (p *pendingRequest) recycle() {
+	d := p.exchange.dispatcher
+	d.load.unansweredRequests.Add(-1)
+	p.scheduled.Remove()
+	p.releaseBuffer()
+	p.request.reset()
+	*p = pendingRequest{request: p.request, scheduled: p.scheduled}
+	pendingRequestPool.Put(p)
+}
+
+func (p *pendingRequest) reserveBuffer() bool {
+	if size := p.request.computeMaxSize(); p.reservedSize == 0 && p.exchange.dispatcher.config.Buffer.Reserve(p.exchange.service, size) {
+		p.reservedSize = size
+	}
+	return p.reservedSize > 0
+}
+
+func (p *pendingRequest) releaseBuffer() {
+	if p.reservedSize > 0 {
+		p.exchange.dispatcher.config.Buffer.Release(p.exchange.service, p.reservedSize)
+		p.reservedSize = 0
+	}
+}
+
+func (p *pendingRequest) OpenStream(host *routing.Host, acquire session.Acquire) {
+	e, d := p.exchange, p.exchange.dispatcher
+	open := d.ensureSession(host)
+	isOptimistic := d.loop.Now() < open.optimisticDeadline
+	isComplete := p.request.isEnded || p.request.head.Framing == session.BodyNone || p.request.head.Framing == session.BodyUpgrade
+	acquire.Domain, acquire.Revision, acquire.IsPreview, acquire.RejectsSuperseded = p.domain, e.revision, e.isPreview, p.isPinnedPageLoad
+	acquire.MayDeferLeased = acquire.MayDeferLeased && isOptimistic && isComplete && !p.isAwaited
+	open.addExchange(e)
+	e.stream = open.client.Open(&acquire, (*streamHandler)(e))
+	if isOptimistic {
+		open.optimisticDeadline = min(open.optimisticDeadline, d.loop.Now()+overdueDelay)
+		p.sendRequest()
+	}
+}
+
+func (p *pendingRequest) InspectStream() (isSent, isSilent bool) {
+	return p.exchange.isSent, p.exchange.session.client.IsSilent()
+}
+
+func (p *pendingRequest) ResetStream() {
+	p.exchange.abandonStream()
+	p.exchange.closeStream()
+}
+
+func (p *pendingRequest) Refuse(code failure.Code) { p.exchange.refuse(code) }
+
+func (p *pendingRequest) sendRequest() {
+	p.exchange.isSent = true
+	p.isStreamBlocked = !p.request.writeTo(p.exchange.stream)
+}
+
+func (p *pendingRequest) handleLease(leased *session.Leased) {
+	e, d := p.exchange, p.exchange.dispatcher
+	p.scheduled.HandleLease(leased, e.isPreview)
+	if !e.isSent && !leased.IsQueued { // A queued request may wait for long, so it stays able to fail over.
+		p.sendRequest()
+	}
+	if leased.IsPending() {
+		return // the request travels during the restore, and stays in the buffer until it ends
+	}
+	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
+	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
+	p.lease = rewrite.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
+	e.client.OnLeased()
+	p.releaseBuffer()
+	p.resumeBody()
+}
+
+func (p *pendingRequest) handleRejection(rejection *session.Rejection) {
+	e := p.exchange
+	e.isSent = false
+	e.closeStream()
+	service := e.service
+	if p.domain != "" { // The gate also rejects a custom domain that has moved to another service.
+		service = e.dispatcher.Resolve(p.domain).Service
+	}
+	isUnpinned := rejection.Retry == session.RetryUnpinned
+	switch {
+	case p.request.isDropped:
+		e.refuse(rejection.Code)
+	case isUnpinned && p.isPinnedPageLoad:
+		e.shouldClose = true
+		e.sendRefusal(rewrite.NewSelfRedirect(p.request.head.Text))
+	case service == "":
+		e.refuse(failure.ServiceNotFound)
+	case !p.reserveBuffer():
+		e.refuse(failure.QueueFull)
+	case service != e.service:
+		p.moveToService(service)
+	case isUnpinned && !e.isPreview:
+		e.revision = 0
+		p.scheduled.Restart(service)
+	default:
+		p.scheduled.HandleRejection(rejection)
+	}
+}
+
+func (p *pendingRequest) moveToService(service string) {
+	p.releaseBuffer()
+	p.exchange.service, p.exchange.revision = service, 0
+	if p.reserveBuffer() {
+		p.scheduled.Restart(service)
+	} else {
+		p.exchange.refuse(failure.QueueFull)
+	}
+}
+
+func (p *pendingRequest) writeBody(data []byte) (mayContinue bool) {
+	e := p.exchange
+	if e.isSent && p.request.body.Len()+len(data) > maxHeldBodySize {
+		p.request.drop()
+	} else if !p.request.isDropped {
+		p.request.body.Append(data)
+	}
+	if e.isSent {
+		p.isStreamBlocked = !e.stream.Write(data)
+	}
+	p.isClientPaused = !p.acceptsBody()
+	return !p.isClientPaused
+}
+
+func (p *pendingRequest) acceptsBody() bool {
+	if hasLease := p.exchange.isSent && p.reservedSize == 0; hasLease {
+		return !p.isStreamBlocked
+	}
+	return p.request.body.Len() < pauseThreshold
+}
+
+func (p *pendingRequest) resumeBody() {
+	if p.isClientPaused && p.acceptsBody() {
+		p.isClientPaused = false
+		p.exchange.client.OnWritable()
+	}
+}
