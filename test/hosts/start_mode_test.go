@@ -8,11 +8,13 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/router/policy"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -100,4 +102,23 @@ func TestRequestsWaitForOneBootThatOutlastsTheWakeTimeout(t *testing.T) {
 	}
 	requests.Wait()
 	require.Len(t, cluster.GetStatus(t, "web").Instances, 1)
+}
+
+func TestShortHostPauseCutsNoRequestThatWaitsForABoot(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	cluster.Deploy(t, "web", harness.BuildTestApp(t), []string{"--start-mode=boot", "--suspend=never", "--readiness-path=/"}, []string{"sh", "-c", "sleep 11; exec ./testapp"})
+	var request sync.WaitGroup
+	defer request.Wait()
+	client := cluster.NewHTTPClient()
+	request.Go(func() {
+		response, err := harness.Fetch(client, harness.FormatURL("web", "/"))
+		assert.NoError(t, err)
+		assert.Equal(t, http.StatusOK, response.Status, response.Body)
+	})
+	// The pause includes the time at which a request for a cloned service would have expired.
+	time.Sleep(policy.DefaultWaitTimeout - 2*time.Second)
+	cluster.SignalNode("host-0", syscall.SIGSTOP)
+	time.Sleep(2500 * time.Millisecond)
+	cluster.SignalNode("host-0", syscall.SIGCONT)
 }

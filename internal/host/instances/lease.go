@@ -70,7 +70,9 @@ func (l *lease) Release(outcome forwarder.Outcome, hasResponse bool) {
 
 func (s *Shell) deliverDecisionLocked(decision *gate.Decision) {
 	if waiter := s.waiters[decision.Lease]; waiter != nil {
-		delete(s.waiters, decision.Lease)
+		if decision.Status != gate.Pending {
+			delete(s.waiters, decision.Lease)
+		}
 		result := s.convertDecisionLocked(decision)
 		s.deferWakeUpLocked(func() { waiter.Deliver(result) })
 	}

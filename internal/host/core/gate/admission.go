@@ -91,12 +91,7 @@ func (g *Gate) countArrivals(service *Service, request *Request, now time.Durati
 
 // startWaiting returns Pending, or the decision on lease if the update makes one at once.
 func (g *Gate) startWaiting(lease *lease, now time.Duration) Decision {
-	decision := lease.buildDecision(Pending, now)
-	decision.WaitTimeout = g.computeWaitTimeout(lease)
-	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
-	if lease.pool != nil && g.isShortOfCPU(lease.pool) {
-		decision.Revision = 0 // The request may be returned, so the router must count it in its window.
-	}
+	decision := g.buildPendingDecision(lease)
 	start := len(g.output.Decisions)
 	g.updateService(lease.service, now)
 	for i := start; i < len(g.output.Decisions); i++ {
@@ -211,6 +206,9 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			activity.slotQueue.remove(lease)
 			g.takeSlot(lease, revision, now)
 			g.waitForInstance(lease)
+			if lease.pool.bootTimeout > 0 && lease.pool.findFreeInstance() == nil {
+				g.reportWaitTimeout(lease)
+			}
 		case g.isDue(service, deadline, now):
 			g.rejectWaiter(lease, code, now)
 			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.HasHomeFailed

@@ -10,10 +10,31 @@ import (
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
+func (f *fixture) requireExtendedWaits(count int, bootTimeout time.Duration) {
+	f.t.Helper()
+	decisions := f.takeDecisions()
+	require.Len(f.t, decisions, count)
+	for _, decision := range decisions {
+		require.Equal(f.t, Pending, decision.Status)
+		require.Equal(f.t, f.config.WakeTimeout+bootTimeout, decision.WaitTimeout)
+	}
+}
+
+func TestRequestThatGetsItsSlotDuringABootReportsTheExtendedWait(t *testing.T) {
+	f := newFixture(t, 10, 10)
+	f.SetGrant(f.service, Grant{Slots: 1}, f.now)
+	f.queueRequests(3)
+	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+	f.requireExtendedWaits(1, time.Minute)
+	f.SetGrant(f.service, Grant{Slots: 3}, f.now)
+	f.requireExtendedWaits(2, time.Minute)
+}
+
 func TestRequestsWaitForASlowBoot(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.queueRequests(5)
 	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+	f.requireExtendedWaits(5, time.Minute)
 	f.advanceClock(time.Minute)
 	require.Empty(t, f.takeDecisions())
 	require.Empty(t, f.output.Stops)
@@ -30,6 +51,7 @@ func TestWaitForABootIsBounded(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.queueRequests(5)
 	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
+	f.requireExtendedWaits(5, time.Minute)
 	f.advanceClock(time.Minute + f.config.WakeTimeout)
 	f.requireRejections(5, failure.WakeTimeout)
 	f.requireDormant()

@@ -44,8 +44,11 @@ func (s *Service) IsWarm() bool {
 // That extends the wake and restore timeouts of its pool. A slow boot is no sign
 // of a hang, so no second one starts beside it.
 func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
-	if instance := g.instances[id]; instance != nil {
+	if instance := g.instances[id]; instance != nil && instance.pool.bootTimeout != bootTimeout {
 		instance.pool.bootTimeout = bootTimeout
+		for lease := instance.pool.waiters.head; lease != nil; lease = lease.next {
+			g.reportWaitTimeout(lease)
+		}
 	}
 }
 

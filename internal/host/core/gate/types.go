@@ -83,7 +83,7 @@ type Request struct {
 // Status is the kind of a Decision.
 type Status uint8
 
-// A request is Pending at most once, then Leased or Rejected.
+// A request may be Pending, again if a boot extends its WaitTimeout, and is then Leased or Rejected.
 const (
 	// Pending means that the request waits. Its next Decision arrives in
 	// Output.Decisions. Revision is set if it has a slot and waits for a restore.

@@ -20,6 +20,22 @@ func (g *Gate) computeWaitTimeout(lease *lease) time.Duration {
 	return timeout
 }
 
+func (g *Gate) buildPendingDecision(lease *lease) Decision {
+	decision := lease.buildDecision(Pending, lease.acquiredAt)
+	decision.WaitTimeout = g.computeWaitTimeout(lease)
+	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
+	if lease.pool != nil && g.isShortOfCPU(lease.pool) {
+		decision.Revision = 0 // The request may be returned, so the router must count it in its window.
+	}
+	return decision
+}
+
+// reportWaitTimeout repeats the Pending decision after a boot has extended the wait timeout. Once
+// the timeout that a router knows has expired, a short silence of this host makes it abandon the request.
+func (g *Gate) reportWaitTimeout(lease *lease) {
+	g.output.Decisions = append(g.output.Decisions, g.buildPendingDecision(lease))
+}
+
 // waitForInstance gives lease a timer of its own, because a pool's waiters are not in the order of their arrival at routers.
 func (g *Gate) waitForInstance(lease *lease) {
 	lease.pool.waiters.pushBack(lease)
