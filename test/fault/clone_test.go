@@ -10,7 +10,7 @@ import (
 // Each original keeps running while its clone takes its name, and then both reach the cluster.
 func TestCloneReplacesIsolatedNode(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, testbed.Options{})
+	cluster := startCluster(t, testbed.Options{IsLong: true})
 	for _, original := range []*testbed.Machine{cluster.Controllers[0], cluster.FindHome("single-0"), cluster.Routers[0]} {
 		clone := cluster.Clone(original)
 		isolation := clone.IsolateOriginal()

@@ -28,7 +28,7 @@ func TestHomeGoesSilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			description := loadWorkload(t, newGroup("cap1", 6, "1", "1s"), newGroup("cap3", 6, "3", "1s"), newGroup("cap4", 6, "4", "1s"))
-			cluster := startCluster(t, testbed.Options{Workload: description})
+			cluster := startCluster(t, testbed.Options{Workload: description, IsLong: true})
 			home, workingRouters := cluster.FindHome("cap4-0"), cluster.Routers[pausedRouterCount:]
 			requestsByService := map[string][]*history.Record{}
 			for _, group := range description.Groups {
@@ -87,7 +87,7 @@ func requireFailover(t *testing.T, service string, requests []*history.Record, f
 func TestHostReachesOnlyRouters(t *testing.T) {
 	t.Parallel()
 	full, reaped := newGroup("full", 1, "4", "1s"), newGroup("reaped", 10, "4", "12s")
-	cluster := startCluster(t, testbed.Options{Workload: loadWorkload(t, full, reaped)})
+	cluster := startCluster(t, testbed.Options{Workload: loadWorkload(t, full, reaped), IsLong: true})
 	stopStreams := cluster.StartTraffic(cluster.Routers, newHeldStreams(full, 4, 100))
 	waitForLeaseCount(t, cluster, "full-0", 4)
 	home := cluster.FindLeaseHost("full-0")
@@ -129,7 +129,7 @@ func TestCapOneAcrossRolloutsAndFailover(t *testing.T) {
 func newCapOneGroup() workload.Group { return newGroup("exclusive", 1, "1", "1s") }
 
 func newCapOneOptions(t *testing.T) testbed.Options {
-	return testbed.Options{RouterCount: 6, Workload: loadWorkload(t, newCapOneGroup())}
+	return testbed.Options{RouterCount: 6, Workload: loadWorkload(t, newCapOneGroup()), IsLong: true}
 }
 
 // failHomeOfCapOne fails a host on which a stream holds the only slot. The app goes

@@ -38,7 +38,7 @@ func runRandomSchedules(t *testing.T, roundCount int, runRound func(*randomSched
 			description := loadSpreadWorkload(t)
 			description.Seed = seed
 			schedule := &randomSchedule{
-				cluster:      startCluster(t, testbed.Options{HostCount: 5, Workload: description, LosesUnsyncedWrites: true}),
+				cluster:      startCluster(t, testbed.Options{HostCount: 5, Workload: description, LosesUnsyncedWrites: true, IsLong: true}),
 				random:       rand.New(rand.NewPCG(seed, 0)),
 				hasSavedDisk: map[*testbed.Machine]bool{},
 			}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,14 +28,7 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-const (
-	sampleInterval = 5 * time.Second
-	// cpusPerCluster leaves slack above the 1 to 2.5 CPUs that a cluster under load uses.
-	// On an oversubscribed machine, nodes stall for seconds, which is a fault that the checker is not told of.
-	cpusPerCluster = 4
-)
-
-var clusterSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/cpusPerCluster))
+const sampleInterval = 5 * time.Second
 
 var keepsFiles = flag.Bool("keep", false, "keep the directory of a failed test, with its logs, history and observations")
 
@@ -52,6 +44,8 @@ type Options struct {
 	HostCPUs *unix.CPUSet
 	// ZoneCount, unless zero, puts node N of each role in zone N modulo ZoneCount.
 	ZoneCount int
+	// IsLong marks a scenario of 90 s or more. It starts before the others, so that the suite does not end with it running alone.
+	IsLong bool
 }
 
 // Cluster is a running cluster. Call its methods from the test's goroutine.
@@ -87,8 +81,7 @@ func Start(t *testing.T, options Options) *Cluster {
 	if !isInPrivateNamespace {
 		t.Skip("the fault suite needs root, for network namespaces and loop devices")
 	}
-	clusterSlots <- struct{}{}
-	t.Cleanup(func() { <-clusterSlots })
+	acquireClusterSlot(t, options.IsLong)
 	c := &Cluster{t: t, options: options, executable: harness.BuildProgram(t, "cmd/cirrus")}
 	if options.BuildExecutable != nil {
 		c.executable = options.BuildExecutable()
