@@ -89,13 +89,6 @@ func (t *Thread) waitForEvent() (unix.WaitStatus, error) {
 	}
 }
 
-// waitForAnyTracee blocks until a tracee or child of the calling thread has an event, and leaves that event pending.
-// It saves the timers of polling. Every thread of the process must be traced, so that a kill is such an event.
-func waitForAnyTracee() {
-	var info unix.Siginfo
-	_ = unix.Waitid(unix.P_ALL, 0, &info, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT|unix.WALL|unix.WNOTHREAD, nil) // After an error, the caller polls.
-}
-
 func hasExited(id int) bool {
 	stat, err := procfs.ReadStat(id)
 	return procfs.IsGone(err) || err == nil && stat.HasExited()
@@ -143,9 +136,6 @@ func (t *Thread) executeSyscall(registers *unix.PtraceRegs) error {
 	for stopCount, signal := 0, 0; stopCount < 2; { // entry and exit
 		if err := unix.PtraceSyscall(t.ID, signal); err != nil {
 			return err
-		}
-		if t.mustPoll {
-			waitForAnyTracee()
 		}
 		status, err := t.waitForEvent()
 		signal = 0
