@@ -9,8 +9,8 @@ import (
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
 )
 
-// rustSourcePrefix starts the paths of Rust's standard library in panic messages, which stripping keeps.
-const rustSourcePrefix = "/rustc/"
+// rustSourcePath occurs in panic messages, which stripping keeps. What precedes it depends on the compiler's distribution.
+const rustSourcePath = "library/core/src/"
 
 // safeRustLibrary matches extensions that return no value from a generator of their own. Next.js loads
 // the compiler SWC to read its configuration; the others link no generator or call the kernel or OpenSSL.
@@ -30,7 +30,7 @@ func findRustLibraries(space *memory.Space) error {
 	}
 	for _, area := range space.Areas {
 		isReadOnly := area.Protection&(unix.PROT_READ|unix.PROT_WRITE) == unix.PROT_READ
-		if isUnknownLibrary[area.Path] && isReadOnly && bytes.Contains(space.ReadArea(area), []byte(rustSourcePrefix)) {
+		if isUnknownLibrary[area.Path] && isReadOnly && bytes.Contains(space.ReadArea(area), []byte(rustSourcePath)) {
 			space.ReportHazard("the library %q has Rust code, whose generators cannot be found", area.Path)
 			break
 		}
