@@ -9,7 +9,7 @@
 | Repeat a GET that got 503 | Not built. It breaks the guarantee that no request is replayed |
 | Wait until no thread has a short timeout | Not built. uvicorn and the JVM always have one, and I expect a canceled Go deadline to remain in the poller's timeout. Correct apps would boot seconds slower |
 | Watch the deploy's boot for late activity | Not built. It lengthens every deploy, and setting a flag looks like a runtime's housekeeping |
-| **Learn from a first response with status 503** | Chosen. Later boots on that host wait 5 s, then 10 s. Other apps pay nothing |
+| **Learn from a first response with status 503** | Chosen. Later boots on that host wait 5 s, then 10 s. Later clones, whose timers have expired, wait for quiescence. Other apps pay nothing |
 
 So the 503 occurs once for each host and snapshot, or twice for a timer above 5 s. A container without a readiness probe gives it after every start.
 An app whose first 503 had another cause boots 5 s slower from then on, and its log says why.

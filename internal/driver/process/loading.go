@@ -36,3 +36,12 @@ func (i *instance) waitForLoadingTimers(ctx context.Context) {
 	case <-time.After(delay):
 	}
 }
+
+// waitForLoadingWork is waitForLoadingTimers for a clone, whose timers have expired during its sleep.
+func (i *instance) waitForLoadingWork(ctx context.Context) {
+	if i.snapshot.unavailableStartCount.Load() > 0 && i.waitRestored(ctx) == nil {
+		ctx, cancel := context.WithTimeout(ctx, loadingDelayStep)
+		defer cancel()
+		i.WaitUntilIdle(ctx)
+	}
+}

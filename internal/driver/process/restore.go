@@ -56,6 +56,7 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 		return nil, err
 	}
 	go d.finishWake(restored, releaseMemory)
+	restored.waitForLoadingWork(ctx)
 	if err := restored.runAfterRestoreHook(ctx); err != nil {
 		restored.Stop(0)
 		if !errors.Is(err, driver.ErrRestoreFailed) {
