@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/util/fileversion"
 )
@@ -59,8 +60,6 @@ type imageChain struct {
 	layer *extractedLayer
 	// isFirstGeneration means that latest was saved from a booted instance, and so has no recorded working set.
 	isFirstGeneration bool
-	// unconfirmedPages is checkpoint.Suspension.UnconfirmedPages of latest.
-	unconfirmedPages pagefile.PageSet
 }
 
 func (c *imageChain) release() {
@@ -87,8 +86,12 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 	}
 	previous, memory := source.origin.images, source.sandbox.Memory()
 	parent := &checkpoint.Parent{
-		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), PrefetchedPages: memory.GetPrefetchedPages(),
-		UnconfirmedPages: previous.unconfirmedPages, IsFirstGeneration: previous.isFirstGeneration,
+		Reader: reader, Descriptor: descriptor, PreloadedPages: memory.GetPreloadedPages(), MissedPages: memory.GetMissedPages(),
+		Accesses: source.sandbox.SampleAccesses(), IsFirstGeneration: previous.isFirstGeneration,
+	}
+	if parent.PageHistories, err = image.ReadPageHistories(reader); err != nil {
+		closeParent(parent)
+		return nil, err
 	}
 	c.selectBases(&previous)
 	parent.Sharing = c.sharing

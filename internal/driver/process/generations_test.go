@@ -4,12 +4,15 @@ package process
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/restore"
 )
 
 func TestFirstResumeLoadsTheAppAndTheSecondOnlyItsWorkingSet(t *testing.T) {
@@ -27,6 +30,37 @@ func TestFirstResumeLoadsTheAppAndTheSecondOnlyItsWorkingSet(t *testing.T) {
 	}
 	require.Greater(t, countHotPages(), appPageCount)
 	require.Less(t, countHotPages(), appPageCount/2)
+	app.verifyAndStop()
+}
+
+func TestResumeTracksSinglePagesAndGivesTheAppNoUserfaultfd(t *testing.T) {
+	t.Parallel()
+	if !restore.CanTrackAccesses() {
+		t.Skip("needs /dev/userfaultfd and Linux 6.7")
+	}
+	app := startStatefulApp(t, driver.StartBoot)
+	app.resumeInstance(app.suspendInstance())
+	app.sendRequest()
+	box := app.instance.(*instance).sandbox
+	accesses := box.SampleAccesses()
+	require.True(t, accesses.IsExact)
+	// Every page is cached in a first resume, so fault-around would map runs of 16.
+	runCount := 0
+	for page := range accesses.Mapped.All() {
+		if !accesses.Mapped.Contains(page + 1) {
+			runCount++
+		}
+	}
+	require.Less(t, accesses.Mapped.Len(), 5*runCount)
+	visitProcesses(box, func(process appProcess) bool {
+		paths, _ := filepath.Glob(procfs.FormatPath(process.pid, "fd/*"))
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			target, _ := os.Readlink(path)
+			require.NotContains(t, target, "userfaultfd")
+		}
+		return true
+	})
 	app.verifyAndStop()
 }
 

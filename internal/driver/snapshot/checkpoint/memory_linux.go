@@ -46,6 +46,9 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 	}
 	for index := range areas {
 		area := &areas[index]
+		if p.isImageArea(area) { // The userfaultfd of plan.AddTracking may outlive its close, in a child that the host is forking.
+			area.Flags = slices.DeleteFunc(area.Flags, func(flag string) bool { return flag == "uw" })
+		}
 		mapping, err := s.saveMapping(p, area, executables[area.File])
 		if err == nil && p.isImageArea(area) {
 			err = s.saveImageArea(p, area, &mapping)

@@ -74,6 +74,7 @@ func (d *decodedChunk) load(chunk chunkAddress) (err error) {
 	}
 	d.address = chunkAddress{}
 	r := chunk.reader
+	r.hasUsedCache.Store(true)
 	sealed := d.space.input[:r.index.chunkSizes[chunk.tier][chunk.number]]
 	if err := r.readAtLeast(r.cached, sealed, r.chunkOffsets[chunk.tier][chunk.number], len(sealed)); err != nil {
 		return err
@@ -93,6 +94,9 @@ func (c *cursor) release() {
 	}
 	*c = cursor{}
 }
+
+// chunkRange is the chunks [first, end) of one tier.
+type chunkRange struct{ first, end uint32 }
 
 // StartReadahead starts to read the chunks of the Cold pages in a range into the
 // page cache, still encrypted, so that ReadAt does not wait for the disk.
@@ -116,6 +120,7 @@ func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
 			if chunks.end > 0 {
 				offsets := file.chunkOffsets[tier]
 				end := min(chunks.end, chunks.first+pageCount) // Neighboring pages may refer to distant parts of a base.
+				file.hasUsedCache.Store(true)
 				_ = unix.Fadvise(file.cached, offsets[chunks.first], offsets[end]-offsets[chunks.first], unix.FADV_WILLNEED)
 			}
 		}

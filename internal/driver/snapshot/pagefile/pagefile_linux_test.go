@@ -161,10 +161,10 @@ func TestHotPagesOfTheBaseAreLoadedWithoutBeingStoredAgain(t *testing.T) {
 	})
 	require.Less(t, len(readStoredFile(t, child)), 2*PageSize)
 	loaded := make([]byte, child.Size())
-	_, err := child.LoadTier(Hot, 4, func(offset int64, pages []byte) error {
+	_, err := child.LoadWorkingSet(4, func(offset int64, pages []byte) error {
 		copy(loaded[offset:], pages)
 		return nil
-	})
+	}, func() {})
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(append(content[:PageSize:PageSize], bytes.Repeat(content[sharedOffset:], 2)...), loaded))
 	require.Len(t, child.ListPages(Hot), len(loaded)/PageSize)

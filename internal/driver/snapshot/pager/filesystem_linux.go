@@ -1,14 +1,18 @@
 package pager
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -33,6 +37,10 @@ type filesystem struct {
 	lastNodeID   atomic.Uint64
 	sessions     sync.Map // node ID -> *session
 	firstLookup  sync.Once
+
+	// storeFile is a duplicate of device, which the server closes when the connection ends.
+	storeFile   *os.File
+	storeDevice syscall.RawConn // of storeFile
 }
 
 func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err error) {
@@ -51,10 +59,13 @@ func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err err
 	})
 	served := make(chan struct{})
 	if err == nil {
+		err = f.duplicateDevice()
 		go func() {
 			defer close(served)
 			f.server.Serve()
 		}()
+	}
+	if err == nil {
 		// The replies to this open and close make the kernel omit both requests from now on.
 		var descriptor int
 		if descriptor, err = f.openNode(f.lastNodeID.Add(1)); err == nil {
@@ -74,8 +85,18 @@ func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err err
 	return f, nil
 }
 
+func (f *filesystem) duplicateDevice() error {
+	descriptor, err := unix.FcntlInt(uintptr(f.device), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
+		f.storeFile = os.NewFile(uintptr(descriptor), "/dev/fuse")
+		f.storeDevice, err = f.storeFile.SyscallConn()
+	}
+	return err
+}
+
 func (f *filesystem) close() {
 	f.sentinel.abortConnection()
+	f.storeFile.Close()
 	unix.Close(f.root)
 }
 
@@ -91,9 +112,22 @@ func (f *filesystem) openNode(nodeID uint64) (int, error) {
 
 // storePages inserts content into the page cache. It blocks, unkillably, on a page for
 // which a read request is pending, so it is used only before the app runs.
-func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) error {
-	if status := f.server.InodeNotifyStoreCache(nodeID, offset, content); !status.Ok() {
-		return fmt.Errorf("store pages at offset %d in the page cache: %w", offset, unix.Errno(status))
+// It avoids Server.InodeNotifyStoreCache, whose allocations cost as much as storing a short run of pages.
+func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) (err error) {
+	type notification struct {
+		fuse.OutHeader
+		fuse.NotifyStoreOut
+	}
+	const headerSize = unsafe.Sizeof(notification{})
+	controlError := f.storeDevice.Control(func(descriptor uintptr) {
+		header := notification{
+			fuse.OutHeader{Length: uint32(int(headerSize) + len(content)), Status: -fuse.NOTIFY_STORE_CACHE},
+			fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(len(content))},
+		}
+		_, err = unix.Writev(int(descriptor), [][]byte{(*[headerSize]byte)(unsafe.Pointer(&header))[:], content})
+	})
+	if err = cmp.Or(controlError, err); err != nil {
+		return fmt.Errorf("store pages at offset %d in the page cache: %w", offset, err)
 	}
 	return nil
 }
@@ -137,8 +171,22 @@ func (*filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fu
 // Read implements fuse.RawFileSystem. A short reply would read as zeros, so it is complete or an error.
 func (f *filesystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	found, isOpen := f.sessions.Load(request.NodeId)
-	if !isOpen || found.(*session).serveRead(buffer[:request.Size], int64(request.Offset)) != nil {
+	if !isOpen {
 		return nil, fuse.EIO
 	}
-	return fuse.ReadResultData(buffer[:request.Size]), fuse.OK
+	regions, err := found.(*session).serveRead(buffer[:request.Size], int64(request.Offset))
+	if err != nil {
+		return nil, fuse.EIO
+	}
+	return &readResult{fuse.ReadResultData(buffer[:request.Size]), found.(*session), regions}, fuse.OK
 }
+
+// readResult prefetches after the reply, so that the app does not wait for that.
+type readResult struct {
+	fuse.ReadResult
+	session *session
+	regions []uint32
+}
+
+// Done implements fuse.ReadResult.
+func (r *readResult) Done() { r.session.prefetchRegions(r.regions) }

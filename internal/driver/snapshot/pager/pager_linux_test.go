@@ -150,7 +150,26 @@ func TestPagesAfterTheWakeAreNotLearned(t *testing.T) {
 	memory := openMemory(t, startPager(t, true), source, func() {})
 	memory.EndWake()
 	checkPages(t, memory, content, listSparsePages(0))
-	require.Equal(t, firstColdPage, memory.GetWorkingSet().Len())
+	require.Equal(t, firstColdPage, memory.session.getWorkingSet().Len())
+}
+
+func TestEagerPrefetchLearnsOnlyTheUsedPages(t *testing.T) {
+	t.Parallel()
+	source, content := writeImage(t, 1)
+	source.Prefetch = PrefetchEagerly
+	memory := openMemory(t, startPager(t, true), source, func() {})
+	memory.session.statistics.LoadTime = testTimeout // extends the wake
+	checkPages(t, memory, content, []int{firstColdPage})
+	require.Eventually(t, func() bool {
+		return memory.session.getWorkingSet().Len() == firstColdPage+regionPageCount
+	}, testTimeout, pollInterval)
+	checkPages(t, memory, content, []int{firstColdPage + 9})
+	require.Equal(t, 1, memory.ReadStatistics().MissCount)
+
+	var used pagefile.PageSet
+	used.Add(firstColdPage + 9)
+	memory.ForgetUnusedPrefetches(used)
+	require.Equal(t, firstColdPage+2, memory.session.getWorkingSet().Len())
 }
 
 func TestDamagedOrForeignWorkingSetIsNotUsed(t *testing.T) {
@@ -223,7 +242,7 @@ func TestScanAfterTheWakeMissesFewPages(t *testing.T) {
 				policy.recordMiss(uint32(page), false)
 			}
 		}
-		require.Less(t, policy.missCount, pageCount/100, name)
+		require.Less(t, policy.lateMissCount, pageCount/100, name)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
@@ -42,12 +41,10 @@ type session struct {
 	preloaded   pagefile.PageSet
 	generation  uint32 // of the learned working set; zero for the image's own
 	needsRepair bool   // the learned working set has an intact index, but did not load
-	// wakePages were read on demand or prefetched during the wake.
-	wakePages pagefile.PageSet
-	// prefetchedPages are the wakePages that no miss requested.
-	prefetchedPages pagefile.PageSet
-	hasWakeEnded    bool
-	prefetcher      prefetcher
+	// missedPages were read on demand during the wake, and prefetchedPages because a neighbor was.
+	missedPages, prefetchedPages pagefile.PageSet
+	hasWakeEnded                 bool
+	prefetcher                   prefetcher
 }
 
 func newSession(p *Pager, source Source) *session {
@@ -55,7 +52,7 @@ func newSession(p *Pager, source Source) *session {
 		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, gate: -1, startTime: time.Now(),
 		fileOpened: make(chan struct{}), startupLoaded: make(chan struct{}), loaded: make(chan struct{}), closed: make(chan struct{}),
 	}
-	s.prefetcher.isDisabled = source.DisablesPrefetch
+	s.prefetcher.policy = source.Prefetch
 	s.startOnce = sync.OnceValue(s.start)
 	s.openReader = sync.OnceValues(func() (*pagefile.Reader, error) { return pagefile.OpenWithID(source.Path, source.Key, source.ID) })
 	return s
@@ -87,7 +84,7 @@ func (s *session) openDescriptors() (err error) {
 	return err
 }
 
-// countWorkers returns the goroutines that load one tier. They exceed a small machine's
+// countWorkers returns the goroutines that load one image. They exceed a small machine's
 // cores, so that one decodes while another waits for the disk.
 func countWorkers() int { return min(runtime.NumCPU()+2, 8) }
 
@@ -153,33 +150,23 @@ func (s *session) loadWorkingSet(endStartup func()) error {
 	return s.pushTiers(reader, endStartup)
 }
 
-// pushTiers inserts the Startup and Hot pages of reader into the page cache.
+// pushTiers inserts the working set of reader into the page cache.
 func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 	indexTime := time.Since(s.startTime)
 	storePages := func(offset int64, content []byte) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	var hotTime time.Duration
-	var hotLoad errgroup.Group
-	hotLoad.Go(func() (err error) {
-		hotTime, err = reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
-		return err
-	})
-	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
-	if err == nil {
-		endStartup()
-	}
-	err = cmp.Or(err, hotLoad.Wait())
+	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, endStartup)
 	<-s.fileOpened
-	s.recordLoad(reader, indexTime+max(startupTime, hotTime))
+	s.recordLoad(reader, indexTime+diskTime)
 	return err
 }
 
 func (s *session) recordLoad(reader *pagefile.Reader, diskTime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, tier := range []pagefile.Tier{pagefile.Startup, pagefile.Hot} {
+	for _, tier := range []pagefile.Tier{pagefile.Startup, pagefile.Written, pagefile.Hot} {
 		for _, page := range reader.ListPages(tier) {
 			s.preloaded.Add(page)
 		}

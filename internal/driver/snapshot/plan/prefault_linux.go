@@ -18,24 +18,42 @@ const (
 	maxPrefaultThreads = 8
 )
 
+type prefaultKind uint8
+
+const (
+	writeAny prefaultKind = iota
+	readImage
+	readFile
+)
+
 // prefaultStep is one madvise call. Each of its pages costs one fault.
 type prefaultStep struct {
 	image.Range
-	advice int
+	kind prefaultKind
 }
 
 // listPrefaultSteps returns the steps for a working set, sorted by address.
 func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	for _, pages := range process.WriteSet {
 		for start := pages.Start; start < pages.End; start += faultAroundSize {
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+faultAroundSize, pages.End)}, unix.MADV_POPULATE_WRITE})
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+faultAroundSize, pages.End)}, writeAny})
 		}
 	}
 	// One page in each window is enough. Populating the others would only look
 	// them up again, which doubles the cost.
+	var segments []image.Range
+	for index := range process.Mappings {
+		for _, segment := range process.Mappings[index].Segments {
+			segments = append(segments, segment.Range)
+		}
+	}
 	for _, pages := range process.ReadSet {
 		for start := pages.Start; start < pages.End; start = start&^(faultAroundSize-1) + faultAroundSize {
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, unix.MADV_POPULATE_READ})
+			kind := readFile
+			if image.ContainsAddress(segments, start) {
+				kind = readImage
+			}
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, kind})
 		}
 	}
 	slices.SortStableFunc(steps, func(first, second prefaultStep) int { return cmp.Compare(first.Start, second.Start) })
@@ -60,9 +78,13 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 	return partitions
 }
 
-func (c *compiler) prefaultPages(steps []prefaultStep, advice int) {
+func (c *compiler) prefaultPages(steps []prefaultStep, kind prefaultKind) {
+	advice := unix.MADV_POPULATE_READ
+	if kind == writeAny {
+		advice = unix.MADV_POPULATE_WRITE
+	}
 	for _, step := range steps {
-		if step.advice == advice {
+		if step.kind == kind {
 			c.CallOptional("pre-fault", unix.SYS_MADVISE, step.Start, step.Size(), advice)
 		}
 	}

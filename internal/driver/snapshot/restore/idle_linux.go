@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 const (
@@ -19,8 +21,6 @@ const (
 	stalledStageTimeout = 30 * time.Second
 	// maxUnprovenScanCount bounds the scans of an app that wakes more often than it can be scanned.
 	maxUnprovenScanCount = 8
-
-	minPollInterval = 50 * time.Microsecond
 )
 
 // idleScanner observes the threads of a restored app.
@@ -30,8 +30,9 @@ type idleScanner struct {
 	// initialTicks is the CPU time of each thread when it was first busy, which includes its share of the restore.
 	initialTicks map[threadDirectory]uint64
 
-	startTime time.Time // of the current stage
-	hasWaited bool      // in the current scan
+	startTime       time.Time     // of the current stage
+	minPollInterval time.Duration // of the current stage
+	hasWaited       bool          // in the current scan
 }
 
 func newIdleScanner(procDirectory int, isGuardBusy func() bool) *idleScanner {
@@ -40,8 +41,8 @@ func newIdleScanner(procDirectory int, isGuardBusy func() bool) *idleScanner {
 
 // waitUntilIdle returns when two consecutive scans have equal results, or at a timeout. A scan
 // is not atomic, so only the switch counts prove that no thread woke another one in between.
-func (s *idleScanner) waitUntilIdle() {
-	s.startTime = time.Now()
+func (s *idleScanner) waitUntilIdle(minPollInterval time.Duration) {
+	s.startTime, s.minPollInterval = time.Now(), minPollInterval
 	previous := s.scanApp()
 	for scanCount, unprovenCount := 1, 0; unprovenCount < maxUnprovenScanCount; scanCount++ {
 		if elapsed := time.Since(s.startTime); elapsed >= stalledStageTimeout || elapsed >= stageTimeout && scanCount >= minScanCount {
@@ -70,13 +71,9 @@ func (s *idleScanner) scanApp() map[threadDirectory]threadSample {
 		}
 		for _, threadID := range listDirectory(s.procDirectory, pid+"/task") {
 			thread := threadDirectory{s.procDirectory, pid + "/task/" + threadID}
-			s.waitWhile(func() bool {
-				sample := thread.readSample()
-				if !sample.isBusy {
-					sleeping[thread] = sample
-				}
-				return sample.isBusy && s.isWithinCPULimit(thread)
-			})
+			if sample := s.waitForThread(thread); !sample.isBusy {
+				sleeping[thread] = sample
+			}
 		}
 	}
 	if s.isGuardBusy != nil {
@@ -85,18 +82,36 @@ func (s *idleScanner) scanApp() map[threadDirectory]threadSample {
 	return sleeping
 }
 
+// waitForThread returns the last sample of thread. While the thread runs, it reads only its stat file, which is the cheapest.
+func (s *idleScanner) waitForThread(thread threadDirectory) threadSample {
+	sample := thread.readSample()
+	s.hasWaited = s.hasWaited || sample.isBusy && s.isWithinCPULimit(thread, thread.readStat())
+	s.waitWhile(func() bool {
+		if !sample.isBusy {
+			return false
+		}
+		stat := thread.readStat()
+		if !isBusyState(string(stat.State)) {
+			sample = thread.readSample()
+		}
+		return sample.isBusy && s.isWithinCPULimit(thread, stat)
+	})
+	return sample
+}
+
 // waitWhile polls isBusy until it is false, or until stalledStageTimeout.
 func (s *idleScanner) waitWhile(isBusy func() bool) {
 	for pollStartTime := time.Now(); isBusy() && time.Since(s.startTime) < stalledStageTimeout; {
 		s.hasWaited = true
-		interval := unix.NsecToTimespec(int64(max(time.Since(pollStartTime)/8, minPollInterval)))
+		interval := unix.NsecToTimespec(int64(max(time.Since(pollStartTime)/8, s.minPollInterval)))
 		_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
 	}
 }
 
 // isWithinCPULimit reports whether thread has used less than maxThreadTicks since the first call for it.
-func (s *idleScanner) isWithinCPULimit(thread threadDirectory) bool {
-	ticks := thread.readCPUTicks()
+func (s *idleScanner) isWithinCPULimit(thread threadDirectory, stat *procfs.Stat) bool {
+	const userTimeField, systemTimeField = 14, 15
+	ticks := stat.Numbers[userTimeField] + stat.Numbers[systemTimeField]
 	if _, isKnown := s.initialTicks[thread]; !isKnown {
 		s.initialTicks[thread] = ticks
 	}

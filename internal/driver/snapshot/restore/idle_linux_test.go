@@ -39,7 +39,7 @@ func TestWaitUntilIdleAwaitsUnfinishedThreads(t *testing.T) {
 			released := make(chan struct{})
 			go func() {
 				defer close(released)
-				newIdleScanner(procDirectory, nil).waitUntilIdle()
+				newIdleScanner(procDirectory, nil).waitUntilIdle(heldPollInterval)
 			}()
 			select {
 			case <-released:

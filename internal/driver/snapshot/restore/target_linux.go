@@ -29,8 +29,14 @@ type Options struct {
 
 // OpenMemory starts to load source for a restore in mode. kill is as in Pager.Open.
 func OpenMemory(p *pager.Pager, source *image.Image, mode plan.Mode, kill func()) (*pager.Memory, error) {
+	prefetch := pager.PrefetchSparingly
+	if mode == plan.Recording {
+		prefetch = pager.PrefetchNever
+	} else if CanTrackAccesses() {
+		prefetch = pager.PrefetchEagerly
+	}
 	return p.Open(pager.Source{
-		Path: source.Path, Key: source.Key, ID: source.ID, WorkingSetPath: source.WorkingSetPath, DisablesPrefetch: mode == plan.Recording,
+		Path: source.Path, Key: source.Key, ID: source.ID, WorkingSetPath: source.WorkingSetPath, Prefetch: prefetch,
 	}, kill)
 }
 
@@ -42,13 +48,15 @@ type Target struct {
 	stages      image.Stages
 	hasPrologue bool
 	isGuardBusy func() bool
+	tracker     accessTracker
 
 	settled, resumed chan struct{}
+	connected        chan struct{} // has a value after RecordConnection
 }
 
 // NewTarget returns the target of a stub that has run the steps of AddPreparation.
 func NewTarget(channel *syscallvm.Channel) *Target {
-	return &Target{channel: channel, settled: make(chan struct{}), resumed: make(chan struct{})}
+	return &Target{channel: channel, settled: make(chan struct{}), resumed: make(chan struct{}), connected: make(chan struct{}, 1)}
 }
 
 // StartPrologue makes the stub run program, with its capabilities, while the
@@ -103,7 +111,13 @@ func (t *Target) sendCommand(options Options) error {
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
 	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
-	if t.mode != plan.Mapped {
+	if t.mode == plan.Mapped {
+		if device, socket, isStarted := t.tracker.start(); isStarted {
+			defer unix.Close(device)
+			defer unix.Close(socket)
+			plan.AddTracking(command, numbers, attach(device), attach(socket))
+		}
+	} else {
 		compiled, size, err := t.compileToMemory()
 		if err != nil {
 			return err

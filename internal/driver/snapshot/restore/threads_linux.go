@@ -59,10 +59,10 @@ func (d threadDirectory) readSample() threadSample {
 	status := d.readFile("status")
 	name, _, _ := strings.Cut(strings.TrimPrefix(status, "Name:\t"), "\n")
 	sample := threadSample{name: name, switchCount: findValue(status, "voluntary_ctxt_switches")}
-	switch state, _, _ := strings.Cut(findValue(status, "State"), " "); state {
-	case "R", "D", "t":
+	switch state, _, _ := strings.Cut(findValue(status, "State"), " "); {
+	case isBusyState(state):
 		sample.isBusy = true
-	case "S":
+	case state == "S":
 		// The thread may have been preempted before it slept, and so before it found its
 		// timeout expired. wchan is also 0 if it is unreadable, and then that of init is too.
 		isOnRunQueue := waitChannel == "0" && threadDirectory{d.parent, "1"}.readFile("wchan") != "0"
@@ -71,15 +71,16 @@ func (d threadDirectory) readSample() threadSample {
 	return sample
 }
 
-// readCPUTicks returns 0 for a thread that has exited.
-func (d threadDirectory) readCPUTicks() uint64 {
-	const userTimeField, systemTimeField = 14, 15
+// readStat returns zeros for a thread that has exited.
+func (d threadDirectory) readStat() *procfs.Stat {
 	stat, err := procfs.ParseStat(d.readFile("stat"))
 	if err != nil {
-		return 0
+		return &procfs.Stat{}
 	}
-	return stat.Numbers[userTimeField] + stat.Numbers[systemTimeField]
+	return stat
 }
+
+func isBusyState(state string) bool { return state == "R" || state == "D" || state == "t" }
 
 // isStartingSafepoint recognizes HotSpot's VM thread while it polls for the other threads to stop.
 // It sleeps for 1 ms between polls, so all threads can be asleep although a timer task is unfinished.
