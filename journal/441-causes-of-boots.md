@@ -27,7 +27,14 @@ A connection to the app's own port still prevents suspension. That listener exis
 Without a readiness path, the suspended instance is a third boot. The second has handled a probe that nobody sent, and the first would hold its lock against the second.
 Probing an isolated copy of the second would save a boot, but the checkpoint delays the probe, which must be as early as a wake's request. Not built.
 
-## Open
+## A close during the sleep
 
-A server that closes a keep-alive connection *during* the sleep still stops the instance, so an app that boots and calls an HTTP API can boot at most wakes.
-The instance could now be resumed, left to handle the close, and saved again. A pool that reconnects would repeat that without end, so it needs a limit. Not built.
+Most HTTP servers close an idle connection after the default idle timeout of 30 s. That stopped the instance, so an app that calls an API would rarely be resumed.
+
+| Option | Verdict |
+| --- | --- |
+| Sleep through the close | The client's reaction would race with the next request |
+| Resume, deliver and save again for every peer | 7 of 34 quick-start apps mishandle a closed database connection, and a boot repairs them |
+| **The same, only for ports 80 and 443** | Chosen. The relay cannot see a protocol inside TLS |
+
+A WebSocket client that reconnects or gets pings would repeat that without end. So a sleep has at most one delivery for each connection, and four in all; the next event stops the instance.

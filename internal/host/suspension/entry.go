@@ -16,8 +16,10 @@ const (
 	// saveQueueTimeout bounds how long an idle instance holds its memory while others are saved. It is then
 	// saved without a slot, because its exit and the boot of its successor would take more CPU time.
 	saveQueueTimeout = 3 * time.Second
-	maxReasonLength  = 300 // in characters
-	benefitOfBoot    = "a new instance would boot"
+	// maxDeliveriesPerSleep keeps the deliveries of events about as cheap as the boot that they avoid.
+	maxDeliveriesPerSleep = 4
+	maxReasonLength       = 300 // in characters
+	benefitOfBoot         = "a new instance would boot"
 )
 
 var errNoBenefit = errors.New("a clone is as fast")
@@ -27,6 +29,8 @@ type entry struct {
 	Identity
 	spec     driver.RestoreSpec // resumes the instance in order to stop it
 	redactor logs.Redactor
+	// maxDeliveryCount bounds the calls of deliverEvent until the next wake.
+	maxDeliveryCount int
 	// commitTimer is set while the deploy that booted the instance has not committed. Guarded by Manager.mutex.
 	commitTimer *time.Timer
 	// ctx ends when the entry leaves the table, which aborts a save in progress.
@@ -49,7 +53,7 @@ type entry struct {
 
 func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
 	spec.OnCreated = nil
-	e := &entry{Identity: identity, spec: spec, saved: make(chan struct{}), stopped: make(chan struct{})}
+	e := &entry{Identity: identity, spec: spec, maxDeliveryCount: maxDeliveriesPerSleep, saved: make(chan struct{}), stopped: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
@@ -123,7 +127,7 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 			return err
 		},
 		OnSleepHazard: func(hazard error) { m.handleSleepHazard(e, hazard) },
-		OnPeerEvent:   func(address string) { m.stopIfPresent(e, fmt.Errorf("%s sent data or closed its connection", address)) },
+		OnPeerEvent:   func(address string) { m.handlePeerEvent(e, address) },
 	})
 	if err != nil {
 		m.releaseBudget(e.spec.Project, e.cost)

@@ -115,19 +115,29 @@ func (m *Manager) resumeEntry(e *entry, spec driver.RestoreSpec) driver.Suspende
 		}
 		return e.running
 	}
+	process := m.resumeSuspended(e, spec)
+	if process != nil {
+		e.releaseFiles()
+	}
+	return process
+}
+
+// resumeSuspended disposes of e if it returns nil. Otherwise only e.releaseFiles remains for the caller.
+func (m *Manager) resumeSuspended(e *entry, spec driver.RestoreSpec) driver.Suspender {
 	// A wake that is canceled must not kill the app before it has had its SIGTERM.
 	process, err := e.suspended.Resume(m.ctx, spec)
 	switch {
 	case errors.Is(err, driver.ErrNoCapacity):
 		m.updateService(e.ServiceKey, func(row *service) { m.startStopLocked(row, e, err) })
-		return nil
 	case err != nil:
 		m.recordLoss(e, err)
+		m.releaseEntry(e)
 	default:
 		m.countEvent("resumed")
+		m.releaseBudget(e.spec.Project, e.cost)
+		return process
 	}
-	m.releaseEntry(e)
-	return process
+	return nil
 }
 
 // MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now

@@ -34,6 +34,7 @@ type fakeApp struct {
 
 	mutex                sync.Mutex
 	calls, notifiedHomes []string
+	onPeerEvent          func(string)
 }
 
 type fakeSnapshot struct {
@@ -93,6 +94,9 @@ func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (dri
 		return nil, err
 	}
 	p.app.recordCall("suspend")
+	p.app.mutex.Lock()
+	defer p.app.mutex.Unlock()
+	p.app.onPeerEvent = spec.OnPeerEvent
 	return p.app, nil
 }
 

@@ -1,0 +1,60 @@
+package suspension
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const httpServerAddress = "192.0.2.1:443"
+
+func (f *fixture) sendPeerEvent(address string) {
+	f.app.mutex.Lock()
+	onPeerEvent := f.app.onPeerEvent
+	f.app.mutex.Unlock()
+	onPeerEvent(address)
+}
+
+func TestPeerEvent(t *testing.T) {
+	start, delivery, stop := []string{"start", "suspend"}, []string{"resume", "deliver", "suspend"}, []string{"resume", "deliver", "stop within 1s"}
+	deliveryAndStop := []string{"resume", "deliver", "deliver", "stop within 1s"}
+	for name, test := range map[string]struct {
+		sendEvents    func(*fixture)
+		expectedCalls []string
+	}{
+		"of a database stops the instance": {func(f *fixture) { f.sendPeerEvent("192.0.2.1:5432") }, stop},
+		"of an HTTP server is delivered once for each connection": {func(f *fixture) {
+			for range 3 {
+				f.sendPeerEvent(httpServerAddress)
+				time.Sleep(time.Second)
+			}
+		}, slices.Concat(delivery, delivery, stop)},
+		"stops an instance that cannot be saved again": {func(f *fixture) {
+			f.app.suspendError = errors.New("busy")
+			f.sendPeerEvent(httpServerAddress)
+		}, deliveryAndStop},
+		"leaves the instance to a concurrent wake": {func(f *fixture) {
+			f.sendPeerEvent(httpServerAddress)
+			f.startInstance().process.Stop(0)
+		}, []string{"resume", "deliver", "reassign", "stop within 0s"}},
+		"does not hide the instance from a build": {func(f *fixture) {
+			f.sendPeerEvent(httpServerAddress)
+			f.BeginBoot(serviceKey)()
+		}, deliveryAndStop},
+	} {
+		runTest(t, name, func(f *fixture) {
+			f.app.cost.ConnectionCount = 2
+			instance, releaseCount := f.startInstance(), 0
+			instance.MarkIdle()
+			require.True(f, instance.End(func() { releaseCount++ }))
+			test.sendEvents(f)
+			time.Sleep(time.Second)
+			f.requireCalls(slices.Concat(start, test.expectedCalls)...)
+			require.Equal(f, 1, releaseCount)
+			require.NoError(f, f.acquireBudget("", f.app.cost))
+		})
+	}
+}
