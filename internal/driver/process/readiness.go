@@ -36,7 +36,11 @@ func (p *bootPlan) applyBootTimeout(ctx context.Context) (context.Context, conte
 // waitUntilReady waits until a booting app accepts a connection and its readiness path succeeds. It sets app.address.
 func (p *bootPlan) waitUntilReady(ctx context.Context, app *instance) error {
 	var isAccepted bool
+	gate := listenerGate{app: app}
 	isListening := pollUntil(ctx, func() (isListening bool) {
+		if !gate.allowsProbe() {
+			return false
+		}
 		ctx, cancel := context.WithTimeout(ctx, min(acceptTimeout, p.BootTimeout/2))
 		defer cancel()
 		for _, app.address = range loopbackAddresses {
