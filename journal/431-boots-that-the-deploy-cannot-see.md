@@ -20,7 +20,8 @@ With an open connection the mode is boot in any case, and wakes ignore such wait
 initialization. A limit of 3 s would cut off slow downloads, and equal record sizes would not identify a poll that never returns.
 The limit is now a quarter of the boot timeout, summed over repeated polls. SQL servers get the whole timeout.
 
-## Found and left
+## A probe that came too early
 
-.NET 10's `HttpListener.Start` throws if a connection arrives before it returns, and the readiness probe connects that early: it failed 3 of 3 test runs.
-`TcpListener` works; Kestrel was not run. Finding the listener without connecting would need `/proc/net/tcp` at every poll of every boot.
+.NET 10's `HttpListener.Start` throws if a connection arrives before it returns. The readiness probe connected every millisecond, and 3 of 3 test runs failed.
+A probe now waits, for up to 250 ms, while an app that has opened a socket is still running; 6 of 6 runs pass. The counter is from
+`/proc/net/sockstat`, because `/proc/net/tcp` would scan the kernel's table at every poll of every boot.
