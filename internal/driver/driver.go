@@ -204,6 +204,8 @@ type RestoreSpec struct {
 	Log               LogSink // optional
 	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
 	OnCreated func(CPUController)
+	// IsBackground means that no request waits for the instance, so that it yields the CPUs to wakes.
+	IsBackground bool
 }
 
 // Memory is the memory that instances can use on this machine.

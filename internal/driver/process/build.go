@@ -160,7 +160,7 @@ func (b *build) createSnapshot(ctx context.Context) error {
 }
 
 func (b *build) bootApp(ctx context.Context) (*instance, *os.Root, error) {
-	spec := driver.RestoreSpec{Project: b.spec.Project, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.logChunk}
+	spec := driver.RestoreSpec{Project: b.spec.Project, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.logChunk, IsBackground: true}
 	if needsJavaAgent(&b.spec) {
 		planWithAgent := b.plan
 		planWithAgent.Command = addJavaAgent(b.spec.Command)

@@ -3,6 +3,8 @@
 package process
 
 import (
+	"context"
+
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
@@ -16,6 +18,22 @@ type cpuController struct {
 func reportCreated(box *sandbox.Sandbox, spec driver.RestoreSpec) {
 	if spec.OnCreated != nil {
 		spec.OnCreated(cpuController{box, float64(applyDefaultLimits(spec.Limits).CPUMillicores) / 1000})
+	}
+}
+
+// setBackground starts or ends Sandbox.YieldToWakes.
+func (i *instance) setBackground(isBackground bool) {
+	if isBackground {
+		ctx, cancel := context.WithCancel(context.Background())
+		if i.stopYielding.CompareAndSwap(nil, &cancel) {
+			go i.sandbox.YieldToWakes(ctx.Done())
+		}
+		if !isClosed(i.exited) { // Otherwise supervise may already have made its call.
+			return
+		}
+	}
+	if cancel := i.stopYielding.Swap(nil); cancel != nil {
+		(*cancel)()
 	}
 }
 

@@ -40,7 +40,8 @@ const (
 	// within 60% of the host's limit.
 	descriptorsPerReserved = 10
 	resolverPath           = "/etc/resolv.conf"
-	surplusTimeout         = 20 * time.Second
+	// surplusTimeout keeps the sandboxes of a timer burst for that of the next minute.
+	surplusTimeout = 70 * time.Second
 )
 
 var defaultLimits = driver.Limits{MemoryBytes: 512 << 20, CPUMillicores: 2000, MaxTasks: 512}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -37,6 +38,7 @@ type instance struct {
 	waitForSandbox func() error
 	wakeEndOnce    sync.Once
 	workers        workerHistory
+	stopYielding   atomic.Pointer[context.CancelFunc] // see setBackground
 
 	mutex         sync.Mutex
 	killTimer     *time.Timer // set by the first Stop with a grace period
@@ -50,11 +52,16 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
-	return &instance{
+	created := &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
+	if spec.IsBackground {
+		_ = box.SetCPUWeight(1) // only an optimization
+		created.setBackground(true)
+	}
+	return created
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
@@ -89,6 +96,7 @@ func (i *instance) supervise(completeStart func() error) {
 	}
 	i.mutex.Unlock()
 	close(i.exited)
+	i.setBackground(false)
 	i.snapshot.layer.removeInstance()
 }
 

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // restoreTimeout bounds a restore, and separately its after-restore hook.
@@ -79,6 +80,9 @@ func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driv
 
 // restoreInSandbox is the rest of startFromImage. After an error, box is released.
 func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (*instance, error) {
+	if spec.IsBackground {
+		background.YieldUntil(ctx.Done())
+	}
 	if err := source.layer.addInstance(source.getImage(spec)); err != nil {
 		box.Discard()
 		return nil, classifyError(err)

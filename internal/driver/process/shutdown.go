@@ -26,6 +26,7 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 	} else if !i.isStopping {
 		go func() {
 			i.sandbox.LowerCPUWeight(gracePeriod / 10)
+			i.setBackground(true)
 			i.sandbox.Terminate(appPort, i.exited)
 		}()
 		i.killTimer = time.AfterFunc(gracePeriod, func() {

@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 const (
@@ -67,6 +68,7 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 // Reassign implements driver.Suspender.
 func (i *instance) Reassign(spec driver.RestoreSpec) {
 	reportCreated(i.sandbox, spec)
+	i.setBackground(false)
 	i.log.mutex.Lock()
 	defer i.log.mutex.Unlock()
 	i.log.sink = spec.Log
@@ -158,6 +160,7 @@ func (s *suspension) newPeerCallback() func(netip.AddrPort) {
 }
 
 func (s *suspension) checkAbort() error {
+	background.YieldUntil(s.ctx.Done())
 	if s.ctx.Err() != nil {
 		return driver.ErrSuspensionAborted
 	}

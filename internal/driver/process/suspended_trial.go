@@ -57,6 +57,7 @@ func (s *suspendedInstance) findSleepHazard(ctx context.Context, spec driver.Res
 	if ctx.Err() != nil {
 		return nil
 	}
+	spec.IsBackground = true
 	hazard, err := s.driver.runSleepTrial(ctx, &s.snapshot, spec, restoreOptions{isolatesEgress: true})
 	if err != nil {
 		return nil // The next generation gets the trial.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 // refillDelay lets the wakes that took from the reserve finish before it is
@@ -179,6 +181,10 @@ func (p *Pool) hasSpareDescriptors() bool {
 
 // recycleSlot puts a new sandbox in the slot of one that has exited.
 func (p *Pool) recycleSlot(exited *Sandbox) {
+	if p.CountIdle() > 0 { // No wake waits for this slot.
+		exited.releasePermit()
+		background.YieldUntil(p.context.Done())
+	}
 	exited.close()
 	if !exited.slot.waitUntilDrained(p.context) {
 		p.destroySlot(exited.slot)

@@ -83,14 +83,13 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
 		return err
 	}
-	return s.slot.group.SetLimits(limits)
+	return errors.Join(s.slot.group.SetIdle(false), s.slot.group.SetLimits(limits))
 }
 
 // StartRestore begins to restore snapshot, with layers, uppermost first, as the
 // app's directory. When it returns, connections to the app queue in its listener.
 func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
 	s.releasePermit = s.pool.permits.acquire()
-	s.scheduleCPUWeightReset()
 	imageSize := snapshot.ProgramSection().Start
 	s.sampleAccessesOnce = sync.OnceValue(func() workingset.Accesses { return s.readAccesses(imageSize) })
 	var err error
@@ -135,6 +134,7 @@ func (s *Sandbox) WaitRestored(timeout time.Duration) error {
 	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
 	defer s.recordProgress(&s.isRestored)
+	defer s.scheduleCPUWeightReset()
 	return s.explainFailure(s.target.Wait(context.Background()))
 }
 

@@ -2,11 +2,15 @@
 
 package sandbox
 
-import "time"
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/util/background"
+)
 
 // A wake needs the CPU time of ten or more warm requests, so with an equal share of
-// a busy CPU it waits for all that arrive meanwhile. The duration
-// bounds what an app can take from the others in this way.
+// a busy CPU it waits for all that arrive meanwhile. The duration starts
+// when the app runs, and bounds what an app can take from the others in this way.
 const (
 	wakeWeightFactor   = 16
 	wakeWeightDuration = 20 * time.Millisecond
@@ -19,7 +23,29 @@ const shutdownWeightFactor = 1.0 / 16
 func (s *slot) raiseCPUWeight() {
 	if s.group != nil {
 		_ = s.group.SetCPUWeight(wakeWeightFactor) // only an optimization
+		_ = s.group.SetIdle(false)                 // activate repeats this after a failure
 	}
+}
+
+// YieldToWakes is for a sandbox that no request waits for. Until stopped is closed, the sandbox gets only idle
+// CPU time during each background.Pause, whose budget keeps it from starving. It blocks until then.
+func (s *Sandbox) YieldToWakes(stopped <-chan struct{}) {
+	for background.WaitForPause(stopped) {
+		_ = s.setIdle(true) // only an optimization
+		background.YieldUntil(stopped)
+		for s.setIdle(false) != nil {
+			time.Sleep(wakeWeightDuration) // the host may be out of descriptors
+		}
+	}
+}
+
+func (s *Sandbox) setIdle(isIdle bool) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.hasExited || s.slot.group == nil {
+		return nil
+	}
+	return s.slot.group.SetIdle(isIdle)
 }
 
 // LowerCPUWeight lets other sandboxes run before this one's shutdown. The default

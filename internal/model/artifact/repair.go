@@ -50,6 +50,7 @@ func visitEntries(manifest *Manifest, directory string, onMismatch func(name str
 		if err != nil || path == directory {
 			return err
 		}
+		background.Yield()
 		name := path[len(directory)+1:]
 		info, err := found.Info()
 		if err != nil {

@@ -29,6 +29,8 @@ var (
 	currentPause atomic.Pointer[pause]
 	// zeroBudgetTime is when the budget would have been zero, had it grown without interruption.
 	zeroBudgetTime time.Time
+	// nextPauseStarted is nil until WaitForPause needs it.
+	nextPauseStarted chan struct{}
 )
 
 // Pause blocks the callers of Yield until every caller of Pause has called resume, or
@@ -60,6 +62,10 @@ func startPauseLocked() *pause {
 		p.endLocked()
 	})
 	currentPause.Store(p)
+	if nextPauseStarted != nil {
+		close(nextPauseStarted)
+		nextPauseStarted = nil
+	}
 	return p
 }
 
@@ -71,6 +77,28 @@ func (p *pause) endLocked() {
 	close(p.ended)
 	duration := time.Since(p.startTime) // exceeds maxPauseDuration if the process was stopped
 	zeroBudgetTime = zeroBudgetTime.Add(duration + min(duration, maxPauseDuration)/budgetRate)
+}
+
+// WaitForPause returns true during a pause, or false once canceled is closed.
+func WaitForPause(canceled <-chan struct{}) bool {
+	mutex.Lock()
+	if nextPauseStarted == nil {
+		nextPauseStarted = make(chan struct{})
+	}
+	started, isPaused := nextPauseStarted, currentPause.Load() != nil
+	mutex.Unlock()
+	if !isPaused {
+		select {
+		case <-started:
+		case <-canceled:
+		}
+	}
+	select {
+	case <-canceled:
+		return false
+	default:
+		return true
+	}
 }
 
 // Yield waits for the end of the current pause, if there is one. The caller must hold no lock that a wake needs.

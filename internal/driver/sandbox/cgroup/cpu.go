@@ -15,6 +15,35 @@ import (
 // SetCPUWeight sets the group's share of a contended CPU to factor times the
 // default. It may run concurrently with the other methods.
 func (g *Group) SetCPUWeight(factor float64) error {
+	g.cpuMutex.Lock()
+	defer g.cpuMutex.Unlock()
+	g.weightFactor = factor
+	if g.isIdle {
+		return nil // The kernel would refuse the weight. SetIdle writes it.
+	}
+	return g.writeCPUWeight(factor)
+}
+
+// SetIdle moves the group into or out of the idle scheduling class. Unlike a low weight, that makes the
+// kernel treat its CPUs as free when it places other threads. It may run concurrently with the other methods.
+func (g *Group) SetIdle(isIdle bool) error {
+	g.cpuMutex.Lock()
+	defer g.cpuMutex.Unlock()
+	var err error
+	switch {
+	case isIdle == g.isIdle:
+	case isIdle:
+		err = writeControl(g.location.cpu, "cpu.idle", 1)
+	default:
+		err = errors.Join(writeControl(g.location.cpu, "cpu.idle", 0), g.writeCPUWeight(g.weightFactor))
+	}
+	if err == nil {
+		g.isIdle = isIdle
+	}
+	return err
+}
+
+func (g *Group) writeCPUWeight(factor float64) error {
 	const defaultWeight, defaultShares = 100, 1024
 	if g.location.isUnified {
 		return writeControl(g.location.cpu, "cpu.weight", int(factor*defaultWeight))

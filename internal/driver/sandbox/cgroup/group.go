@@ -25,11 +25,15 @@ type Limits struct {
 type Group struct {
 	location location
 	applied  Limits // a zero field is unlimited
+
+	cpuMutex     sync.Mutex
+	weightFactor float64
+	isIdle       bool
 }
 
 // NewGroup creates a group without limits.
 func (t *Tree) NewGroup() (*Group, error) {
-	group := &Group{location: t.location.joinPath(strconv.FormatUint(t.groupCount.Add(1), 10))}
+	group := &Group{weightFactor: 1, location: t.location.joinPath(strconv.FormatUint(t.groupCount.Add(1), 10))}
 	for _, directory := range group.location.listDirectories() {
 		if err := os.Mkdir(directory, 0o755); err != nil {
 			_ = group.Remove() // fails for the directories that were not created
