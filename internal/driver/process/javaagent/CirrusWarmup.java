@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.text.SimpleDateFormat;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
@@ -19,6 +20,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.Locale;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Initializes, before the snapshot, the parts of the JDK that a first response needs. It calls
@@ -66,6 +69,7 @@ public final class CirrusWarmup extends Thread {
             DateTimeFormatter.ofPattern(HTTP_DATE_PATTERN, Locale.US).format(ZonedDateTime.now(ZoneId.of("GMT")));
             String.format("%s %d", "text", 1);
             linkConcatenations(MethodType.methodType(String.class));
+            computeSignature();
             if (Arrays.stream(instrumentation.getAllLoadedClasses()).anyMatch(type -> type.getName().equals("sun.net.httpserver.ServerImpl"))) {
                 PrivateServer.serveRequests();
             }
@@ -74,6 +78,13 @@ public final class CirrusWarmup extends Thread {
         } finally {
             WARMUP_MARKER.delete();
         }
+    }
+
+    /** Initializes the JCE framework, which takes over 100 ms of the first request with a signed token or cookie. */
+    private static void computeSignature() throws GeneralSecurityException {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(new byte[mac.getMacLength()], mac.getAlgorithm()));
+        mac.doFinal();
     }
 
     /** Generates the method handles that the JDK shares among string concatenations with the same operand types. */
