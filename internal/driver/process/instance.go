@@ -52,20 +52,19 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
-	created := &instance{
+	return &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
-	if spec.IsBackground {
-		_ = box.SetCPUWeight(1) // only an optimization
-		created.setBackground(true)
-	}
-	return created
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
 func (i *instance) supervise(completeStart func() error) {
+	if i.origin.spec.IsBackground {
+		_ = i.sandbox.SetCPUWeight(1) // only an optimization
+		i.setBackground(true)
+	}
 	waitForOutput := forwardOutput(i.sandbox.Output(), i.log.writeChunk)
 	restoreError := completeStart()
 	readyTime := readFileClock()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 func TestInstanceIsConfined(t *testing.T) {
@@ -147,6 +148,40 @@ func TestLogFloodIsBounded(t *testing.T) {
 	require.NoError(t, waitForExit(t, restored))
 	require.LessOrEqual(t, float64(deliveredBytes.Load()), (1+time.Since(start).Seconds())*outputBytesPerSecond)
 	require.EqualValues(t, 16<<20, deliveredBytes.Load()+droppedBytes.Load())
+}
+
+func TestBackgroundInstanceIsIdleOnlyDuringWakes(t *testing.T) {
+	d := startDriver(t, Config{})
+	if d.poolConfig.Cgroups == nil {
+		t.Skip("needs writable cgroups")
+	}
+	spec := buildSnapshot(t, d, driver.BuildSpec{})
+	spec.IsBackground = true
+	restored := restoreSnapshot(t, d, spec)
+	pid, err := restored.(*instance).sandbox.ReadInitPID()
+	require.NoError(t, err)
+	trees := findCgroupTree(t, pid)
+	hasIdleGroup := func() bool {
+		return slices.ContainsFunc(trees, func(tree string) bool {
+			paths, _ := filepath.Glob(tree + "/*/cpu.idle")
+			return slices.ContainsFunc(paths, func(path string) bool {
+				value, _ := os.ReadFile(path)
+				return string(value) == "1\n"
+			})
+		})
+	}
+	for _, endIdleClass := range []func(){func() {}, func() { restored.Stop(0) }} {
+		require.Eventually(t, func() bool {
+			defer background.Pause()()
+			time.Sleep(pollInterval)
+			isIdle := hasIdleGroup()
+			if isIdle {
+				endIdleClass()
+			}
+			return isIdle
+		}, testTimeout, 2*pollInterval)
+		require.Eventually(t, func() bool { return !hasIdleGroup() }, testTimeout, pollInterval)
+	}
 }
 
 func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing.T) {

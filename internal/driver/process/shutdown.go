@@ -27,6 +27,7 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 		go func() {
 			i.sandbox.LowerCPUWeight(gracePeriod / 10)
 			i.setBackground(true)
+			time.AfterFunc(gracePeriod/4, func() { i.setBackground(false) })
 			i.sandbox.Terminate(appPort, i.exited)
 		}()
 		i.killTimer = time.AfterFunc(gracePeriod, func() {

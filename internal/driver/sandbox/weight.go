@@ -28,11 +28,17 @@ func (s *slot) raiseCPUWeight() {
 }
 
 // YieldToWakes is for a sandbox that no request waits for. Until stopped is closed, the sandbox gets only idle
-// CPU time during each background.Pause, whose budget keeps it from starving. It blocks until then.
+// CPU time and no pages during each background.Pause, whose budget keeps it from starving.
+// YieldToWakes follows StartRestore, and blocks until stopped is closed.
 func (s *Sandbox) YieldToWakes(stopped <-chan struct{}) {
 	for background.WaitForPause(stopped) {
 		_ = s.setIdle(true) // only an optimization
+		resumeReads := func() {}
+		if s.memory != nil {
+			resumeReads = s.memory.DelayReads()
+		}
 		background.YieldUntil(stopped)
+		resumeReads()
 		for s.setIdle(false) != nil {
 			time.Sleep(wakeWeightDuration) // the host may be out of descriptors
 		}

@@ -31,12 +31,13 @@ const (
 // IDs are never reused, so no page of one image can appear in another.
 type filesystem struct {
 	fuse.RawFileSystem
-	server       *fuse.Server
-	sentinel     *sentinel
-	device, root int
-	lastNodeID   atomic.Uint64
-	sessions     sync.Map // node ID -> *session
-	firstLookup  sync.Once
+	server          *fuse.Server
+	sentinel        *sentinel
+	device, root    int
+	lastNodeID      atomic.Uint64
+	sessions        sync.Map // node ID -> *session
+	delayedMemories sync.Map // a set of *Memory
+	firstLookup     sync.Once
 
 	// storeFile is a duplicate of device, which the server closes when the connection ends.
 	storeFile   *os.File
@@ -174,6 +175,7 @@ func (f *filesystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte
 	if !isOpen {
 		return nil, fuse.EIO
 	}
+	f.waitWhileDelayed(found.(*session))
 	regions, err := found.(*session).serveRead(buffer[:request.Size], int64(request.Offset))
 	if err != nil {
 		return nil, fuse.EIO
