@@ -91,7 +91,7 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 		box.DisableEgress()
 	}
 	clone := d.newInstance(box, source, spec, options)
-	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory)); err != nil {
+	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory), source.lastLoadBytes.Load()); err != nil {
 		box.Discard()
 		source.layer.removeInstance()
 		return nil, classifyError(err)

@@ -63,6 +63,8 @@ type snapshot struct {
 	manifest *manifest       // shared between snapshots
 	layer    *extractedLayer // nil if the boot layer is empty
 	secrets  secretList
+	// lastLoadBytes is what the pager loaded for the latest wake.
+	lastLoadBytes atomic.Int64
 	// unavailableStartCount counts the calls of RecordUnavailableStart.
 	unavailableStartCount atomic.Uint32
 }

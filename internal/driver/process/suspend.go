@@ -207,6 +207,7 @@ func (s *suspension) commitImage() error {
 		return err
 	}
 	s.instance.origin.isSuspended.Store(true)
+	result.snapshot.lastLoadBytes.Store(s.instance.snapshot.lastLoadBytes.Load())
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
 	return nil
 }

@@ -32,6 +32,8 @@ func (i *instance) EndWake() {
 	i.wakeEndOnce.Do(func() { close(i.wakeEnded) }) // An aborted suspension gives the instance another wake.
 	if memory := i.sandbox.Memory(); memory != nil {
 		memory.EndWake()
+		i.snapshot.lastLoadBytes.Store(memory.ReadStatistics().LoadedBytes)
+		i.sandbox.EndWakeWeight()
 	}
 }
 

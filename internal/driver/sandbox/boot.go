@@ -44,7 +44,7 @@ func (s *Sandbox) MountApp(ctx context.Context, layers []string) (*os.Root, erro
 func (s *Sandbox) Boot(ctx context.Context, command, environment []string) error {
 	program := syscallvm.NewProgram()
 	if s.target != nil { // from Pool.Acquire: init has already forked the app's root process
-		s.scheduleCPUWeightReset()
+		s.scheduleCPUWeightReset(0)
 		restore.AddExecutePreparation(program)
 		addDropCapabilities(program)
 	} else {

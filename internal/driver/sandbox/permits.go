@@ -3,51 +3,87 @@
 package sandbox
 
 import (
-	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // permitTimeout keeps an operation that waits for a disk or for its CPU quota
 // from delaying the others.
 const permitTimeout = 25 * time.Millisecond
 
-// permits bounds the restores and preparations in progress, so that a burst of
-// wakes leaves CPUs and event loops to warm requests (journal 155).
+// A restore lets smaller ones pass for about as long as it takes itself on a busy host, up to maxPermitSlack.
+const (
+	permitSlackPerByte = 5 * time.Nanosecond
+	maxPermitSlack     = 200 * time.Millisecond
+)
+
+// permits bounds the restores and preparations in progress, so that a burst of wakes leaves CPUs and event
+// loops to warm requests. Its queue is earliest deadline first, which favors small restores and starves none.
 type permits struct {
-	count     int
-	timeout   time.Duration
-	semaphore *semaphore.Weighted
+	count   int
+	timeout time.Duration
+
+	mutex     sync.Mutex
+	usedCount int
+	waiters   []permitWaiter // sorted by deadline; empty unless usedCount is count
+}
+
+type permitWaiter struct {
+	deadline time.Time
+	granted  chan struct{}
 }
 
 func newPermits(count int, timeout time.Duration) *permits {
-	return &permits{count, timeout, semaphore.NewWeighted(int64(count))}
+	return &permits{count: count, timeout: timeout}
 }
 
 func getDefaultPermitCount() int { return max(2, runtime.NumCPU()/2) }
 
-// acquire waits for a permit, in order of arrival. The permit expires after the
-// timeout. release may be called repeatedly.
-func (p *permits) acquire() (release func()) {
-	_ = p.semaphore.Acquire(context.Background(), 1) // fails only if its context ends
+// acquire waits for a permit, which expires after the timeout. release may be called repeatedly.
+func (p *permits) acquire() (release func()) { return p.acquireForLoad(0) }
+
+// acquireForLoad is acquire for a restore that will load about loadBytes.
+func (p *permits) acquireForLoad(loadBytes int64) (release func()) {
+	waiter := permitWaiter{time.Now().Add(min(time.Duration(loadBytes)*permitSlackPerByte, maxPermitSlack)), make(chan struct{})}
+	p.mutex.Lock()
+	index := len(p.waiters)
+	for index > 0 && p.waiters[index-1].deadline.After(waiter.deadline) {
+		index--
+	}
+	p.waiters = slices.Insert(p.waiters, index, waiter)
+	p.grantPermitsLocked()
+	p.mutex.Unlock()
+	<-waiter.granted
 	return p.startExpiry()
+}
+
+func (p *permits) grantPermitsLocked() {
+	for ; len(p.waiters) > 0 && p.usedCount < p.count; p.waiters = p.waiters[1:] {
+		p.usedCount++
+		close(p.waiters[0].granted)
+	}
 }
 
 // tryAcquireSpare returns nil unless more than half of the permits are free.
 func (p *permits) tryAcquireSpare() (release func()) {
-	half := int64(p.count / 2)
-	if !p.semaphore.TryAcquire(half + 1) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.count-p.usedCount <= p.count/2 {
 		return nil
 	}
-	p.semaphore.Release(half)
+	p.usedCount++
 	return p.startExpiry()
 }
 
 func (p *permits) startExpiry() (release func()) {
-	releaseOnce := sync.OnceFunc(func() { p.semaphore.Release(1) })
+	releaseOnce := sync.OnceFunc(func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.usedCount--
+		p.grantPermitsLocked()
+	})
 	expiry := time.AfterFunc(p.timeout, releaseOnce)
 	return func() {
 		expiry.Stop()

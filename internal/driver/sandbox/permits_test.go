@@ -51,3 +51,22 @@ func TestSparePermitYieldsToWakes(t *testing.T) {
 	permits.acquire()() // a refill leaves a permit for the next wake
 	releaseSpare()
 }
+
+func TestSmallRestorePassesALargeOneOnlyWithinItsSlack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		permits, order := newPermits(1, time.Hour), make(chan string, 3)
+		enqueueRestore := func(name string, loadBytes int64) {
+			go func() {
+				defer permits.acquireForLoad(loadBytes)()
+				order <- name
+			}()
+			time.Sleep(maxPermitSlack * 2 / 3)
+		}
+		release := permits.acquire()
+		enqueueRestore("large", 1<<30)
+		enqueueRestore("small", 1<<20)
+		enqueueRestore("small and late", 1<<20)
+		release()
+		require.Equal(t, []string{"small", "large", "small and late"}, []string{<-order, <-order, <-order})
+	})
+}

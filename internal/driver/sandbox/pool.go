@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
@@ -55,6 +57,7 @@ type Pool struct {
 	firstPrograms      [useCount]*syscallvm.Program // create a slot's first sandbox
 	recycleProgram     *syscallvm.Program           // creates each later one
 	permits            *permits
+	weightExtensions   *rate.Limiter
 	// The kernel allocates the lowest free descriptor, so one above
 	// scarceDescriptor shows that the host is near its limit.
 	scarceDescriptor int
@@ -104,6 +107,7 @@ func NewPool(config Config) (*Pool, error) {
 	})
 	p.buildForkPrograms()
 	p.permits = newPermits(getDefaultPermitCount(), permitTimeout)
+	p.weightExtensions = newWeightExtensionLimiter()
 	p.context, p.cancel = context.WithCancel(context.Background())
 	if config.IsPrivileged {
 		p.access = directAccess{}

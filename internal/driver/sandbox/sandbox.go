@@ -88,8 +88,9 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 
 // StartRestore begins to restore snapshot, with layers, uppermost first, as the
 // app's directory. When it returns, connections to the app queue in its listener.
-func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
-	s.releasePermit = s.pool.permits.acquire()
+// expectedLoadBytes orders the restores of a burst, and is zero if unknown.
+func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string, expectedLoadBytes int64) error {
+	s.releasePermit = s.pool.permits.acquireForLoad(expectedLoadBytes)
 	imageSize := snapshot.ProgramSection().Start
 	s.sampleAccessesOnce = sync.OnceValue(func() workingset.Accesses { return s.readAccesses(imageSize) })
 	var err error
@@ -134,7 +135,7 @@ func (s *Sandbox) WaitRestored(timeout time.Duration) error {
 	defer time.AfterFunc(timeout, s.AbortRestore).Stop()
 	defer s.channel.Close()
 	defer s.recordProgress(&s.isRestored)
-	defer s.scheduleCPUWeightReset()
+	defer s.scheduleCPUWeightReset(maxWeightExtensionCount)
 	return s.explainFailure(s.target.Wait(context.Background()))
 }
 

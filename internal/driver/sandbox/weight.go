@@ -3,17 +3,23 @@
 package sandbox
 
 import (
+	"runtime"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/util/background"
 )
 
-// A wake needs the CPU time of ten or more warm requests, so with an equal share of
-// a busy CPU it waits for all that arrive meanwhile. The duration starts
-// when the app runs, and bounds what an app can take from the others in this way.
+// A wake needs the CPU time of ten or more warm requests, so with an equal share of a busy CPU it
+// waits for all that arrive meanwhile. It has wakeWeightFactor until its first response, or until the app
+// has run for wakeWeightDuration. That period repeats up to maxWeightExtensionCount times, but for at
+// most weightExtensionShare of the host's CPU time, so that a flood of wakes cannot starve warm apps.
 const (
-	wakeWeightFactor   = 16
-	wakeWeightDuration = 20 * time.Millisecond
+	wakeWeightFactor        = 16
+	wakeWeightDuration      = 20 * time.Millisecond
+	maxWeightExtensionCount = 10
+	weightExtensionShare    = 0.1
 )
 
 // shutdownWeightFactor applies to an app's exit, for which no request waits. Python's costs more CPU time than its wake.
@@ -68,15 +74,27 @@ func (s *Sandbox) resetCPUWeight() {
 	}
 }
 
-// scheduleCPUWeightReset gives the sandbox the default weight after wakeWeightDuration.
-func (s *Sandbox) scheduleCPUWeightReset() {
+func newWeightExtensionLimiter() *rate.Limiter {
+	const burstSeconds = 3
+	perSecond := weightExtensionShare * float64(runtime.NumCPU()) / wakeWeightDuration.Seconds()
+	return rate.NewLimiter(rate.Limit(perSecond), int(burstSeconds*perSecond))
+}
+
+func (s *Sandbox) scheduleCPUWeightReset(extensionCount int) {
 	time.AfterFunc(wakeWeightDuration, func() {
-		s.mutex.RLock()
-		defer s.mutex.RUnlock()
-		if !s.hasExited && !s.hasExplicitWeight.Load() && s.slot.group != nil && s.slot.group.SetCPUWeight(1) != nil {
-			s.scheduleCPUWeightReset() // the host may have been out of descriptors
+		if extensionCount > 0 && !s.hasExplicitWeight.Load() && s.pool.weightExtensions.Allow() {
+			s.scheduleCPUWeightReset(extensionCount - 1)
+		} else {
+			s.EndWakeWeight()
 		}
 	})
+}
+
+// EndWakeWeight gives the sandbox the default weight, unless SetCPUWeight has been called.
+func (s *Sandbox) EndWakeWeight() {
+	if !s.hasExplicitWeight.Load() {
+		s.resetCPUWeight()
+	}
 }
 
 // SetCPUWeight sets the sandbox's share of a contended CPU to factor times the default.
