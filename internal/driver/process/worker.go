@@ -38,10 +38,11 @@ func (i *instance) detectForkingServer(ctx context.Context) (isFound bool) {
 	defer cancel()
 	i.newClient().probeListener(ctx, func(clientPort int) {
 		// The connection closes when ctx ends, so the wait for a busy app must end earlier.
-		ctx, cancel := context.WithTimeout(ctx, forkTimeout*3/4)
+		deadline := time.Now().Add(forkTimeout * 3 / 4)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		pollUntil(ctx, func() bool { return !i.IsBusy() })
-		if holder := i.findHolder(clientPort); holder != nil {
+		if holder := i.waitForHolder(clientPort, deadline, i.isSettled); holder != nil {
 			isFound = isFound || !slices.Contains(earlierPIDs, holder.pid)
 			holder.Close()
 		}
@@ -63,11 +64,11 @@ func (i *instance) ForksPerConnection() bool {
 
 // FindWorker implements driver.Inspector.
 func (i *instance) FindWorker(clientPort int, waitsForFork bool) driver.Worker {
-	deadline := time.Now().Add(forkTimeout)
-	for interval := minForkPollInterval; waitsForFork && !i.isWaitingForRequest(clientPort) && time.Now().Before(deadline); interval += interval / 2 {
-		time.Sleep(interval)
+	var deadline time.Time
+	if waitsForFork {
+		deadline = time.Now().Add(forkTimeout)
 	}
-	holder := i.findHolder(clientPort)
+	holder := i.waitForHolder(clientPort, deadline, func() bool { return isClosed(i.restored) && i.isSettled() })
 	if holder == nil {
 		return nil
 	}
@@ -77,14 +78,35 @@ func (i *instance) FindWorker(clientPort int, waitsForFork bool) driver.Worker {
 	return holder
 }
 
-// isWaitingForRequest reports whether the app can make no further progress with the connection from clientPort.
-func (i *instance) isWaitingForRequest(clientPort int) bool {
-	holder := i.findHolder(clientPort)
-	if holder == nil {
-		return isClosed(i.restored) && !i.IsBusy() || isClosed(i.exited)
+// waitForHolder is findHolder once the app can make no further progress with the connection from clientPort.
+func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettled func() bool) *worker {
+	// One search misses a connection that a parent passes to a new child during it.
+	wasSettled := false
+	for interval := minForkPollInterval; ; interval += interval / 2 {
+		isLast := !time.Now().Before(deadline) || isClosed(i.exited)
+		holder := i.findHolder(clientPort)
+		if isLast || holder != nil && holder.sleepsWithConnection(clientPort) {
+			return holder
+		}
+		isSettled := holder == nil && isAppSettled()
+		if isSettled && wasSettled {
+			return nil
+		}
+		if wasSettled = isSettled; holder != nil {
+			holder.Close()
+		}
+		time.Sleep(interval)
 	}
-	defer holder.Close()
-	return holder.wasSleeping
+}
+
+// isSettled reports whether the app is idle and has accepted every connection. IsBusy alone
+// reads the threads in turn, and misses one that is woken by another which then sleeps or exits.
+func (i *instance) isSettled() bool {
+	if i.IsBusy() {
+		return false
+	}
+	counts, _ := i.CountConnections() // fails if the instance has exited
+	return counts.QueuedCount == 0
 }
 
 func isClosed(signal <-chan struct{}) bool {
@@ -114,8 +136,7 @@ func (i *instance) findHolder(clientPort int) (holder *worker) {
 // worker implements driver.Worker.
 type worker struct {
 	appProcess
-	pidfd       int
-	wasSleeping bool // before its descriptors were read
+	pidfd int
 }
 
 func openWorker(process appProcess) *worker {
@@ -123,8 +144,14 @@ func openWorker(process appProcess) *worker {
 	if err != nil {
 		return nil
 	}
-	stat, err := procfs.ReadStat(process.pid)
-	return &worker{appProcess: process, pidfd: pidfd, wasSleeping: err == nil && stat.State == 'S'}
+	return &worker{appProcess: process, pidfd: pidfd}
+}
+
+// sleepsWithConnection follows holdsConnection, and repeats it because a
+// parent sleeps both before it accepts a connection and after it closes it.
+func (w *worker) sleepsWithConnection(clientPort int) bool {
+	stat, err := procfs.ReadStat(w.pid)
+	return err == nil && stat.State == 'S' && w.holdsConnection(clientPort)
 }
 
 func (w *worker) holdsConnection(clientPort int) bool {
