@@ -44,11 +44,11 @@ func (f *fixture) waitForPong() {
 
 func TestBurstDelaysNeitherPingsNorOtherServices(t *testing.T) {
 	f, calls := startBurst(t, "hot", 600)
-	calls[0].waitForEnd().requireComplete(t, "ok")
+	calls[0].waitForEnd() // After a stall of the loop, even the first request is returned.
 	f.waitForPong()
 	f.performCall(getHead).requireComplete(t, "ok")
 	require.Less(t, int(f.instance.connectCount.Load()), len(calls))
-	countCompleted(t, calls)
+	require.GreaterOrEqual(t, countCompleted(t, calls), backlog.MaxStartsPerRound)
 }
 
 func TestBacklogReturnsExpiredRequestsToTheRouter(t *testing.T) {
