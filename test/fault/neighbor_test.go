@@ -2,6 +2,7 @@ package fault
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,10 @@ func TestOverloadKeepsGoodputAndSparesNeighbors(t *testing.T) {
 	const cpuTime, floodDuration, clientTimeout = 20 * time.Millisecond, 12 * time.Second, 3 * time.Second
 	flooded, light := newGroup("flooded", 1, "20000", "2s"), newGroup("light", 2, "20000", "2s")
 	flooded.Settings["env"] = "CPU_TIME=" + cpuTime.String()
-	cpus := selectHostCPUs(t)
+	// TestHostsAtFullCPU, which may run at the same time, saturates the first CPUs.
+	usableCPUs := testbed.ListUsableCPUs(t)
+	slices.Reverse(usableCPUs)
+	cpus := selectHostCPUs(usableCPUs)
 	capacity := float64(cpus.Count()) / cpuTime.Seconds()
 	cluster := testbed.Start(t, testbed.Options{HostCPUs: cpus, Workload: &workload.Workload{Groups: []workload.Group{flooded, light}}})
 

@@ -18,10 +18,9 @@ import (
 
 const busyLoopsPerCPU = 4
 
-// selectHostCPUs returns up to three of the usable CPUs, and at most half of them.
-func selectHostCPUs(t *testing.T) *unix.CPUSet {
+// selectHostCPUs returns the first three of the usable CPUs, and at most half of them.
+func selectHostCPUs(usable []int) *unix.CPUSet {
 	var selected unix.CPUSet
-	usable := testbed.ListUsableCPUs(t)
 	for _, index := range usable[:min(3, (len(usable)+1)/2)] {
 		selected.Set(index)
 	}
@@ -31,7 +30,7 @@ func selectHostCPUs(t *testing.T) *unix.CPUSet {
 // The checker is told of no fault, so it accepts no error and no refusal below a cap.
 func TestHostsAtFullCPU(t *testing.T) {
 	t.Parallel()
-	cpus := selectHostCPUs(t)
+	cpus := selectHostCPUs(testbed.ListUsableCPUs(t))
 	cluster := startCluster(t, testbed.Options{HostCPUs: cpus})
 	var busyLoops sync.WaitGroup
 	t.Cleanup(busyLoops.Wait)
