@@ -9,6 +9,9 @@ import (
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
+// retainedRevisionCount is the documented number of latest revisions that a service keeps.
+const retainedRevisionCount = 10
+
 // acknowledgement holds the highest revision that had been acknowledged by a time.
 type acknowledgement struct {
 	time     int64
@@ -72,11 +75,23 @@ func (c *checker) checkDeploys(service *service) {
 		} else if required.revision != 0 {
 			c.report.Counts[CountRequestsAfterDeploy]++
 		}
-		if pinned, isPinned := revisionsByConnection[r.Connection]; isPinned && pinned != r.Revision {
+		if pinned, isPinned := revisionsByConnection[r.Connection]; isPinned && pinned != r.Revision && !c.mayHaveRepinned(service, pinned, r.Record) {
 			c.report.addViolation(ChangedRevision, r.Record, "the connection also reached %s", pinned)
 		}
 		revisionsByConnection[r.Connection] = r.Revision
 	}
+}
+
+// mayHaveRepinned reports whether request reached a later revision after enough deploys to remove the revision pinned.
+func (c *checker) mayHaveRepinned(service *service, pinned string, request *history.Record) bool {
+	pinnedRevision, _ := naming.ParseRevision(pinned) // checkDeploys reports a malformed one.
+	latestRevision := parseRevision(request)
+	for _, deploy := range service.deploys {
+		if deploy.StartTime <= request.FirstByteTime+int64(c.ClockSkew) {
+			latestRevision = max(latestRevision, parseRevision(deploy))
+		}
+	}
+	return parseRevision(request) > pinnedRevision && latestRevision >= pinnedRevision+retainedRevisionCount
 }
 
 // checkBoots requires that no fault makes a service in boot mode run a clone.

@@ -78,6 +78,16 @@ func TestEachRule(t *testing.T) {
 	refuseAfter := func(fault Fault, time int64) func(*script) {
 		return func(s *script) { s.addFault(fault); s.addError(time, 503, "unavailable", "none") }
 	}
+	moveConnection := func(deployedRevision string, deployTime int64, targetRevision string) func(*script) {
+		return func(s *script) {
+			versions := map[string]string{"r1": "app-0", "r2": "second", "r11": "eleventh", "r12": "twelfth"}
+			first, second := s.addResponse(2, 3, history.Complete), s.addResponse(4, 5, history.Complete)
+			first.Revision, first.AppVersion = "r2", versions["r2"]
+			second.Revision, second.AppVersion = targetRevision, versions[targetRevision]
+			second.Connection, second.ConnectTime = first.Connection, first.ConnectTime
+			s.addDeploy(deployTime, deployTime+1, deployedRevision, versions[deployedRevision])
+		}
+	}
 	hosts, routers, others := []string{"host-1"}, []string{"router"}, []string{"other"}
 	failCall := func(errorCode, delivery, grpcCode string) func(*script) {
 		return func(s *script) {
@@ -127,6 +137,10 @@ func TestEachRule(t *testing.T) {
 			second := s.addResponse(4, 5, history.Complete)
 			second.Connection, second.Revision, second.AppVersion = "0", "r2", "new"
 		}, []Rule{ChangedRevision}},
+		{"connection leaves a removed revision", moveConnection("r12", 2, "r11"), nil},
+		{"connection leaves a retained revision", moveConnection("r11", 2, "r11"), []Rule{ChangedRevision}},
+		{"connection leaves a revision before its removal", moveConnection("r12", 6, "r11"), []Rule{ChangedRevision}},
+		{"connection leaves a removed revision for an older one", moveConnection("r12", 2, "r1"), []Rule{ChangedRevision}},
 		{"deploy failure", func(s *script) { s.addOperation(2, 3, history.Broken).Kind = workload.KindDeploy }, []Rule{FailedDeploy}},
 		{"overlap in the app", func(s *script) {
 			s.addEvent(observe.Open, s.addResponse(2, 3, history.Aborted), 6)
