@@ -218,7 +218,7 @@ func TestHandshakeNamesAnUnsupportedVersion(t *testing.T) {
 }
 
 func TestSilenceIsReportedForAPausedHostAndNotForAQueuedRequest(t *testing.T) {
-	const silence = time.Second
+	const silence = 4 * time.Second // A stall of the server's thread for half of it is a pause too.
 	t.Parallel()
 	pair := connectPair(t, Timeouts{Silence: silence}, Timeouts{})
 	pair.client.loop.Call(func() { pair.client.Open(&testAcquire, recorder(pair.clientEvents.record)) })
