@@ -120,8 +120,8 @@ func (r *router) createAgent(clusterAddress net.Addr, listeners ingress.Listener
 	if err != nil {
 		return err
 	}
-	r.witness = r.agent.NewWitness(func(ctx context.Context, hostName string) (map[string]uint32, error) {
-		return r.ingress.Dispatchers.CountRequests(ctx, hostName)
+	r.witness = r.agent.NewWitness(func(ctx context.Context, hostNames []string) (map[string]map[string]uint32, error) {
+		return r.ingress.Dispatchers.CountRequests(ctx, hostNames)
 	})
 	return nil
 }

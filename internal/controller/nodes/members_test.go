@@ -108,7 +108,13 @@ func (c *testCluster) startNode(config node.Config) *testNode {
 	})
 	require.NoError(c.t, err)
 	if config.Identity.Role == pki.RoleRouter {
-		started.NewWitness(func(context.Context, string) (map[string]uint32, error) { return map[string]uint32{"chat": 1}, nil }).Register(mux)
+		started.NewWitness(func(_ context.Context, hostNames []string) (map[string]map[string]uint32, error) {
+			counts := map[string]map[string]uint32{}
+			for _, hostName := range hostNames {
+				counts[hostName] = map[string]uint32{"chat": 1}
+			}
+			return counts, nil
+		}).Register(mux)
 	}
 	c.nodesByName.Store(config.Name, started)
 	started.stop = c.startTask(started.Run)

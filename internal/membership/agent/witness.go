@@ -17,10 +17,10 @@ import (
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
-// CountRequestsFunc returns, by service key, the requests of this router that
-// hold or await a lease on the named host, in any of its incarnations. It is
-// called a few times a second while that host is fenced and the count is not zero.
-type CountRequestsFunc func(ctx context.Context, hostName string) (map[string]uint32, error)
+// CountRequestsFunc returns, by host name and service key, the requests of this router that hold or
+// await a lease on hostNames, in any of their incarnations. It is called a few times a second while
+// hosts are fenced. Those can be a whole zone, so its cost must not multiply with their number.
+type CountRequestsFunc func(ctx context.Context, hostNames []string) (map[string]map[string]uint32, error)
 
 // Witness is a router's WitnessService. It is safe for concurrent use.
 type Witness struct {
@@ -65,14 +65,17 @@ func (w *Witness) RenewLease(ctx context.Context, request *connect.Request[membe
 // Inspect implements membershipv1connect.WitnessServiceHandler.
 func (w *Witness) Inspect(ctx context.Context, message *connect.Request[membershipv1.InspectRequest]) (*connect.Response[membershipv1.InspectResponse], error) {
 	request := wire.DecodeInspectRequest(message.Msg)
-	openRequests := map[string]map[string]uint32{}
+	var fencedHosts []string
 	for _, query := range request.Hosts {
 		if query.CountRequests {
-			counts, err := w.countRequests(ctx, query.Host)
-			if err != nil {
-				return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("count requests on host %q: %w", query.Host, err))
-			}
-			openRequests[query.Host] = counts
+			fencedHosts = append(fencedHosts, query.Host)
+		}
+	}
+	var openRequests map[string]map[string]uint32
+	if len(fencedHosts) > 0 {
+		var err error
+		if openRequests, err = w.countRequests(ctx, fencedHosts); err != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("count requests on %d hosts: %w", len(fencedHosts), err))
 		}
 	}
 	w.mutex.Lock()

@@ -86,12 +86,16 @@ func (g *Group) OpenSessions(changed []*clusterv1.NodeRecord) {
 	}
 }
 
-// CountRequests returns, by service, the requests that hold or await a lease on the named host.
-func (g *Group) CountRequests(ctx context.Context, hostName string) (map[string]uint32, error) {
-	counts := map[string]uint32{}
+// CountRequests returns, by host name and service, the requests that hold or await a lease on hostNames.
+func (g *Group) CountRequests(ctx context.Context, hostNames []string) (map[string]map[string]uint32, error) {
+	countsByHost := make(map[string]map[string]uint32, len(hostNames))
+	for _, name := range hostNames {
+		countsByHost[name] = map[string]uint32{}
+	}
 	err := g.visitDispatchers(ctx, func(dispatcher *Dispatcher) {
 		for open := range dispatcher.sessions {
-			if open.host.Name != hostName {
+			counts := countsByHost[open.host.Name]
+			if counts == nil {
 				continue
 			}
 			for _, exchange := range open.exchanges {
@@ -105,7 +109,7 @@ func (g *Group) CountRequests(ctx context.Context, hostName string) (map[string]
 	if err != nil {
 		return nil, err
 	}
-	return counts, nil
+	return countsByHost, nil
 }
 
 // visitDispatchers runs visit on each loop in turn. It must not be called on a loop.

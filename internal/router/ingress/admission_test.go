@@ -166,9 +166,9 @@ func TestFencedHostKeepsItsStreamsAndGetsNoNewRequest(t *testing.T) {
 	f.table.Apply(&clusterclient.Update{Nodes: []*clusterv1.NodeRecord{fenced}})
 	require.Equal(t, "host-1", f.sendRaw(getRequest).readResponse().Header.Get("Cirrus-Instance"))
 	exchangeMessage("still open")
-	counts, err := f.ingress.config.Dispatchers.CountRequests(t.Context(), "host-0")
+	counts, err := f.ingress.config.Dispatchers.CountRequests(t.Context(), []string{"host-0", "unknown"})
 	require.NoError(t, err)
-	require.Equal(t, map[string]uint32{"app": 1}, counts)
+	require.Equal(t, map[string]map[string]uint32{"host-0": {"app": 1}, "unknown": {}}, counts)
 	upload.Close()
 	require.NoError(t, readResult(response, nil).err)
 }
@@ -176,8 +176,8 @@ func TestFencedHostKeepsItsStreamsAndGetsNoNewRequest(t *testing.T) {
 func TestAbortedRequestCountsUntilItsHostConfirms(t *testing.T) {
 	f := startFixture(t, echoFullDuplex)
 	countRequests := func() uint32 {
-		counts, _ := f.ingress.config.Dispatchers.CountRequests(t.Context(), "host-0")
-		return counts["app"]
+		counts, _ := f.ingress.config.Dispatchers.CountRequests(t.Context(), []string{"host-0"})
+		return counts["host-0"]["app"]
 	}
 	open := f.sendRaw(postPrefix + "Content-Length: 1\r\n\r\n")
 	f.waitForMetric("responses_total", 1)

@@ -106,9 +106,9 @@ func TestSentRequestOnAPausedHostEndsAtItsDeadlineAndStaysCounted(t *testing.T) 
 	defer f.hosts[0].pauseLoop(t)()
 	f.newClient("http1").startRequests("other", 1)
 	client.readResponse().requireRefusal(t, failure.HostLost)
-	counts, err := f.ingress.config.Dispatchers.CountRequests(t.Context(), "host-0")
+	counts, err := f.ingress.config.Dispatchers.CountRequests(t.Context(), []string{"host-0"})
 	require.NoError(t, err)
-	require.EqualValues(t, 1, counts["app"])
+	require.EqualValues(t, 1, counts["host-0"]["app"])
 }
 
 func TestManyRequestsShareTheirRetriesAndAreServedAfterAnOutage(t *testing.T) {
