@@ -23,6 +23,9 @@ import (
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
+// maxConcurrentReads makes a burst of downloads wait before it allocates memory, not for a decoder.
+const maxConcurrentReads = 32
+
 // ErrCorrupt means that Get has deleted the file. It wraps fs.ErrNotExist.
 var ErrCorrupt = fmt.Errorf("%w, because it was corrupt", fs.ErrNotExist)
 
@@ -30,6 +33,7 @@ var ErrCorrupt = fmt.Errorf("%w, because it was corrupt", fs.ErrNotExist)
 type Disk struct {
 	root          string
 	reservedBytes uint64
+	readSlots     chan struct{}
 
 	// sweepMutex is held for the duration of a Sweep.
 	sweepMutex sync.Mutex
@@ -44,7 +48,8 @@ type Disk struct {
 // Open creates the directory if needed. Put fails when it would leave less than reservedBytes free.
 func Open(dataDir string, reservedBytes uint64) (*Disk, error) {
 	root := filepath.Join(dataDir, "blobs-v1")
-	return &Disk{root: root, reservedBytes: reservedBytes, sizes: map[string]int64{}}, atomicfile.MkdirAll(root, 0o700)
+	disk := &Disk{root: root, reservedBytes: reservedBytes, readSlots: make(chan struct{}, maxConcurrentReads), sizes: map[string]int64{}}
+	return disk, atomicfile.MkdirAll(root, 0o700)
 }
 
 func (d *Disk) getPath(project, digest string) string {
@@ -82,6 +87,8 @@ func (d *Disk) Put(project, digest string, data []byte) error {
 
 // Get returns a blob in both forms. It deletes a corrupt file, so that a repair replaces it.
 func (d *Disk) Get(project, digest string) (data, content []byte, err error) {
+	d.readSlots <- struct{}{}
+	defer func() { <-d.readSlots }()
 	path := d.getPath(project, digest)
 	if data, err = os.ReadFile(path); err != nil {
 		return nil, nil, err
