@@ -52,8 +52,14 @@ type Instance struct {
 
 // Track registers an instance that is about to start.
 func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance {
-	m.updateService(identity.ServiceKey, func(row *service) { row.runningCount++ })
-	return &Instance{manager: m, identity: identity, mode: mode, isRunning: true}
+	instance := &Instance{manager: m, identity: identity, mode: mode, isRunning: true}
+	m.updateService(identity.ServiceKey, func(row *service) {
+		row.runningCount++
+		if row.costlyExitRevision == identity.Revision {
+			instance.benefit.Store(new("the exit of a clone takes more CPU time than a checkpoint"))
+		}
+	})
+	return instance
 }
 
 // Start resumes the service's suspended instance if it can, and otherwise calls driver.Driver.Restore.
@@ -183,9 +189,15 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 			row.runningCount--
 		}
 	})
-	if i.entry == nil {
-		return false
+	isTakenOver = i.entry != nil && i.saveIfBeneficial(releaseFiles)
+	if !isTakenOver && i.process != nil && i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && i.benefit.Load() == nil {
+		i.measureExit()
 	}
+	return isTakenOver
+}
+
+func (i *Instance) saveIfBeneficial(releaseFiles func()) (isTakenOver bool) {
+	m := i.manager
 	i.entry.benefit, i.entry.releaseFiles = i.findBenefit(), releaseFiles
 	i.entry.redactor = logs.NewRedactor(i.spec.Snapshot.ListSecrets())
 	err := m.checkRevision(i.identity.ServiceKey, i.identity.Revision)

@@ -66,11 +66,12 @@ type Manager struct {
 type service struct {
 	entry *entry
 	// stopping has the entries whose processes or connections have not ended yet.
-	stopping      []*entry
-	runningCount  int // calls of Track without their Instance.End
-	bootCount     int // calls of BeginBoot without their end
-	startingCount int // calls of beginStart without their end
-	refusal       refusal
+	stopping           []*entry
+	runningCount       int // calls of Track without their Instance.End
+	bootCount          int // calls of BeginBoot without their end
+	startingCount      int // calls of beginStart without their end
+	refusal            refusal
+	costlyExitRevision naming.Revision // set by measureExit; otherwise zero
 }
 
 // refusal is why the last instance of a revision was not resumed.
@@ -82,7 +83,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == ""
+	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.
@@ -135,7 +136,7 @@ func (m *Manager) DescribeService(key string, revision naming.Revision, start dr
 	if start.FailsAfterSleep {
 		status.Reason = "the app misbehaves after a long sleep"
 	} else if start.Mode == driver.StartClone {
-		status.Reason = "no clone has become idle after a slow first request"
+		status.Reason = "no clone has become idle after a slow first request or a costly exit"
 	}
 	if err := m.checkRevision(key, revision); err != nil {
 		return &hostv1.Suspension{Reason: err.Error()}

@@ -254,7 +254,18 @@ func TestWake(t *testing.T) {
 		time.Sleep(resumeFailureBackoff)
 		require.True(f, endIdleInstance(f.startInstance()))
 	})
-	runTest(t, "resumes a clone only after a costly first request", func(f *fixture) {
+	runTest(t, "resumes a clone after an earlier one's costly exit", func(f *fixture) {
+		f.app.start.Mode = driver.StartClone
+		for _, cost := range []time.Duration{costlyExitTime / 2, 2 * costlyExitTime} {
+			clone := f.startInstance()
+			require.False(f, endIdleInstance(clone))
+			time.Sleep(cost)
+			clone.process.Stop(0)
+		}
+		require.True(f, endIdleInstance(f.startInstance()))
+		require.Contains(f, f.getReason(), "the exit of a clone")
+	})
+	runTest(t, "resumes a clone after a costly first request", func(f *fixture) {
 		f.app.start.Mode = driver.StartClone
 		for _, cost := range []time.Duration{slowRequestTime / 2, slowRequestTime + costSampleInterval/2} {
 			clone := f.startInstance()

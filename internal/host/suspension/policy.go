@@ -17,6 +17,8 @@ const (
 	slowRequestTime    = 30 * time.Millisecond
 	costSampleInterval = 10 * time.Millisecond
 	costSampleTimeout  = time.Second
+	// It is also suspended if an earlier clone's exit took costlyExitTime of CPU time, which is that of a typical checkpoint.
+	costlyExitTime = 100 * time.Millisecond
 
 	// maxConnectedSleep is below MySQL's default wait_timeout of 8 hours.
 	maxConnectedSleep = 6 * time.Hour
@@ -114,6 +116,30 @@ func (i *Instance) MeasureFirstRequest(requests Requests) {
 			return
 		}
 	}
+}
+
+// measureExit precedes the stop of a clone. It samples, because the CPU time of a process ends with it.
+func (i *Instance) measureExit() {
+	initialCPUTime := i.process.ReadCPUTime()
+	go func() {
+		for delay, elapsed := costlyExitTime, time.Duration(0); elapsed < costSampleTimeout; delay, elapsed = costlyExitTime/4, elapsed+delay {
+			select {
+			case <-i.process.Exited():
+				return
+			case <-i.manager.ctx.Done():
+				return
+			case <-time.After(delay):
+			}
+			if i.process.ReadCPUTime()-initialCPUTime >= costlyExitTime {
+				i.manager.updateService(i.identity.ServiceKey, func(row *service) {
+					if i.manager.checkRevision(i.identity.ServiceKey, i.identity.Revision) == nil {
+						row.costlyExitRevision = i.identity.Revision
+					}
+				})
+				return
+			}
+		}
+	}()
 }
 
 // findBenefit returns why a resume would be faster than a new instance, or "".
