@@ -143,7 +143,11 @@ func (s *suspension) saveInstance() (err error) {
 	if parent != nil {
 		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
 	}
-	s.instance.killAndWait()
+	s.instance.Stop(0)
+	select {
+	case <-s.instance.exited:
+	case <-s.ctx.Done(): // The app's threads are dead, so a wake need not wait for the end of the sandbox.
+	}
 	s.result.trials = cmp.Or(s.instance.origin.trials, &trialSchedule{startTime: s.instance.createTime})
 	if s.spec.OnSleepHazard != nil {
 		s.result.scheduleSleepTrial(s.instance.origin.spec, s.spec.OnSleepHazard)
