@@ -175,6 +175,29 @@ func TestBackgroundThreadDoesNotLimitRequests(t *testing.T) {
 	}
 }
 
+func TestLongPollsBesideABackgroundThreadDoNotBlockRequests(t *testing.T) {
+	for _, pollsPerSecond := range []int{1, 5} {
+		m := newCPUModel(t, 1, 100)
+		m.hasSpinningThread = true
+		for second := range 20 {
+			if second == 3 {
+				m.served, m.refused = nil, nil
+			}
+			m.requestCost = cost{sleepTime: 8 * time.Second}
+			for range pollsPerSecond + 1 {
+				m.sendRequest(false)
+			}
+			for range 200 * time.Millisecond / modelStep {
+				m.runStep()
+			}
+			m.requestCost = cost{sleepTime: 5 * time.Millisecond}
+			m.sendPoisson(20, 800*time.Millisecond, false)
+		}
+		require.Empty(t, m.refused)
+		require.Less(t, computeQuantile(m.served, 0.7), 10*time.Millisecond)
+	}
+}
+
 func TestOverloadBesideABackgroundThreadIsLimited(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
 	m.requestCost, m.hasSpinningThread, m.clientTimeout = cost{cpuTime: 50 * time.Millisecond}, true, time.Second

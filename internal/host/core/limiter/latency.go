@@ -23,10 +23,17 @@ type latencyModel struct {
 	concurrency, latency movingAverage
 	// unloadedLatency covers the requests that cannot have waited for others.
 	unloadedLatency movingAverage
+	// latestStartTime is that of the newest request in the averages.
+	latestStartTime time.Duration
 }
 
-func (m *latencyModel) addAnswer(concurrency int, latency time.Duration, isUnloaded bool) {
-	m.concurrency.addValue(float64(concurrency))
+// addAnswer ignores a long poll: a request that a later one has overtaken, and that took far longer than the mean.
+func (m *latencyModel) addAnswer(request Request, latency time.Duration, isUnloaded bool) {
+	if request.startTime < m.latestStartTime && latency > maxUnansweredWork && latency.Seconds() > averagedAnswerCount*m.latency.mean {
+		return
+	}
+	m.latestStartTime = max(m.latestStartTime, request.startTime)
+	m.concurrency.addValue(float64(request.concurrency))
 	m.latency.addValue(latency.Seconds())
 	if isUnloaded || m.latency.mean < m.unloadedLatency.mean {
 		m.unloadedLatency.addValue(latency.Seconds())

@@ -32,8 +32,8 @@ const (
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
 	refillFactor = 3
-	// An abandoned request counts until the instance is not busy, or has run for maxAbandonedWork.
-	maxAbandonedWork = time.Second
+	// maxUnansweredWork is the CPU time after which a request of unknown cost is assumed to need no more.
+	maxUnansweredWork = time.Second
 	// averagingTime is the time constant of the mean CPU use. A longer sample is no evidence of the present load.
 	averagingTime = 200 * time.Millisecond
 )
@@ -60,6 +60,8 @@ type Limiter struct {
 	// recentAnswers decays with the time constant TargetDelay.
 	recentAnswers float64
 	latencies     latencyModel
+	// The CPU time of the instance, in seconds, since the latest BeginRequest and the latest answer.
+	workSinceRequest, workSinceAnswer float64
 	// isShared means that the latest request began while the instance had another.
 	isShared  bool
 	meanCores float64
@@ -98,6 +100,7 @@ type Request struct {
 // BeginRequest counts a request that the instance has been given.
 func (l *Limiter) BeginRequest(now time.Duration) Request {
 	l.unansweredCount++
+	l.workSinceRequest = 0
 	concurrency := l.countRequests()
 	l.isShared = concurrency > 1
 	return Request{now, concurrency}
@@ -111,10 +114,19 @@ func (l *Limiter) EndRequest(request Request, isAbandoned bool, now time.Duratio
 		l.abandonedCount++
 	} else {
 		l.recentAnswers++
+		l.workSinceAnswer = 0
 	}
 	if !isAbandoned || latency.Seconds() > l.latencies.latency.mean { // An abandoned request gives only a lower bound.
-		l.latencies.addAnswer(request.concurrency, latency, !l.isShared || l.IsIdle())
+		l.latencies.addAnswer(request, latency, !l.isShared || l.IsIdle())
 	}
+}
+
+// isProbeDue reports whether the requests have had more CPU time than they should need. They may be long polls beside a
+// background thread, which only the answer to a further request can show. The interval doubles while there is no answer.
+func (l *Limiter) isProbeDue() bool {
+	backoff := min(l.workSinceAnswer-l.workSinceRequest, maxUnansweredWork.Seconds())
+	expectedWork := latencyFactor * max(TargetDelay.Seconds(), l.latencies.latency.mean)
+	return min(l.workSinceRequest, l.workSinceAnswer) > max(backoff, expectedWork)
 }
 
 // IsBusy reports whether the instance was short of CPU in the latest sample.
@@ -164,16 +176,22 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 		// Each request costs about TargetDelay or more, so none is added on a sample that may only lack stolen time.
 		l.isBusy = runnableCores >= IdleFraction
 	}
-	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxAbandonedWork))
+	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxUnansweredWork))
 	if !l.isBusy {
 		l.abandonedCount = 0
 	}
 	l.meanCores += (usedCores - l.meanCores) * min(1, float64(elapsed)/float64(averagingTime))
 	l.recentAnswers *= float64(TargetDelay) / float64(TargetDelay+elapsed)
 
+	work := min(1, usedCores) * min(elapsed, averagingTime).Seconds()
+	l.workSinceRequest, l.workSinceAnswer = l.workSinceRequest+work, l.workSinceAnswer+work
+
 	switch {
 	case l.isBusy:
 		l.AssumeBusy()
+		if l.isProbeDue() {
+			l.limit = max(l.limit, l.countRequests()+1)
+		}
 	case elapsed > averagingTime && !l.HasRoom():
 		// A burst has just filled an idle instance, and the next sample shows what it costs.
 	default:
