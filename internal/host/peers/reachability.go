@@ -3,7 +3,10 @@ package peers
 import (
 	"context"
 	"net"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/host/core/escrow"
 )
@@ -21,16 +24,29 @@ func (n *Network) IsReachable(ctx context.Context, hostName string) bool {
 	return err == nil
 }
 
-// checkReachability delivers escrow.KindUnreachable unless IsReachable is true.
+// checkReachability delivers escrow.KindUnreachable if a connection fails, or its SYN has no answer after
+// reachabilityTimeout. The socket's state decides that, because a dial also times out while this process gets no CPU.
 func (n *Network) checkReachability(hostName string) {
 	if _, isRunning := n.checkedHosts.LoadOrStore(hostName, true); isRunning {
 		return
 	}
 	defer n.checkedHosts.Delete(hostName)
-	ctx, cancel := context.WithTimeout(n.ctx, reachabilityTimeout)
+	nextCheckTime := time.Now().Add(reachabilityTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, escrow.FailureTimeout)
 	defer cancel()
-	if !n.IsReachable(ctx, hostName) {
+	cancelIfUnanswered := func(fd uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State == unix.BPF_TCP_SYN_SENT {
+			cancel()
+		}
+	}
+	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
+		time.AfterFunc(reachabilityTimeout, func() { _ = socket.Control(cancelIfUnanswered) }) // fails once the socket is closed
+		return nil
+	}}
+	if connection, err := dialer.DialContext(ctx, "tcp", n.config.FindAddress(hostName)); err == nil {
+		connection.Close()
+	} else {
 		n.config.Receive(hostName, []escrow.Message{{Kind: escrow.KindUnreachable}})
 	}
-	<-ctx.Done()
+	time.Sleep(time.Until(nextCheckTime))
 }

@@ -274,3 +274,12 @@ func BenchmarkWarmRequest(b *testing.B) {
 		request.HandleResponse()
 	}
 }
+
+func TestRequestThatExpiresAtTheCapGetsConcurrencyLimit(t *testing.T) {
+	f := newFixture()
+	unanswered := f.submitRequests(1)[0]
+	f.advanceClock(time.Second)
+	f.submitRequests(1)[0].rejectStream(failure.ConcurrencyLimit, session.RetryNever)
+	f.advanceClock(DefaultWaitTimeout)
+	require.Equal(t, failure.ConcurrencyLimit, unanswered.code)
+}

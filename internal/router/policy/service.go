@@ -130,10 +130,14 @@ func (s *service) selectRefusal(request *Request, now time.Duration) failure.Cod
 }
 
 func (s *service) selectTimeoutCode(request *Request) failure.Code {
-	if s.returnTime > request.arrivalTime {
+	switch {
+	case s.saturationTime > request.arrivalTime:
+		return failure.ConcurrencyLimit
+	case s.returnTime > request.arrivalTime:
 		return failure.NoCapacity
+	default:
+		return cmp.Or(request.refusalCode, failure.Unavailable)
 	}
-	return cmp.Or(request.refusalCode, failure.Unavailable)
 }
 
 // requestList maintains Request.index. As a heap it orders requests by arrival, so that a returned request regains its position.

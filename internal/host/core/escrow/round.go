@@ -51,8 +51,8 @@ type rounds struct {
 	isUrgent bool
 	// isWatched means that requests are queued at the cap, so that the home must learn of each free slot.
 	isWatched bool
-	// deliveryDeadline is set while undelivered requests fill the cap. From then on they cause refusals too.
-	deliveryDeadline time.Duration
+	// undeliveredSince is set while undelivered requests fill the cap.
+	undeliveredSince time.Duration
 	spread
 }
 
@@ -130,6 +130,8 @@ func (s *service) advanceRounds(budget int, isStalled bool, now time.Duration) (
 	canMoveSlot := usage.queueLength > 0 && usage.openCount+usage.blockedSlots < budget
 	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
 		interval = max(interval, rounds.getSampleInterval())
+	} else if rounds.undeliveredSince != 0 && !canMoveSlot { // Rounds would compete with the restore for the CPU.
+		interval = max(interval, min((rounds.startedAt-rounds.undeliveredSince)/2, roundInterval))
 	}
 	if rounds.count > 0 && now < rounds.startedAt+interval {
 		timers.ScheduleBy(&rounds.timer, rounds.startedAt+interval)
@@ -184,10 +186,10 @@ func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	rounds.isOpen = false
 	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap) && usedSlots >= slotCount
 	if isSaturated && deliveredCount < min(slotCount, maxRequiredDeliveryCount) {
-		rounds.deliveryDeadline = cmp.Or(rounds.deliveryDeadline, now+gate.MaxDivertedAge)
-		isSaturated = now >= rounds.deliveryDeadline
+		rounds.undeliveredSince = cmp.Or(rounds.undeliveredSince, now)
+		isSaturated = now >= rounds.undeliveredSince+gate.MaxDivertedAge
 	} else {
-		rounds.deliveryDeadline = 0
+		rounds.undeliveredSince = 0
 	}
 	for _, account := range s.ledger.accounts {
 		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
