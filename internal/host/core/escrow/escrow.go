@@ -53,8 +53,6 @@ type Escrow struct {
 	lastSequence uint64
 	// unreachableUntil is the expiry of each host's latest KindUnreachable.
 	unreachableUntil map[string]time.Duration
-	// joinedServices has every service whose spread this host has joined without being its replica, and some that it has left since.
-	joinedServices []*service
 
 	// The work that Flush does, in this order.
 	dirtyServices []*service

@@ -1,15 +1,14 @@
 package escrow
 
 import (
-	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/scaler"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
-// maxSpreadsPerCPU bounds the spreads that a host joins beyond those of its own shards. In an
-// overloaded cluster, every service would otherwise start instances on every host.
+// maxSpreadsPerCPU is the number of spreads from which a host joins only those of its own shards.
+// In an overloaded cluster, every service would otherwise start instances on every host.
 const maxSpreadsPerCPU = 2
 
 // monitor is a holder's state for a service that is in a spread, is busy or has waiting requests.
@@ -53,20 +52,7 @@ func (s *shard) receiveFromHome(sender string, message Message, now time.Duratio
 
 // CanJoinSpread reports whether this host would accept a further service of which it is no replica.
 func (e *Escrow) CanJoinSpread() bool {
-	e.joinedServices = slices.DeleteFunc(e.joinedServices, func(s *service) bool { return !s.GetGrant().IsSpread })
-	return len(e.joinedServices) < maxSpreadsPerCPU*e.config.CPUCount
-}
-
-func (s *service) joinSpread() (hasJoined bool) {
-	escrow := s.shard.escrow
-	if s.GetGrant().IsSpread || s.shard.isReplica(escrow.name) {
-		return true
-	}
-	if !escrow.CanJoinSpread() {
-		return false
-	}
-	escrow.joinedServices = append(escrow.joinedServices, s)
-	return true
+	return e.gate.CountSpreads() < maxSpreadsPerCPU*e.config.CPUCount
 }
 
 func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Duration) {
@@ -76,7 +62,8 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 		s.lacksRecord = s.lacksRecord || lacksShardRecord || grant.CapVersion > s.Record.CapVersion
 		grant.Slots = min(grant.Slots, s.GetGrant().Slots)
 	}
-	if grant.IsSpread && (!s.joinSpread() || grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now)) {
+	canJoin := s.GetGrant().IsSpread || s.shard.escrow.CanJoinSpread() || s.shard.isReplica(s.shard.escrow.name)
+	if grant.IsSpread && (!canJoin || grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now)) {
 		grant.IsSpread, s.hasDeclined = false, true
 	}
 	hostGate.SetGrant(&s.Service, grant.buildGrant(grant.Slots), now)
@@ -150,6 +137,9 @@ func (s *service) stopMonitor() {
 func (s *service) runMonitor(now time.Duration) {
 	monitor, escrow, grant, load := s.monitor, s.shard.escrow, s.GetGrant(), s.readLoad(now)
 	isBusy := load.computeUtilization(monitor.load) >= scaler.BusyUtilization
+	if delay := now - monitor.load.Time - roundInterval; delay > roundInterval { // This host has stalled, and may not have read its grants.
+		monitor.silentAt = min(monitor.silentAt+delay, now+silenceTimeout)
+	}
 	monitor.load, monitor.hasReported = load, false
 	if now >= monitor.silentAt { // Neither slots nor hosts can be added.
 		// A reachable home may only be short of CPU, so requests wait longer for it.

@@ -88,6 +88,7 @@ type Gate struct {
 	restoreQueue []*pool
 	// wakingInstances holds the instances with isWaking.
 	wakingInstances []*instance
+	spreadCount     int
 	// Until wakeOverloadEndTime, projects with refusedProjectSlotCount wake slots or more are in a lasting overload.
 	wakeOverloadEndTime     time.Duration
 	refusedProjectSlotCount int

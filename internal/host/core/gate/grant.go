@@ -89,8 +89,16 @@ func (s *Service) CountInstances() (instanceCount int) {
 	return instanceCount
 }
 
+// CountSpreads returns the number of services with Grant.IsSpread.
+func (g *Gate) CountSpreads() int { return g.spreadCount }
+
 // SetGrant replaces the grant of service and admits the requests that fit.
 func (g *Gate) SetGrant(service *Service, grant Grant, now time.Duration) {
+	if grant.IsSpread && !service.grant.IsSpread {
+		g.spreadCount++
+	} else if !grant.IsSpread && service.grant.IsSpread {
+		g.spreadCount--
+	}
 	service.grant = grant
 	if service.activity == nil {
 		return

@@ -24,6 +24,8 @@ type instance struct {
 	id     InstanceID
 	pool   *pool
 
+	// cpuTime is the sampled use since the restore began.
+	cpuTime     time.Duration
 	limiter     limiter.Limiter
 	sampling    samplingState
 	sampleTimer timerheap.Timer

@@ -61,6 +61,7 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 	}
 	pool, service := instance.pool, instance.pool.service
 	interval := instance.limiter.AddSample(sample)
+	instance.cpuTime += time.Duration(interval.UsedCores * float64(interval.Duration))
 	if instance.state != Restoring {
 		duration := float64(min(interval.Duration, streamSampleInterval))
 		service.counters.BusyTime += time.Duration(interval.RunnableCores * duration)
@@ -138,7 +139,7 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
 		g.returnWaiter(pool.waiters.head, now)
-		if usesCPU || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
+		if usesCPU || pool.service.grant.IsOverloaded || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
 			pool.overloadEndTime = now + limiter.OverloadDuration
 		}
 		pool.service.Observer.NoteGrowth(now)

@@ -69,6 +69,10 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 // RemoveService sends the waiting requests of service to other hosts and stops
 // its instances once they are idle. The caller must not use service afterwards.
 func (g *Gate) RemoveService(service *Service, now time.Duration) {
+	if service.grant.IsSpread {
+		service.grant.IsSpread = false
+		g.spreadCount--
+	}
 	if service.activity == nil {
 		return
 	}

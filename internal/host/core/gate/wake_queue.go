@@ -52,14 +52,13 @@ func (g *Gate) countWakeSlotsByProject() map[string]int {
 	return slotCounts
 }
 
-// areWakesStalled reports whether the wakes wait behind other work, and the queue would drain within MaxBurstDelay without it.
-func (g *Gate) areWakesStalled() bool {
-	usedCores := 0.0
+// estimateQueuedWork returns the time that the queue would need on CPUs without other work.
+func (g *Gate) estimateQueuedWork() time.Duration {
+	timePerWake := limiter.TargetDelay / time.Duration(g.config.MaxParallelRestores)
 	for _, instance := range g.wakingInstances {
-		usedCores += instance.limiter.GetUtilization()
+		timePerWake = max(timePerWake, instance.cpuTime/time.Duration(g.config.CPUCount))
 	}
-	drainTime := limiter.TargetDelay * time.Duration(len(g.restoreQueue)/g.config.MaxParallelRestores)
-	return usedCores < limiter.IdleFraction*float64(g.config.CPUCount) && drainTime < limiter.MaxBurstDelay
+	return timePerWake * time.Duration(len(g.restoreQueue))
 }
 
 // admitWake reports whether arriving may join the queue, and otherwise records the overload.
@@ -71,8 +70,8 @@ func (g *Gate) admitWake(arriving *pool, now time.Duration) bool {
 	slotCount, maxDelay := slotCounts[arriving.getProject()], limiter.MaxBurstDelay
 	if now < g.wakeOverloadEndTime && slotCount >= g.refusedProjectSlotCount {
 		maxDelay = limiter.TargetDelay
-	} else if g.areWakesStalled() {
-		return true
+	} else if g.estimateQueuedWork() < maxDelay {
+		return true // A long wait is then a stall behind other work.
 	}
 	isOverdue := slices.ContainsFunc(g.restoreQueue, func(queued *pool) bool {
 		return now-queued.queuedAt > maxDelay && slotCounts[queued.getProject()] <= slotCount
