@@ -131,7 +131,7 @@ func (s *service) advanceRounds(budget int, isStalled bool, now time.Duration) (
 	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
 		interval = max(interval, rounds.getSampleInterval())
 	} else if rounds.undeliveredSince != 0 && !canMoveSlot { // Rounds would compete with the restore for the CPU.
-		interval = max(interval, min((rounds.startedAt-rounds.undeliveredSince)/2, roundInterval))
+		interval = max(interval, min(rounds.startedAt-rounds.undeliveredSince, roundInterval)/2)
 	}
 	if rounds.count > 0 && now < rounds.startedAt+interval {
 		timers.ScheduleBy(&rounds.timer, rounds.startedAt+interval)
