@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,15 +34,13 @@ const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
 	// change to the sandbox, the attachment or reseeding invalidates snapshots.
 	sandboxVersion = 4
-	// reservePercent of a host's dormant services can wake at once without
-	// waiting for a sandbox: the share that wakes in the largest expected burst.
+	// reservePercent of a host's dormant services wake in the largest expected burst, on average.
 	reservePercent = 7
 	// descriptorsPerReserved keeps the reserve, at six descriptors a sandbox,
 	// within 60% of the host's limit.
 	descriptorsPerReserved = 10
 	resolverPath           = "/etc/resolv.conf"
-	// surplusTimeout keeps the sandboxes of a timer burst for that of the next minute.
-	surplusTimeout = 70 * time.Second
+	surplusTimeout         = 20 * time.Second
 )
 
 var defaultLimits = driver.Limits{MemoryBytes: 512 << 20, CPUMillicores: 2000, MaxTasks: 512}
@@ -204,10 +203,13 @@ func (d *Driver) ReadMemory() driver.Memory { return d.capacity.readMemory() }
 
 // SetDormantServiceCount implements driver.Driver.
 func (d *Driver) SetDormantServiceCount(count int) {
-	const minimumReserve = 2
+	const minimumReserve, deviationCount = 2, 3
+	// One host's share of a burst has a Poisson distribution, so half of the bursts exceed the mean.
+	meanBurstSize := count * reservePercent / 100
+	burstSize := meanBurstSize + int(deviationCount*math.Sqrt(float64(meanBurstSize)))
 	d.poolMutex.Lock()
 	defer d.poolMutex.Unlock()
-	d.reserveCount = min(count, minimumReserve+count*reservePercent/100, d.poolConfig.DescriptorLimit/descriptorsPerReserved)
+	d.reserveCount = min(count, minimumReserve+burstSize, d.poolConfig.DescriptorLimit/descriptorsPerReserved)
 	d.pool.Load().SetReserve(d.reserveCount)
 }
 
