@@ -5,6 +5,7 @@ package process
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -150,8 +151,12 @@ func openWorker(process appProcess) *worker {
 // sleepsWithConnection follows holdsConnection, and repeats it because a
 // parent sleeps both before it accepts a connection and after it closes it.
 func (w *worker) sleepsWithConnection(clientPort int) bool {
-	stat, err := procfs.ReadStat(w.pid)
-	return err == nil && stat.State == 'S' && w.holdsConnection(clientPort)
+	if stat, err := procfs.ReadStat(w.pid); err != nil || stat.State != 'S' {
+		return false
+	}
+	// A process that runs wait4 has that state too, even with WNOHANG. In a page fault, the call's number is -1.
+	call, err := procfs.ReadText(w.pid, "syscall")
+	return err == nil && !strings.HasPrefix(call, "running") && !strings.HasPrefix(call, "-1") && w.holdsConnection(clientPort)
 }
 
 func (w *worker) holdsConnection(clientPort int) bool {
