@@ -12,8 +12,8 @@ import (
 const (
 	// resetGracePeriod is how long a host that answers again gets to read the resets that it has missed.
 	resetGracePeriod = 250 * time.Millisecond
-	// hostLossTimeout is the silence after which a sent request is given up, once its deadline has passed.
-	hostLossTimeout = time.Second
+	// minHostLossTimeout is the shortest silence after which a sent request is abandoned, once its deadline has passed.
+	minHostLossTimeout = time.Second
 )
 
 // HandleRejection retries or refuses a request whose stream has ended without delivering a byte.
@@ -113,6 +113,8 @@ func (r *Request) checkStream(now time.Duration) {
 	}
 	switch {
 	case isSent:
+		// A host that only pauses near the deadline can still prove that the request was not delivered.
+		hostLossTimeout := max(minHostLossTimeout, (r.deadline-r.arrivalTime)/2)
 		if isSilent && now >= max(r.deadline, r.silenceTime+hostLossTimeout) {
 			r.handler.ResetStream()
 			r.refuse(failure.HostLost)
