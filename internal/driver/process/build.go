@@ -161,16 +161,21 @@ func (b *build) createSnapshot(ctx context.Context) error {
 
 func (b *build) bootApp(ctx context.Context) (*instance, *os.Root, error) {
 	spec := driver.RestoreSpec{Project: b.spec.Project, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.logChunk, IsBackground: true}
+	return b.bootWithOptionalAgent(ctx, spec, b.prepareApp)
+}
+
+// bootWithOptionalAgent is Driver.bootInstance with the Java agent, if the app needs it and can load it.
+func (b *build) bootWithOptionalAgent(ctx context.Context, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, *os.Root, error) {
 	if needsJavaAgent(&b.spec) {
 		planWithAgent := b.plan
 		planWithAgent.Command = addJavaAgent(b.spec.Command)
-		app, upper, err := b.driver.bootInstance(ctx, &planWithAgent, spec, b.prepareApp)
+		app, upper, err := b.driver.bootInstance(ctx, &planWithAgent, spec, prepare)
 		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
 			return app, upper, err
 		}
 		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
 	}
-	return b.driver.bootInstance(ctx, &b.plan, spec, b.prepareApp)
+	return b.driver.bootInstance(ctx, &b.plan, spec, prepare)
 }
 
 // saveCheckpoint writes b.checkpointPath despite any hazard, since the trial of a long sleep

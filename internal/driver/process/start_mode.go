@@ -93,11 +93,12 @@ func (b *build) offerInstance(ctx context.Context, app *instance) {
 	if !b.plan.hasProbePath() {
 		app.sandbox.DisableEgress() // A blocked upload would keep its connection open.
 		app.killAndWait()
-		var err error
-		app, err = b.driver.startFromBootPlan(ctx, spec)
+		booted, upper, err := b.bootWithOptionalAgent(ctx, spec, b.prepareOfferedInstance)
 		if err != nil {
 			return // The first wake boots, and reports its own failure.
 		}
+		upper.Close()
+		app = booted
 		defer app.killAndWait()
 		if app.runAfterRestoreHook(ctx) != nil {
 			return
@@ -105,6 +106,16 @@ func (b *build) offerInstance(ctx context.Context, app *instance) {
 	}
 	spec.Log = b.spec.Log
 	b.spec.OfferInstance(app, spec)
+}
+
+// prepareOfferedInstance adds the warm-ups that run no code of the app, which its first resume would otherwise wait for.
+func (b *build) prepareOfferedInstance(ctx context.Context, app *instance) error {
+	if err := b.plan.waitUntilServing(ctx, app); err != nil || b.spec.StartMode == driver.StartBoot {
+		return err
+	}
+	app.newClient().warmUpNodeServer(ctx)
+	runJavaAgent(ctx, app.sandbox)
+	return nil
 }
 
 // probeUnavailable reports whether app answers defaultProbePath with status 503.

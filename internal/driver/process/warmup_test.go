@@ -43,6 +43,15 @@ func TestDefaultWarmupRunsNoHandler(t *testing.T) {
 			require.NotContains(t, log.String(), "warm-up failed")
 		})
 	}
+	t.Run("the instance that the deploy of a booting JVM suspends", func(t *testing.T) {
+		t.Parallel()
+		var body string
+		buildSnapshot(t, d, driver.BuildSpec{
+			ArtifactDirectory: directory, Command: []string{"java", classLog, "Server", "with-generator"},
+			OfferInstance: func(app driver.Suspender, _ driver.RestoreSpec) { body = callApp(t, app, "/", "") },
+		})
+		require.Equal(t, "handled 1, warm true, markers 0", body)
+	})
 }
 
 func TestOnlyConfiguredRequestsHaveOutboundNetwork(t *testing.T) {
