@@ -212,3 +212,13 @@ func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing
 	restored.Stop(0)
 	waitForWeight(16) // for the slot's next wake
 }
+
+func TestInstanceHasItsOwnTableOfTCPConnections(t *testing.T) {
+	const path = "/proc/sys/net/ipv4/tcp_ehash_entries" // negative if the table is the machine's
+	if _, err := os.Stat(path); err != nil {
+		t.Skip("needs Linux 6.1")
+	}
+	t.Parallel()
+	d := startDriver(t, Config{})
+	require.Equal(t, "4096", callApp(t, restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{})), "/shell", "cat "+path))
+}

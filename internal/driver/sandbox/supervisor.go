@@ -139,10 +139,21 @@ func buildSupervisorProgram(isPrivileged bool, rootDirectory string, bindPaths [
 	program.Call(stepPivotRoot, unix.SYS_PIVOT_ROOT, ".", ".")
 	program.Call("detach the host's root", unix.SYS_UMOUNT2, ".", unix.MNT_DETACH)
 	program.Call("enter the new root", unix.SYS_CHDIR, "/")
+	addPrivateTCPTables(program)
 	addClose(program, 0) // refers to a mount of the host
 	program.CallExpect("open stdin", 0, unix.SYS_OPEN, os.DevNull, unix.O_RDONLY)
 	addTransfer(program, addOpenOwnPidfd(program))
 	return program
+}
+
+// addPrivateTCPTables gives each slot its own hash table of TCP connections, on Linux 6.1 and later. Reading
+// its /proc/net/tcp would otherwise scan the machine's table, for 20 ms. The parent namespace has the setting.
+func addPrivateTCPTables(program *syscallvm.Program) {
+	const bucketCount = "4096"
+	program.Call(stepCreateNetworkNamespace, unix.SYS_UNSHARE, unix.CLONE_NEWNET)
+	file := program.Try("open a sysctl", unix.SYS_OPEN, "/proc/sys/net/ipv4/tcp_child_ehash_entries", unix.O_WRONLY)
+	program.Try("write the sysctl", unix.SYS_WRITE, file, bucketCount, len(bucketCount))
+	program.Try("close the sysctl", unix.SYS_CLOSE, file)
 }
 
 func (s *supervisor) hasExited() bool {
