@@ -138,6 +138,8 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 	client := app.newClient()
 	if !hasConfiguredRequest(&b.spec) && b.spec.StartMode != driver.StartBoot {
 		client.warmUpNodeServer(ctx)
+	}
+	if needsJavaAgent(&b.spec) {
 		runJavaAgent(ctx, app.sandbox)
 	}
 	// Repetitions only speed up wakes, so a slow or busy host omits some instead of failing the deploy.
