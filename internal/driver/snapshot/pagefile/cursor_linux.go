@@ -2,32 +2,6 @@ package pagefile
 
 import "golang.org/x/sys/unix"
 
-// maxReadSize bounds one read of consecutive chunks.
-const maxReadSize = 192 << 10
-
-// workspace holds the buffers of one goroutine that decodes chunks.
-type workspace struct{ input, output []byte }
-
-// freeWorkspaces is no sync.Pool, which would be empty at most wakes: the page faults
-// in a new buffer cost more than decoding into it.
-var freeWorkspaces = make(chan *workspace, 48)
-
-func acquireWorkspace() *workspace {
-	select {
-	case space := <-freeWorkspaces:
-		return space
-	default:
-		return &workspace{allocateAligned(maxReadSize + 2*PageSize), make([]byte, hotChunkPageCount*PageSize)}
-	}
-}
-
-func (w *workspace) release() {
-	select {
-	case freeWorkspaces <- w:
-	default:
-	}
-}
-
 // cursor reads single pages. Consecutive pages alternate between tiers, so it keeps the last chunk that
 // it decoded from each tier of a file and of its bases. The zero value is ready for use.
 type cursor [(maxLevel + 1) * tierCount]decodedChunk

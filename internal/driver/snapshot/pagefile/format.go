@@ -42,7 +42,7 @@ const (
 	// Hot pages are the working set, which is loaded before the app runs.
 	Hot
 	// Written pages are the part of the working set that each wake is expected to change.
-	// They have their own chunks, which the wakes of later generations need not decode.
+	// They are loaded first, so that the restore can copy them during the rest of the load.
 	Written
 	// Startup pages are loaded before the restore program runs.
 	Startup

@@ -164,7 +164,7 @@ func TestHotPagesOfTheBaseAreLoadedWithoutBeingStoredAgain(t *testing.T) {
 	_, err := child.LoadWorkingSet(4, func(offset int64, pages []byte) error {
 		copy(loaded[offset:], pages)
 		return nil
-	}, func() {})
+	}, func(Tier) {})
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(append(content[:PageSize:PageSize], bytes.Repeat(content[sharedOffset:], 2)...), loaded))
 	require.Len(t, child.ListPages(Hot), len(loaded)/PageSize)

@@ -9,6 +9,25 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestMissingBaseFailsTheLoadAfterStartOpen(t *testing.T) {
+	t.Parallel()
+	base := writeFile(t, testKey, func(writer *Writer) {
+		writer.SetTier(Hot)
+		_, _ = writer.Write(bytes.Repeat([]byte{1}, PageSize))
+	})
+	child := writeFile(t, testKey, func(writer *Writer) {
+		writer.SetTier(Hot)
+		require.NoError(t, writer.ShareFrom(base, &Sharing{}, 0, PageSize))
+	})
+	require.NoError(t, os.Remove(base.path))
+	reader, err := StartOpen(child.path, child.key, child.ID())
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = reader.LoadWorkingSet(4, func(int64, []byte) error { return nil }, func(Tier) {})
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorIs(t, reader.WaitForBases(), ErrCorrupt)
+}
+
 func TestChainOfTwoBasesKeepsEveryPage(t *testing.T) {
 	t.Parallel()
 	const pageCount, hotPageCount = 500, 50

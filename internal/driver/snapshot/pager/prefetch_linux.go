@@ -5,13 +5,14 @@ import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 const (
 	regionPageCount = 32 // the kernel's largest read request
 
-	// prefetchMissCount misses in a region decode it.
-	prefetchMissCount = 2
+	// regionReadMissCount misses in a region start its disk read, and prefetchMissCount decode it.
+	regionReadMissCount, prefetchMissCount = 2, 3
 	// With PrefetchSparingly, a wake's threshold is exactWakeMissCount, until
 	// slowWakeMissCount misses show that the working set is far from complete.
 	exactWakeMissCount, slowWakeMissCount = 8, 256
-	// Each doublingMissCount misses double the regions that a miss decodes, up to 1<<maxWindowShift.
-	doublingMissCount, maxWindowShift = 16, 3
+	// scanMissCount misses after the wake suggest a scan of the heap; the next few requests miss fewer pages. From
+	// then on, each doublingMissCount misses double the regions that a miss decodes, up to 1<<maxWindowShift.
+	scanMissCount, doublingMissCount, maxWindowShift = 96, 8, 3
 )
 
 // PrefetchPolicy selects how readily a wake's misses load their neighbors.
@@ -58,12 +59,10 @@ func (p *prefetcher) countMiss(isWaking bool) (threshold int, windowSize uint32)
 		return 1, 1
 	case isWaking && *missCount < slowWakeMissCount:
 		return exactWakeMissCount, 1
-	case isWaking:
-		return prefetchMissCount + 1, 1
-	case *missCount < doublingMissCount:
+	case isWaking, *missCount < scanMissCount:
 		return prefetchMissCount, 1
 	}
-	return 1, 1 << min(*missCount/doublingMissCount-1, maxWindowShift)
+	return 1, 1 << min((*missCount-scanMissCount)/doublingMissCount, maxWindowShift)
 }
 
 func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
@@ -73,7 +72,7 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	region := page / regionPageCount
 	p.missCountByRegion[region]++
 	threshold, windowSize := p.countMiss(isWaking)
-	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, prefetchMissCount)}
+	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, regionReadMissCount)}
 	if p.policy == PrefetchNever || p.missCountByRegion[region] < threshold {
 		return decision
 	}
