@@ -16,7 +16,7 @@ const (
 	// sampleSize is the number of hosts that are compared for one request.
 	sampleSize = 3
 	// lossyZonePenalty is finite, because one stalled host also marks its zone, whose CPUs may be needed.
-	lossyZonePenalty = 100 * time.Millisecond
+	lossyZonePenalty = retryInterval
 )
 
 // choice is where a queued request goes next.

@@ -283,3 +283,16 @@ func TestRequestThatExpiresAtTheCapGetsConcurrencyLimit(t *testing.T) {
 	f.advanceClock(DefaultWaitTimeout)
 	require.Equal(t, failure.ConcurrencyLimit, unanswered.code)
 }
+
+func TestRefusedWakeWaitsForAStalledReplica(t *testing.T) {
+	f := newFixture()
+	f.silentHosts = map[string]bool{"h1": true, "h2": true}
+	request := f.submitRequests(1)[0]
+	request.rejectStream(failure.NoCapacity, session.RetryElsewhere)
+	f.advanceClock(retryInterval)
+	f.silentHosts["h1"] = false
+	request.rejectStream(failure.NoCapacity, session.RetryElsewhere)
+	require.Equal(t, "h1", request.hostName)
+	request.rejectStream(failure.NoCapacity, session.RetryElsewhere)
+	require.Equal(t, failure.NoCapacity, request.code)
+}

@@ -28,7 +28,6 @@ func (r *Request) HandleRejection(rejection *session.Rejection) {
 		if rejection.IsOverloaded && source.size < 2 { // One request from every router can be too many.
 			source.resumeTime = now + retryInterval
 		}
-		source.recordLatency(source.latency+now-r.sendTime, now)
 		source.decreaseSize(r.sendTime, now)
 		fallthrough
 	case retry == session.RetryFull:
@@ -63,10 +62,13 @@ func (r *Request) continueRound(source *routing.Host, rejection *session.Rejecti
 	if len(rejection.Holders) > 0 {
 		r.hints = rejection.Holders
 	}
+	// One host's lack of capacity is no proof while the other replicas may only have stalled.
+	awaitsReplica := r.refusalCode == failure.NoCapacity && now-r.arrivalTime < s.waitTimeout/4 &&
+		len(r.triedHosts) == 1 && len(s.scheduler.table.ListReplicas(s.key)) > 1
 	switch host := r.findUntriedHost(); {
 	case host != nil:
 		r.sendAcquire(s.ensureWindow(host), false)
-	case r.refusalCode != failure.None:
+	case r.refusalCode != failure.None && !awaitsReplica:
 		r.refuse(r.refusalCode)
 	default:
 		delay := min(max(now-r.arrivalTime, tickInterval), retryInterval)

@@ -13,7 +13,7 @@ import (
 const (
 	// For overloadFlagLifetime after a reply with IsOverloaded, which is two of the
 	// home's rounds, a queued request is refused overloadWaitTimeout after its arrival.
-	overloadFlagLifetime = 200 * time.Millisecond
+	overloadFlagLifetime = 2 * retryInterval
 	overloadWaitTimeout  = 50 * time.Millisecond
 	// replicaFlagLifetime is how long all replicas are candidates after a reply with UsesReplicas.
 	replicaFlagLifetime = time.Second

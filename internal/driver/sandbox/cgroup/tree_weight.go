@@ -8,13 +8,16 @@ import (
 	"runtime"
 )
 
+// minTreeWeight matches the runnable threads that the host process has even on one CPU.
+const minTreeWeight = 4
+
 // raiseCPUWeight gives the tree the weight of one thread per CPU where it competes with single threads.
 // All instances together would otherwise get no more than one busy thread of any other process.
 func (t *Tree) raiseCPUWeight(parent location) error {
 	if parent.isUnified || isInAutogroup(parent) { // The whole host has one default weight, and would starve.
 		return nil
 	}
-	return (&Group{location: t.location}).SetCPUWeight(float64(runtime.NumCPU()))
+	return (&Group{location: t.location}).SetCPUWeight(float64(max(minTreeWeight, runtime.NumCPU())))
 }
 
 func isInAutogroup(own location) bool {
