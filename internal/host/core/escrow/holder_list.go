@@ -6,7 +6,7 @@ import (
 )
 
 // holderUpdateInterval is the delay before a HolderUpdate without a visible result is repeated.
-const holderUpdateInterval = 500 * time.Millisecond
+const holderUpdateInterval = silenceTimeout
 
 // updateRecord asks the store to list the current spreads and their hosts, and to remove the unused holders.
 // A removal may commit at any time until the next record arrives, so it narrows the link's scope at once.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
 
@@ -22,7 +23,7 @@ import (
 // have been delivered, because until then that request can be refused in turn.
 
 const (
-	roundInterval = 100 * time.Millisecond
+	roundInterval = limiter.ControlInterval
 	// urgentIntervalPerHost, times the hosts, is the interval while a request waits for a slot.
 	urgentIntervalPerHost = time.Millisecond
 	// maxRequiredDeliveryCount keeps refusals prompt at a large cap, which always has some undelivered requests.

@@ -11,7 +11,7 @@ import (
 const (
 	// joinTimeout is how long the home expects a selected host to accept, and how long
 	// it selects only replicas after another host has declined, which limits writes to the store.
-	joinTimeout = time.Second
+	joinTimeout = 2 * holderUpdateInterval
 	// warmUpTimeout is the time after which a selected host without an instance is replaced.
 	warmUpTimeout = time.Minute
 )

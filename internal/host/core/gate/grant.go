@@ -1,9 +1,13 @@
 package gate
 
-import "time"
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/limiter"
+)
 
 // StalledSlotTimeout replaces Config.SlotTimeout while Grant.IsStalled.
-const StalledSlotTimeout = 500 * time.Millisecond
+const StalledSlotTimeout = limiter.MaxBurstDelay
 
 // Grant is this host's share of a service's cap.
 type Grant struct {

@@ -12,7 +12,7 @@ const (
 	// blockedSampleInterval applies while a request or a restore waits for the instance's CPU use to fall.
 	blockedSampleInterval = 10 * time.Millisecond
 	// activeSampleInterval applies after a new lease, and while the instance is busy.
-	activeSampleInterval = 100 * time.Millisecond
+	activeSampleInterval = limiter.ControlInterval
 	// streamSampleInterval applies while the instance has only older leases.
 	streamSampleInterval = time.Second
 	// minSampledRequestCount is the number of ended leases that are worth a sample.
@@ -139,7 +139,7 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
 		g.returnWaiter(pool.waiters.head, now)
-		if usesCPU || pool.service.grant.IsOverloaded || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
+		if usesCPU || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
 			pool.overloadEndTime = now + limiter.OverloadDuration
 		}
 		pool.service.Observer.NoteGrowth(now)

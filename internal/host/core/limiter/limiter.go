@@ -16,11 +16,13 @@ import (
 const (
 	// TargetDelay is the queueing delay that is tolerated in an instance, and again before it.
 	TargetDelay = 50 * time.Millisecond
+	// ControlInterval is the usual time between samples of an instance, and between rounds of a home.
+	ControlInterval = 2 * TargetDelay
 	// MaxBurstDelay is the wait in a queue from which a burst counts as an overload.
 	// Below it, bursts and closed-loop clients are served late instead of refused.
 	MaxBurstDelay = 500 * time.Millisecond
 	// OverloadDuration is how long every reaction to an overload outlasts its cause.
-	OverloadDuration = time.Second
+	OverloadDuration = 2 * MaxBurstDelay
 	// TargetUtilization is the CPU use above which a service gets a further instance or host.
 	// It leaves room for random arrivals and for the traffic of a lost zone.
 	TargetUtilization = 0.5
@@ -28,14 +30,14 @@ const (
 	// counts CPU time at its 4 ms tick, so a spinning app can show 80% of a 10 ms sample.
 	busyFraction = 0.75
 	// IdleFraction is the runnable share below which an instance is idle.
-	IdleFraction = 0.25
+	IdleFraction = 1 - busyFraction
 	// An app that computes and then waits stays above its limit until a sample shows that it has run
 	// out of work. It then gets the work of refillFactor × TargetDelay, so that such gaps are rare.
 	refillFactor = 3
 	// maxUnansweredWork is the CPU time after which a request of unknown cost is assumed to need no more.
 	maxUnansweredWork = time.Second
 	// averagingTime is the time constant of the mean CPU use. A longer sample is no evidence of the present load.
-	averagingTime = 200 * time.Millisecond
+	averagingTime = 2 * ControlInterval
 )
 
 // Sample is a reading of an instance's cumulative CPU counters, whose origin is arbitrary.
@@ -174,7 +176,7 @@ func (l *Limiter) AddSample(sample Sample) Interval {
 		l.growthTime = sample.Time + TargetDelay
 	} else if sample.Time < l.growthTime && l.recentAnswers < latencyFactor {
 		// Each request costs about TargetDelay or more, so none is added on a sample that may only lack stolen time.
-		l.isBusy = runnableCores >= IdleFraction
+		l.isBusy = l.unansweredCount > 0
 	}
 	l.abandonedCount = max(0, l.abandonedCount-usedCores*float64(elapsed)/float64(maxUnansweredWork))
 	if !l.isBusy {

@@ -110,6 +110,7 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 	if s.needs[0] > float64(sample.ReadyCount) { // Replicas have the files, so one sample justifies them.
 		size = max(size, min(s.needs[0]/limiter.TargetUtilization, float64(limits.ReplicaCount)))
 	}
+	// An instance with a background thread is runnable without any request.
 	requestCount := float64(sample.Demand) + sample.Backlog + sample.ArrivalRate*sample.Duration.Seconds()
 	size = max(min(size, requestCount), float64(sample.Demand)/float64(limits.SlotsPerHost))
 	desiredCount := max(1, min(int(math.Ceil(size)), limits.Cap, maxGrowthFactor*max(1, sample.ReadyCount)))
@@ -148,8 +149,7 @@ func (s *Scaler) computeMaxNeed(sample Sample) float64 {
 	return max(s.minRequestCost*sample.ArrivalRate, limiter.TargetUtilization*float64(sample.AcceptedCount))
 }
 
-// computeNeed returns the hosts that the offered load would use fully. It is at most one per
-// request present, because an instance with a background thread is runnable without any.
+// computeNeed returns the hosts that the offered load would use fully.
 func (s Sample) computeNeed() float64 {
 	need := s.BusyHosts
 	// On mostly idle hosts, the cap or a restore holds requests back, and further hosts would not help.
@@ -157,5 +157,5 @@ func (s Sample) computeNeed() float64 {
 		offeredRate := s.ArrivalRate + s.Backlog/limiter.MaxBurstDelay.Seconds()
 		need *= max(1, offeredRate/max(s.AdmissionRate, 1/s.Duration.Seconds()))
 	}
-	return min(need, float64(s.Demand)+s.Backlog)
+	return need
 }
