@@ -27,6 +27,9 @@ Each level follows the ski-rental rule, now with counted pages instead of half o
 | After | 1.6 | 2.0 | 4.0 | 3.1 | 6.6 |
 | The smallest generation, which bounds any such scheme | 0.9 | 1.4 | 1.7 | 0.8 | 2.9 |
 
+On a slow VM, single pairs gave these CPU times for a suspension, with the faster parser below: Next.js 325 → 291 ms, Django 304 → 235, Java 232 → 219.
+The 1,000 generations of entry 381 now write 2.2 MB each instead of 3.4, and **use up to 31 MB of disk instead of 24**, for the third file.
+
 I expected more. Most unchanged pages are in the working set or were changed a few generations ago, so they are still copied.
 
 ## Other costs of a checkpoint
