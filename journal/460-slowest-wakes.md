@@ -13,11 +13,11 @@ These 78 took 100 ms or more; the median was 33. A model sorted them by their la
 | Cause | Wakes | Evidence |
 | --- | --- | --- |
 | It overlapped five or more others, in a timer burst | 21 | All CPUs busy |
-| Java's first HMAC | 4 | 180 ms of CPU time and 370-520 misses. All four were among the eleven slowest outside bursts |
+| Java's first HMAC | 5 | 180 ms of CPU time and 370-520 misses. All five were among the eleven slowest outside bursts |
 | Django with a database | 7 | 360-870 misses: its second worker, or a full collection |
 | Next.js renders its page | 8 | 30-340 misses and 40-175 ms of CPU time |
-| Other resumes with 25-360 misses, mostly Java's | 28 | 25-60 ms of disk time and 15-80 on run queues |
-| A slow load or slow requests of everyone in that second | 10 | Few misses. Four are in one second, so probably steal |
+| Other resumes with 25-360 misses, mostly Java's | 24 | 25-60 ms of disk time and 15-80 on run queues |
+| A slow load or slow requests of everyone in that second | 13 | Few misses. Five are in one second, so probably steal |
 
 Bursts occupy 2 to 3% of the time, so they alone keep the p99 of Poisson wakes above 100 ms.
 

@@ -4,7 +4,7 @@
 
 A run's p99 is too noisy to compare variants, and VMs differ. So the host switched each variant on or off at random every 1.7 s, independently of the others.
 A cell is the change of the geometric mean of the time to first byte, relative to each app's median. Its standard error is understated, since
-the wakes of one burst are not independent. The setting is that of [460](460-slowest-wakes.md). The commits whose subjects start with "Experiment with" have the switches.
+the wakes of one burst are not independent. The setting is that of [460](460-slowest-wakes.md). The commit "Keep the switches of the priority experiments" has them as patches.
 
 | Variant | 1,416 Poisson wakes, ±2% | 581 in bursts of 7, ±4% | 1,392 in bursts of 6, ±2% | Kept |
 | --- | --- | --- | --- | --- |
@@ -52,6 +52,7 @@ The awake requests that are subtracted get no such priority, so these overheads 
 | Change | Effect |
 | --- | --- |
 | A TCP hash table for each sandbox | Reading `/proc/net/tcp` and `tcp6` takes 3 ms of CPU time, not 33. `sock_diag` would need another kernel module |
+| Sandboxes for waiting wakes are created 16 at a time, not 2, and take no permit | 24 at once with a reserve of 10: −15% ±5%; p50 335 → 235 ms |
 | The reserve is three standard deviations above the mean burst | Not measured alone. Keeping surplus sandboxes for 70 s instead would have added that time to each leak check |
 | The Java agent initializes JCE, and the instance that a deploy suspends gets the default warm-ups | Not measured alone |
 | Repeated warm-up requests end at half the boot timeout | Next.js deploys on one busy core. A timeout for each request would leave a deploy unbounded |

@@ -20,6 +20,9 @@ const refillDelay = 50 * time.Millisecond
 // maxRefillers bounds the parallel refills. Kernel locks serialize much of their work.
 const maxRefillers = 4
 
+// minCreatorLimit slots may be created at once for waiting wakes, without permits: a creation mostly sleeps in the kernel.
+const minCreatorLimit = 16
+
 var errNoRoomForReserve = errors.New("descriptors, pids or memory are too scarce for an idle sandbox")
 
 // SetReserve sets how many idle sandboxes the pool keeps without demand.
@@ -92,7 +95,7 @@ func (p *Pool) growLocked() {
 	if p.context.Err() != nil {
 		return
 	}
-	for p.creatingCount < min(len(p.waiters)-len(p.drainedSlots)-p.recyclerCount, p.permits.count) {
+	for p.creatingCount < min(len(p.waiters)-len(p.drainedSlots)-p.recyclerCount, max(p.permits.count, minCreatorLimit)) {
 		p.creatingCount++
 		p.slots.Add(1)
 		go p.createForWaiter()
@@ -112,9 +115,7 @@ func (p *Pool) countMissingLocked() int {
 }
 
 func (p *Pool) createForWaiter() {
-	releasePermit := p.permits.acquire()
 	sandbox, err := p.createSandbox(useForRestore)
-	releasePermit()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.creatingCount--
