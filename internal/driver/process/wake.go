@@ -56,7 +56,7 @@ func (d *Driver) finishWake(woken *instance, releaseMemory func()) {
 	releaseMemory()
 	if woken.sandbox.Memory() != nil {
 		time.Sleep(accessSampleDelay)
-		woken.sandbox.SampleAccesses()
+		woken.sandbox.EndAccessTracking(woken.origin.images.latest != nil)
 	}
 	time.Sleep(residencySampleDelay)
 	if !isClosed(woken.exited) && d.isSamplingResidency.CompareAndSwap(false, true) {

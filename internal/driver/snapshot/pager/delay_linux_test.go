@@ -8,8 +8,8 @@ import (
 )
 
 func TestDelayedReadEndsAtResumeOrWithAnotherInstance(t *testing.T) {
+	source, content := writeImage(t, 1) // first, so that the pager is closed before the directory is removed
 	p, kill := startPager(t, true), func() { t.Error("the instance was killed") }
-	source, content := writeImage(t, 1)
 	memory := openMemory(t, p, source, kill)
 	for index, endDelay := range []func(resume func()){
 		func(resume func()) { resume() },

@@ -20,9 +20,9 @@ type learnedHeader struct {
 	Generation uint32
 }
 
-// learningStepPageCount is the pages that a wake must miss to extend the set, for each wake that has
-// extended it before. So the set converges for an app whose every request accesses other data.
-const learningStepPageCount = 6
+// computeLearningThreshold returns the pages that a wake must add to extend a set of the given
+// generation. It grows, so the set converges for an app whose every request accesses other data.
+func computeLearningThreshold(generation uint32) int { return 4 + int(generation)*int(generation)/2 }
 
 // loadLearnedSet reports whether it has loaded all pages of a learned working set.
 func (s *session) loadLearnedSet(endStartup func()) bool {
@@ -51,7 +51,7 @@ func (s *session) shouldLearn() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	newPageCount := s.missedPages.Len() + s.prefetchedPages.Len()
-	shouldExtend := newPageCount >= int(s.generation+1)*learningStepPageCount && s.preloaded.Len()+newPageCount <= pagefile.MaxHotPageCount
+	shouldExtend := newPageCount >= computeLearningThreshold(s.generation) && s.preloaded.Len()+newPageCount <= pagefile.MaxHotPageCount
 	return s.source.WorkingSetPath != "" && s.err == nil && (s.needsRepair || shouldExtend)
 }
 

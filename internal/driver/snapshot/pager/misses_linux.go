@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/util/background"
 )
 
 const (
@@ -49,6 +50,9 @@ func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64
 		reader.StartReadahead(firstPage&^(regionPageCount-1), regionPageCount)
 	}
 	_, err = reader.ReadAt(buffer, offset)
+	if decision.readsFile {
+		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
+	}
 	if isMiss {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -90,6 +94,27 @@ func (s *session) prefetchRegions(regions []uint32) {
 			return unix.Fadvise(s.file, offset, min(regionSize, int64(reader.Size())-offset), unix.FADV_WILLNEED)
 		})
 	}
+}
+
+// readFileAhead reads the Cold chunks into the page cache, still encrypted. If it starts during the wake, it ends with it.
+func (s *session) readFileAhead(pageCount uint32) {
+	const stepPageCount, maxPageCount = 256, 256 << 20 / pagefile.PageSize
+	var err error
+	for page, isLate := uint32(0), s.isAfterWake(); page < min(pageCount, maxPageCount) && err == nil && isLate == s.isAfterWake(); page += stepPageCount {
+		if isLate {
+			background.YieldUntil(s.closed)
+		}
+		err = s.runWhileOpen(func(reader *pagefile.Reader) error {
+			reader.StartReadahead(page, stepPageCount)
+			return nil
+		})
+	}
+}
+
+func (s *session) isAfterWake() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasWakeEnded
 }
 
 func (s *session) endWake() {

@@ -246,6 +246,19 @@ func TestScanAfterTheWakeMissesFewPages(t *testing.T) {
 	}
 }
 
+func TestPrefetchWindowGrowsOnlyAfterManyMisses(t *testing.T) {
+	for isWaking, scanMissCount := range map[bool]int{true: wakeScanMissCount, false: lateScanMissCount} {
+		policy := prefetcher{policy: PrefetchEagerly}
+		var decision prefetchDecision
+		for count := 1; count <= scanMissCount+doublingMissCount*maxWindowShift; count++ {
+			decision = policy.recordMiss(uint32(count)*regionPageCount<<maxWindowShift, isWaking)
+			require.Equal(t, count == scanMissCount, decision.readsFile)
+			require.Equal(t, count >= scanMissCount+doublingMissCount, len(decision.regions) > 1)
+		}
+		require.Len(t, decision.regions, 1<<maxWindowShift)
+	}
+}
+
 func countCachedPages(t *testing.T, descriptor int) uint64 {
 	var status unix.Cachestat_t
 	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &status, 0)

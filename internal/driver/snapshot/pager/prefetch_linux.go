@@ -10,9 +10,10 @@ const (
 	// With PrefetchSparingly, a wake's threshold is exactWakeMissCount, until
 	// slowWakeMissCount misses show that the working set is far from complete.
 	exactWakeMissCount, slowWakeMissCount = 8, 256
-	// scanMissCount misses after the wake suggest a scan of the heap; the next few requests miss fewer pages. From
-	// then on, each doublingMissCount misses double the regions that a miss decodes, up to 1<<maxWindowShift.
-	scanMissCount, doublingMissCount, maxWindowShift = 96, 8, 3
+	// These counts suggest code that runs for the first time, or a scan of the heap. They start the disk read of the whole
+	// file. From then on, each doublingMissCount misses double the regions that a miss decodes, up to 1<<maxWindowShift.
+	wakeScanMissCount, lateScanMissCount = 20, 96
+	doublingMissCount, maxWindowShift    = 8, 3
 )
 
 // PrefetchPolicy selects how readily a wake's misses load their neighbors.
@@ -37,8 +38,8 @@ type prefetcher struct {
 }
 
 type prefetchDecision struct {
-	// readsRegion starts the disk read of the missed page's region.
-	readsRegion bool
+	// readsRegion and readsFile start the disk read of the missed page's region, and of the whole file.
+	readsRegion, readsFile bool
 	// regions are to be decoded. The first has the missed page.
 	regions []uint32
 }
@@ -47,22 +48,26 @@ func (p *prefetcher) hasPrefetched(page uint32) bool {
 	return p.prefetchedRegions.Contains(page / regionPageCount)
 }
 
-// countMiss returns the number of misses in a region that starts a prefetch, and the regions that it covers.
-func (p *prefetcher) countMiss(isWaking bool) (threshold int, windowSize uint32) {
-	missCount := &p.lateMissCount
+// countMiss returns by how many misses the current phase has exceeded its count for a scan, which may be negative.
+func (p *prefetcher) countMiss(isWaking bool) (scanMissCount int) {
 	if isWaking {
-		missCount = &p.wakeMissCount
+		p.wakeMissCount++
+		return p.wakeMissCount - wakeScanMissCount
 	}
-	*missCount++
+	p.lateMissCount++
+	return p.lateMissCount - lateScanMissCount
+}
+
+// selectWindow returns the number of misses in a region that starts a prefetch, and the regions that it covers.
+func (p *prefetcher) selectWindow(isWaking bool, scanMissCount int) (threshold int, windowSize uint32) {
+	isSparing := isWaking && p.policy != PrefetchEagerly
 	switch {
-	case isWaking && p.policy == PrefetchEagerly:
-		return 1, 1
-	case isWaking && *missCount < slowWakeMissCount:
+	case isSparing && p.wakeMissCount < slowWakeMissCount:
 		return exactWakeMissCount, 1
-	case isWaking, *missCount < scanMissCount:
+	case isSparing, !isWaking && scanMissCount < 0:
 		return prefetchMissCount, 1
 	}
-	return 1, 1 << min((*missCount-scanMissCount)/doublingMissCount, maxWindowShift)
+	return 1, 1 << min(max(scanMissCount, 0)/doublingMissCount, maxWindowShift)
 }
 
 func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
@@ -71,8 +76,9 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	}
 	region := page / regionPageCount
 	p.missCountByRegion[region]++
-	threshold, windowSize := p.countMiss(isWaking)
-	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, regionReadMissCount)}
+	scanMissCount := p.countMiss(isWaking)
+	threshold, windowSize := p.selectWindow(isWaking, scanMissCount)
+	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, regionReadMissCount), readsFile: scanMissCount == 0}
 	if p.policy == PrefetchNever || p.missCountByRegion[region] < threshold {
 		return decision
 	}
