@@ -27,7 +27,7 @@ type Suspender interface {
 	WaitUntilIdle(ctx context.Context)
 }
 
-// SuspendSpec holds the callbacks of one suspension.
+// SuspendSpec configures one suspension.
 type SuspendSpec struct {
 	// Admit is the last step that can fail. If it returns nil, Suspend succeeds.
 	Admit func(SuspensionCost) error
@@ -36,6 +36,8 @@ type SuspendSpec struct {
 	OnPeerEvent func(remoteAddress string)
 	// OnSleepHazard, if set, is called likewise when an isolated copy of the instance misbehaves in a trial of a long sleep.
 	OnSleepHazard func(hazard error)
+	// IgnoresHazards saves an app even if a resume would mislead it.
+	IgnoresHazards bool
 }
 
 // SuspensionCost is what a suspended instance holds.

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/procstat"
 	"cirrus.example/cirrus/internal/driver/reseed"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
@@ -219,6 +220,11 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 
 // findPatches records the hazards in the app's memory, and returns the patches of its clones.
 func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	statHazard, err := procstat.FindHazard(ctx, processes)
+	if err != nil {
+		return nil, err
+	}
+	_ = b.reportHazard(statHazard)
 	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 		return nil, nil
 	}

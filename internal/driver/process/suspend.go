@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/procstat"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
@@ -132,7 +133,7 @@ func (s *suspension) saveInstance() (err error) {
 		MaxSize:            uint64(applyDefaultLimits(s.instance.origin.spec.Limits).MemoryBytes / 100 * maxSuspendedMemoryPercent),
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		PauseGuard:         box.PauseGuard,
-		WhileStopped:       s.pauseConnections,
+		WhileStopped:       s.inspectStoppedApp,
 		WriteAttachment:    s.writeAttachment,
 		Suspension:         options,
 	})
@@ -169,6 +170,16 @@ func (s *suspension) checkAbort() error {
 		return driver.ErrSuspensionAborted
 	}
 	return nil
+}
+
+func (s *suspension) inspectStoppedApp(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	if !s.spec.IgnoresHazards {
+		hazard, err := procstat.FindHazard(s.ctx, processes)
+		if err := cmp.Or(s.checkAbort(), err, hazard); err != nil {
+			return nil, err
+		}
+	}
+	return s.pauseConnections(processes)
 }
 
 func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {

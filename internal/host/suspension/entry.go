@@ -126,8 +126,9 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 			}
 			return err
 		},
-		OnSleepHazard: func(hazard error) { m.handleSleepHazard(e, hazard) },
-		OnPeerEvent:   func(address string) { m.handlePeerEvent(e, address) },
+		IgnoresHazards: m.isSuspensionForced(e),
+		OnSleepHazard:  func(hazard error) { m.handleSleepHazard(e, hazard) },
+		OnPeerEvent:    func(address string) { m.handlePeerEvent(e, address) },
 	})
 	if err != nil {
 		m.releaseBudget(e.spec.Project, e.cost)

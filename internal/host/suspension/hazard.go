@@ -9,10 +9,14 @@ import (
 // sleepHazardBackoff outlasts the revision, or the host process.
 const sleepHazardBackoff = 10 * 365 * 24 * time.Hour
 
+func (m *Manager) isSuspensionForced(e *entry) bool {
+	revision, exists := m.config.Catalog.FindRevision(e.ServiceKey, e.Revision)
+	return exists && revision.SuspendMode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS
+}
+
 // handleSleepHazard stops e before it misses more ticks, and keeps its revision from being suspended again.
 func (m *Manager) handleSleepHazard(e *entry, hazard error) {
-	revision, exists := m.config.Catalog.FindRevision(e.ServiceKey, e.Revision)
-	if exists && revision.SuspendMode != clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS {
+	if !m.isSuspensionForced(e) {
 		m.stopIfPresent(e, hazard)
 		m.recordRefusal(e.Identity, hazard.Error(), sleepHazardBackoff)
 	}

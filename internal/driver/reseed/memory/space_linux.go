@@ -162,7 +162,7 @@ func (s *Space) readChunks(overlap int) iter.Seq2[uint64, []byte] {
 		buffer := make([]byte, chunkSize+overlap)
 		for _, pages := range s.written {
 			for address := pages.Start; address < pages.End && !s.hasFailed(); address += chunkSize {
-				background.Yield()
+				background.YieldUntil(s.ctx.Done())
 				size := int(min(chunkSize, pages.End-address))
 				if _, err := s.memory.ReadAt(buffer[:size], int64(address)); err != nil {
 					s.err = fmt.Errorf("read memory at %#x: %w", address, err)

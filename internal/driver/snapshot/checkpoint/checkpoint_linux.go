@@ -76,9 +76,9 @@ type Options struct {
 
 // StoppedProcess identifies a live process of the app.
 type StoppedProcess struct {
-	HostPID int // in the caller's pid namespace
-	PID     int // in the sandbox
-	Name    string
+	HostPID        int // in the caller's pid namespace
+	PID, ParentPID int // in the sandbox
+	Name           string
 }
 
 // saver holds the state of one Save call.
@@ -187,7 +187,7 @@ func (s *saver) runCallbacks() (err error) {
 		var stopped []StoppedProcess
 		for _, process := range s.processes {
 			if !process.Zombie {
-				stopped = append(stopped, StoppedProcess{HostPID: process.hostPID, PID: process.PID, Name: process.getName()})
+				stopped = append(stopped, StoppedProcess{HostPID: process.hostPID, PID: process.PID, ParentPID: process.ParentPID, Name: process.getName()})
 			}
 		}
 		if s.state.Patches, err = s.WhileStopped(stopped); err != nil {

@@ -1,0 +1,120 @@
+// Package procstat finds apps that compare two readings of /proc/PID/stat.
+//
+// A restore cannot set the start time or the CPU time in that file. Such an app would
+// compute a negative CPU load, or take a live process for another with a reused pid.
+package procstat
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"cirrus.example/cirrus/internal/driver/reseed/memory"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+var statPath = regexp.MustCompile(`/proc/\d+(/task/\d+)?/stat$`)
+
+// FindHazard returns why a restore of processes would mislead a reader of /proc/PID/stat, or nil.
+// In a restored process it searches only the pages written since the restore, whose image has passed the same check.
+func FindHazard(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
+	for _, process := range processes {
+		hasChild := slices.ContainsFunc(processes, func(other checkpoint.StoppedProcess) bool { return other.ParentPID == process.PID })
+		reader, err := findReader(ctx, process.HostPID, hasChild)
+		if err != nil {
+			return nil, fmt.Errorf("search process %d for readers of /proc/PID/stat: %w", process.PID, err)
+		}
+		if reader != "" {
+			return fmt.Errorf("process %d %q %s, and a restore resets the start time and CPU time in /proc", process.PID, process.Name, reader), nil
+		}
+	}
+	return nil, nil
+}
+
+// findReader returns a description of the reader, or "".
+func findReader(ctx context.Context, pid int, hasChild bool) (string, error) {
+	descriptors, err := procfs.ListNumbers(pid, "fd")
+	if err != nil {
+		return "", err
+	}
+	for _, descriptor := range descriptors {
+		// pidusage keeps the file open for as long as it keeps the previous reading.
+		target, _ := os.Readlink(procfs.FormatPath(pid, "fd/"+strconv.Itoa(descriptor))) // checkpoint.Save reports a failure
+		if path := statPath.FindString(target); path != "" {
+			return "keeps " + path + " open", nil
+		}
+	}
+	mappings, err := procfs.ReadText(pid, "maps")
+	switch isJVM := strings.Contains(mappings, "/libjvm.so"); {
+	case isJVM && hasChild: // Process.destroy does nothing if the child's start time has changed.
+		return "is a JVM with a child process", nil
+	case isJVM:
+		return searchMemory(ctx, pid, hasProcessInfoClass, "uses ProcessHandle.info")
+	case strings.Contains(mappings, "/_psutil_linux."):
+		return searchMemory(ctx, pid, hasPsutilProcess, "holds a psutil.Process")
+	}
+	return "", err
+}
+
+func searchMemory(ctx context.Context, pid int, hasReader func(*memory.Space) bool, description string) (string, error) {
+	space, err := memory.Open(ctx, pid)
+	if err != nil {
+		return "", err
+	}
+	isFound := hasReader(space)
+	if _, err := space.Close(); err != nil || !isFound {
+		return "", err
+	}
+	return description, nil
+}
+
+// hasProcessInfoClass finds HotSpot's Symbol, a length and a name, for the native method of ProcessHandleImpl.Info.
+func hasProcessInfoClass(space *memory.Space) bool {
+	for range space.FindBytes([]byte("\x05\x00info0")) {
+		return true
+	}
+	return false
+}
+
+// hasPsutilProcess finds an instance of psutil._pslinux.Process. Only its psutil.Process
+// refers to it, so it starts with the reference count 1 and its type.
+func hasPsutilProcess(space *memory.Space) bool {
+	const objectAlignment, minAddress, maxCachedTypeCount = 16, 1 << 16, 1 << 16
+	isPointer := func(word uint64) bool { return word >= minAddress && word%memory.WordSize == 0 }
+	isTypeChecked := map[uint64]bool{}
+	for object := range space.FindWords(func(word uint64) bool { return word == 1 }) {
+		// The object follows a PyGC_Head, which starts with a pointer.
+		if object%objectAlignment != 0 || !isPointer(space.ReadWord(object-objectAlignment)) {
+			continue
+		}
+		if objectType := space.ReadWord(object + memory.WordSize); isPointer(objectType) && !isTypeChecked[objectType] {
+			if isPsutilProcessType(space, objectType) {
+				return true
+			}
+			if len(isTypeChecked) < maxCachedTypeCount {
+				isTypeChecked[objectType] = true
+			}
+		}
+	}
+	return false
+}
+
+// isPsutilProcessType recognizes the type by its name and by one of its __slots__.
+func isPsutilProcessType(space *memory.Space, objectType uint64) bool {
+	const nameOffset, membersOffset, memberSize, maxMemberCount = 24, 240, 40, 8 // tp_name, tp_members, PyMemberDef
+	if space.ReadString(space.ReadWord(objectType+nameOffset)) != "Process" {
+		return false
+	}
+	members := space.ReadWord(objectType + membersOffset)
+	for index := range uint64(maxMemberCount) {
+		if space.ReadString(space.ReadWord(members+index*memberSize)) == "_procfs_path" {
+			return true
+		}
+	}
+	return false
+}
