@@ -71,7 +71,8 @@ type Driver struct {
 	stopResidency       context.CancelFunc
 	isSamplingResidency atomic.Bool
 	// suspendedTrialMutex lets one suspended instance at a time have its sleep trial.
-	suspendedTrialMutex sync.Mutex
+	suspendedTrialMutex   sync.Mutex
+	suspendedTrialTimeout time.Duration
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex
@@ -87,7 +88,7 @@ var _ driver.Driver = (*Driver)(nil)
 // with the same StateDirectory is running.
 func New(config Config) (*Driver, error) {
 	ctx, stopResidency := context.WithCancel(context.Background())
-	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency}
+	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/netip"
 	"os"
 	"time"
@@ -39,6 +40,8 @@ const (
 )
 
 var errExitsAfterSleep = errors.New("exits when the app wakes from a long sleep")
+
+var errShedsLoad = errors.New("the app answers with status 503 after a long sleep, as overload protection that measures event loop delay does")
 
 var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a timer that replays its missed ticks does")
 
@@ -81,36 +84,67 @@ func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error 
 	return err
 }
 
-// findSleepHazard is Driver.runSleepTrial for the image at path. A hazard sets b.plan.FailsAfterSleep.
+// findSleepHazard runs both kinds of sleepTrial for the image at path. A hazard sets b.plan.FailsAfterSleep.
 func (b *build) findSleepHazard(ctx context.Context, path string, options restoreOptions) (hazard, err error) {
 	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
-	hazard, err = b.driver.runSleepTrial(ctx, source, b.newTrialSpec(path), options)
+	trial := sleepTrial{b.driver, source, b.newTrialSpec(path), options}
+	hazard, err = trial.findTimerHazard(ctx)
+	if hazard == nil && err == nil {
+		hazard, err = trial.findLoadShedding(ctx)
+	}
 	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || hazard != nil
 	return hazard, err
 }
 
-// runSleepTrial restores source as if it had slept for trialTimeAsleep, and returns a hazard if the app then behaves
-// worse than after no sleep. options must disable or isolate egress, because the trial runs the app's timers early.
-func (d *Driver) runSleepTrial(ctx context.Context, source *snapshot, spec driver.RestoreSpec, options restoreOptions) (hazard, err error) {
-	trial := sleepTrial{d, source, spec, options}
-	result, err := trial.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
+// findTimerHazard returns a hazard if the app behaves worse after trialTimeAsleep than after no sleep. It sends no request.
+func (t sleepTrial) findTimerHazard(ctx context.Context) (hazard, err error) {
+	result, err := t.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
 	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
 		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
-		result, err = trial.observeWake(ctx, trialTimeAsleep, 0)
+		result, err = t.observeWake(ctx, trialTimeAsleep, 0)
 	}
 	if result.hazard == nil || err != nil {
 		return nil, err
 	}
-	if baseline, err := trial.observeWake(ctx, 0, 0); err != nil || !result.isWorseThan(baseline) {
+	if baseline, err := t.observeWake(ctx, 0, 0); err != nil || !result.isWorseThan(baseline) {
 		return nil, err
 	}
 	return result.hazard, nil
 }
 
+// findLoadShedding returns errShedsLoad if a first request gets status 503 only after a sleep.
+// Middleware that monitors the delay of an event loop takes the time asleep for overload.
+func (t sleepTrial) findLoadShedding(ctx context.Context) (hazard, err error) {
+	var isUnavailable bool
+	sendProbe := func(app *instance) { isUnavailable = app.answersUnavailable(ctx) }
+	if err := t.inspectWake(ctx, trialTimeAsleep, trialTimeAsleep, sendProbe); err != nil || !isUnavailable {
+		return nil, err
+	}
+	// The negative offset also cancels the real time since the checkpoint.
+	if err := t.inspectWake(ctx, -trialTimeAsleep, 0, sendProbe); err != nil || isUnavailable {
+		return nil, err
+	}
+	return errShedsLoad, nil
+}
+
+// answersUnavailable reports whether a probe gets status 503. A handler that needs an outbound
+// connection never responds, so the wait ends once the instance is idle after minProbeWait.
+func (i *instance) answersUnavailable(ctx context.Context) bool {
+	const minProbeWait = time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(minProbeWait, func() {
+		_ = i.waitForCatchUp(ctx) // findTimerHazard judges an app that stays busy
+		cancel()
+	}).Stop()
+	return errors.Is(i.newClient().sendRequest(ctx, http.MethodGet, unroutedProbePath), errUnavailable)
+}
+
+// sleepTrial restores source as if it had slept. options must disable or isolate egress, because that runs the app's timers early.
 type sleepTrial struct {
 	driver  *Driver
 	source  *snapshot
@@ -129,42 +163,49 @@ func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
 		o.cpuTime > max(replayCPUFactor*baseline.cpuTime, maxCatchUpTime/2)
 }
 
-// observeWake restores the app with its clocks ahead by the given offsets, and kills it.
-func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
+// inspectWake restores the app with its clocks ahead by the given offsets, calls inspect and kills the app.
+func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset time.Duration, inspect func(*instance)) error {
 	source := snapshot{metadata: new(*t.source.metadata), manifest: t.source.manifest, layer: t.source.layer}
 	source.metadata.Realtime -= int64(monotonicOffset)
 	releaseMemory, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
 	if err != nil {
-		return result, err
+		return err
 	}
 	defer releaseMemory()
 	box, err := t.driver.acquireSandbox(ctx, t.spec.Limits)
 	if err != nil {
-		return result, classifyError(err)
+		return classifyError(err)
 	}
 	if err := box.AdvanceWallClock(ctx, wallOffset); err != nil {
 		box.Discard()
-		return result, classifyError(err)
+		return classifyError(err)
 	}
 	trial, err := t.driver.restoreInSandbox(ctx, box, &source, t.spec, t.options)
 	if err != nil {
-		return result, attributeToApp(err)
+		return attributeToApp(err)
 	}
 	defer trial.killAndWait()
 	if err := waitUntilResumed(ctx, trial); err != nil {
-		return result, err
+		return err
 	}
 	if !t.options.isolatesEgress { // The hook of a clone may start a timer. Without egress it may fail.
 		_ = trial.runAfterRestoreHook(ctx)
 	}
-	result.hazard = trial.findWakeHazard(ctx)
-	if result.hazard == nil && t.options.isolatesEgress {
-		// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
-		trial.sandbox.DisableEgress()
-		result.hazard = trial.waitForCatchUp(ctx)
-	}
-	result.cpuTime = trial.sandbox.ReadCPUTime()
-	return result, ctx.Err()
+	inspect(trial)
+	return ctx.Err()
+}
+
+func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
+	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
+		result.hazard = trial.findWakeHazard(ctx)
+		if result.hazard == nil && t.options.isolatesEgress {
+			// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
+			trial.sandbox.DisableEgress()
+			result.hazard = trial.waitForCatchUp(ctx)
+		}
+		result.cpuTime = trial.sandbox.ReadCPUTime()
+	})
+	return result, err
 }
 
 // waitForCatchUp returns errReplaysTicks if the instance stays busy.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +77,7 @@ func TestAppThatCatchesUpByTheWallClockIsNotCloned(t *testing.T) {
 func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
+	d.suspendedTrialTimeout = time.Hour // A loaded machine must not cancel the trials.
 	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), Command: []string{"python3", "clocks.py", "monotonic", "1", "/start"}})
 	require.False(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
 	suspendAfterRequest := func(path string, onHazard func(error)) *suspendedInstance {
@@ -96,5 +99,63 @@ func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 		callApp(t, resumed, "/", "")
 		resumed.Stop(0)
 		require.NoError(t, waitForExit(t, resumed))
+	}
+}
+
+func TestNoTrialStartsLongAfterASuspension(t *testing.T) {
+	// The driver is not initialized, so a trial that starts would panic.
+	for name, test := range map[string]struct{ dueAge, timeout time.Duration }{
+		"not yet due":         {2 * time.Minute, time.Hour},
+		"timeout has expired": {0, minSleepBeforeTrial / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := &suspendedInstance{driver: &Driver{suspendedTrialTimeout: test.timeout}, trials: &trialSchedule{startTime: time.Now()}}
+				s.images.latest = &imageFile{}
+				s.trials.dueAge.Store(int64(test.dueAge))
+				s.scheduleSleepTrial(driver.RestoreSpec{}, func(hazard error) { t.Error(hazard) })
+				time.Sleep(2 * maxTrialInterval)
+				require.EqualValues(t, test.dueAge, s.trials.dueAge.Load())
+			})
+		})
+	}
+}
+
+func TestAppThatIsNeverIdleIsJudgedByCPUTime(t *testing.T) {
+	const small, large = 100 * time.Millisecond, 2 * time.Second
+	for name, test := range map[string]struct {
+		afterSleep, baseline wakeObservation
+		isWorse              bool
+	}{
+		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small}, wakeObservation{nil, small}, true},
+		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large}, wakeObservation{errReplaysTicks, small}, true},
+		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small}, wakeObservation{errReplaysTicks, small}, false},
+		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small}, wakeObservation{errReplaysTicks, small}, false},
+		"busy loop":                   {wakeObservation{errReplaysTicks, large}, wakeObservation{errReplaysTicks, large}, false},
+		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0}, wakeObservation{errReplaysTicks, small}, true},
+	} {
+		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
+	}
+}
+
+func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	const server = `let lastTick = clock.now(), isOverloaded = false;
+		setInterval(() => { isOverloaded ||= clock.now() - lastTick > 3600e3; lastTick = clock.now() }, 500);
+		http.createServer((request, response) => response.writeHead(getStatus(request.url)).end("ok")).listen(8080)`
+	const shedding = `, getStatus = () => isOverloaded ? 503 : 200;`
+	for name, test := range map[string]struct{ prologue, expectedReason string }{
+		"monotonic clock":     {`const clock = performance` + shedding, "503 after a long sleep"},
+		"wall clock":          {`const clock = Date` + shedding, "503 after a long sleep"},
+		"app that boots":      {`const clock = Date, cacheHexString = true` + shedding, "bson"},
+		"503 without a sleep": {`const clock = Date, getStatus = (path) => path.includes("probe") ? 503 : 200;`, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", test.prologue + server}})
+			requireBootReason(t, spec, test.expectedReason)
+			require.Equal(t, test.expectedReason != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
+		})
 	}
 }
