@@ -19,6 +19,8 @@ const (
 	// trialTimeAsleep makes even an hourly task miss 400,000 ticks. It keeps the
 	// seconds of the monotonic clock within 32 bits.
 	trialTimeAsleep = 50 * 365 * 24 * time.Hour
+	// noSleepOffset cancels the real time since the checkpoint. Monotonic clocks never go backwards, so they continue from there.
+	noSleepOffset = -trialTimeAsleep
 
 	// An app is idle after idleWindowCount consecutive windows at whose end no thread is
 	// runnable, and in which its threads block at most maxIdleSwitchCount times.
@@ -32,8 +34,8 @@ const (
 	maxCatchUpTime        = 2 * time.Second
 	maxCatchUpSwitchCount = 2000
 	sleepTrialTimeout     = 30 * time.Second
-	// replayCPUFactor is the ratio of CPU times, with and without a sleep, above which an app that is never idle replays ticks.
-	replayCPUFactor = 4
+	// replayFactor is the ratio of CPU times or of context switches, with and without a sleep, above which an app that is never idle replays ticks.
+	replayFactor = 4
 
 	// trialSaveTimeout bounds the attempts to save an app whose connections are in use.
 	trialSaveTimeout = 5 * time.Second
@@ -110,7 +112,7 @@ func (t sleepTrial) findTimerHazard(ctx context.Context) (hazard, err error) {
 	if result.hazard == nil || err != nil {
 		return nil, err
 	}
-	if baseline, err := t.observeWake(ctx, 0, 0); err != nil || !result.isWorseThan(baseline) {
+	if baseline, err := t.observeWake(ctx, noSleepOffset, 0); err != nil || !result.isWorseThan(baseline) {
 		return nil, err
 	}
 	return result.hazard, nil
@@ -124,8 +126,7 @@ func (t sleepTrial) findLoadShedding(ctx context.Context) (hazard, err error) {
 	if err := t.inspectWake(ctx, trialTimeAsleep, trialTimeAsleep, sendProbe); err != nil || !isUnavailable {
 		return nil, err
 	}
-	// The negative offset also cancels the real time since the checkpoint.
-	if err := t.inspectWake(ctx, -trialTimeAsleep, 0, sendProbe); err != nil || isUnavailable {
+	if err := t.inspectWake(ctx, noSleepOffset, 0, sendProbe); err != nil || isUnavailable {
 		return nil, err
 	}
 	return errShedsLoad, nil
@@ -153,14 +154,17 @@ type sleepTrial struct {
 }
 
 type wakeObservation struct {
-	hazard  error
-	cpuTime time.Duration
+	hazard      error
+	cpuTime     time.Duration
+	switchCount int
 }
 
-// isWorseThan compares CPU times if the app is busy even without a sleep, as with a timer of 1 ms.
+// isWorseThan compares the amounts of work if the app is busy even without a sleep, as with a timer of 1 ms.
+// A replay that blocks briefly at each tick, as in sleep(0), uses little CPU time.
 func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
 	return baseline.hazard == nil || baseline.hazard.Error() != o.hazard.Error() ||
-		o.cpuTime > max(replayCPUFactor*baseline.cpuTime, maxCatchUpTime/2)
+		o.cpuTime > max(replayFactor*baseline.cpuTime, maxCatchUpTime/2) ||
+		o.switchCount > replayFactor*max(baseline.switchCount, maxCatchUpSwitchCount)
 }
 
 // inspectWake restores the app with its clocks ahead by the given offsets, calls inspect and kills the app.
@@ -203,7 +207,7 @@ func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset
 			trial.sandbox.DisableEgress()
 			result.hazard = trial.waitForCatchUp(ctx)
 		}
-		result.cpuTime = trial.sandbox.ReadCPUTime()
+		result.cpuTime, result.switchCount = trial.sandbox.ReadCPUTime(), trial.sandbox.CountVoluntarySwitches()
 	})
 	return result, err
 }

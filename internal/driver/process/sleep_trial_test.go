@@ -121,18 +121,19 @@ func TestNoTrialStartsLongAfterASuspension(t *testing.T) {
 	}
 }
 
-func TestAppThatIsNeverIdleIsJudgedByCPUTime(t *testing.T) {
+func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
 	const small, large = 100 * time.Millisecond, 2 * time.Second
 	for name, test := range map[string]struct {
 		afterSleep, baseline wakeObservation
 		isWorse              bool
 	}{
-		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small}, wakeObservation{nil, small}, true},
-		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large}, wakeObservation{errReplaysTicks, small}, true},
-		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small}, wakeObservation{errReplaysTicks, small}, false},
-		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small}, wakeObservation{errReplaysTicks, small}, false},
-		"busy loop":                   {wakeObservation{errReplaysTicks, large}, wakeObservation{errReplaysTicks, large}, false},
-		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0}, wakeObservation{errReplaysTicks, small}, true},
+		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000}, wakeObservation{nil, small, 2000}, true},
+		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000}, wakeObservation{errReplaysTicks, small, 2000}, true},
+		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000}, wakeObservation{errReplaysTicks, small, 2000}, false},
+		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000}, wakeObservation{errReplaysTicks, small, 2000}, false},
+		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000}, wakeObservation{errReplaysTicks, small, 2000}, true},
+		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000}, wakeObservation{errReplaysTicks, large, 2000}, false},
+		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000}, wakeObservation{errReplaysTicks, small, 2000}, true},
 	} {
 		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
 	}
