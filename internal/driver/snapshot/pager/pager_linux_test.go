@@ -158,7 +158,9 @@ func TestEagerPrefetchLearnsOnlyTheUsedPages(t *testing.T) {
 	source, content := writeImage(t, 1)
 	source.Prefetch = PrefetchEagerly
 	memory := openMemory(t, startPager(t, true), source, func() {})
+	memory.session.mutex.Lock()
 	memory.session.statistics.LoadTime = testTimeout // extends the wake
+	memory.session.mutex.Unlock()
 	checkPages(t, memory, content, []int{firstColdPage})
 	require.Eventually(t, func() bool {
 		return memory.session.getWorkingSet().Len() == firstColdPage+regionPageCount
