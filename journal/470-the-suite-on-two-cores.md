@@ -42,7 +42,8 @@ By reading: the two overload scenarios confined their hosts to the same three CP
 ## Open
 
 - `TestHostsAtFullCPU` failed on 2 cores in all three runs: with 6 violations, and with about 1,500 in a CPU cgroup. Later changes to overload handling are not included.
-- One run of `TestRandomFaults/seed-3`, beside compilations, had instances without requests that held a lock for 11 s, where 10 s are allowed. They were probably boots of deploys.
+- `TestRandomFaults` failed on 2 cores in 3 of 5 runs: an instance without requests held a lock for 10 to 19 s, where 10 s are allowed. The cause is unverified.
+  The suspect is a priority inversion: a deploy's boot holds the lock with a low CPU weight on saturated cores, while wakes wait for it.
 
 ## Duration of CI
 
