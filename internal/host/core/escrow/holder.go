@@ -74,7 +74,7 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 		hostGate.ConfirmSaturation(&s.Service, now)
 	}
 	if grant.IsProbe {
-		s.probe = hostGate.ProbeDemand(&s.Service)
+		s.probe = hostGate.ProbeDemand(&s.Service, now)
 	}
 }
 

@@ -1,10 +1,8 @@
 package escrow
 
 import (
-	"cmp"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
@@ -28,6 +26,9 @@ const (
 	urgentIntervalPerHost = time.Millisecond
 	// maxRequiredDeliveryCount keeps refusals prompt at a large cap, which always has some undelivered requests.
 	maxRequiredDeliveryCount = 64
+	// After maxUndeliveredRoundCount rounds, undelivered requests cause refusals too. Their
+	// linear back-off adds up to 1 s, which a stalled host extends.
+	maxUndeliveredRoundCount = 44
 )
 
 // probePhase is the part that an account has in the current round.
@@ -52,8 +53,8 @@ type rounds struct {
 	isUrgent bool
 	// isWatched means that requests are queued at the cap, so that the home must learn of each free slot.
 	isWatched bool
-	// undeliveredSince is set while undelivered requests fill the cap.
-	undeliveredSince time.Duration
+	// undeliveredRoundCount counts the consecutive rounds in which undelivered requests have filled the cap.
+	undeliveredRoundCount int
 	spread
 }
 
@@ -131,8 +132,8 @@ func (s *service) advanceRounds(budget int, isStalled bool, now time.Duration) (
 	canMoveSlot := usage.queueLength > 0 && usage.openCount+usage.blockedSlots < budget
 	if !rounds.isUrgent && !usage.needsSaturationProof && !canMoveSlot {
 		interval = max(interval, rounds.getSampleInterval())
-	} else if rounds.undeliveredSince != 0 && !canMoveSlot { // Rounds would compete with the restore for the CPU.
-		interval = max(interval, min(rounds.startedAt-rounds.undeliveredSince, roundInterval)/2)
+	} else if !canMoveSlot { // Rounds would compete with a restore for the CPU.
+		interval = max(interval, urgentIntervalPerHost*time.Duration(rounds.undeliveredRoundCount))
 	}
 	if rounds.count > 0 && now < rounds.startedAt+interval {
 		timers.ScheduleBy(&rounds.timer, rounds.startedAt+interval)
@@ -148,7 +149,7 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 	rounds.count++
 	rounds.startedAt, rounds.startCap, rounds.isOpen, rounds.isUrgent = now, s.Record.Cap, true, false
 	rounds.isWatched = hasWaiters && s.Record.QueueTimeout > 0
-	s.probe = s.shard.escrow.gate.ProbeDemand(&s.Service)
+	s.probe = s.shard.escrow.gate.ProbeDemand(&s.Service, now)
 	for _, link := range s.shard.links {
 		if s.findMember(link.host) != nil && link.canReceiveSlots(s.Record.Key, now) {
 			s.ledger.getOrCreateAccount(link)
@@ -187,10 +188,10 @@ func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	rounds.isOpen = false
 	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap) && usedSlots >= slotCount
 	if isSaturated && deliveredCount < min(slotCount, maxRequiredDeliveryCount) {
-		rounds.undeliveredSince = cmp.Or(rounds.undeliveredSince, now)
-		isSaturated = now >= rounds.undeliveredSince+gate.MaxDivertedAge
+		rounds.undeliveredRoundCount = min(rounds.undeliveredRoundCount+1, maxUndeliveredRoundCount)
+		isSaturated = rounds.undeliveredRoundCount == maxUndeliveredRoundCount
 	} else {
-		rounds.undeliveredSince = 0
+		rounds.undeliveredRoundCount = 0
 	}
 	for _, account := range s.ledger.accounts {
 		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {

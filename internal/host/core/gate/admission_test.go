@@ -125,9 +125,9 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.SetGrant(f.service, Grant{}, f.now)
 	f.queueRequests(2)
-	require.Zero(t, f.ProbeDemand(f.service))
+	require.Zero(t, f.ProbeDemand(f.service, f.now))
 	f.queueRequests(3)
-	require.Equal(t, Probe{MinimumDemand: 2}, f.ProbeDemand(f.service))
+	require.Equal(t, Probe{MinimumDemand: 2}, f.ProbeDemand(f.service, f.now))
 	f.ConfirmSaturation(f.service, f.now)
 	f.requireRejections(2, failure.ConcurrencyLimit)
 	f.advanceClock(f.config.SlotTimeout)
@@ -140,4 +140,15 @@ func TestRejectedRequestsCountAsArrivals(t *testing.T) {
 	f.acquireLease(Request{ArrivalCount: 1})
 	require.Equal(t, Rejected, f.Acquire(f.service, Request{ArrivalCount: 5}, f.now).Status)
 	require.EqualValues(t, 6, f.service.GetUsage().ArrivalCount)
+}
+
+func TestProbeAfterAStallOmitsEndedRequests(t *testing.T) {
+	for interval, expectedCount := range map[time.Duration]int32{time.Millisecond: 1, 500 * time.Millisecond: 0} {
+		f := newFixture(t, 1, 1)
+		ended := f.acquireLease(Request{})
+		f.ProbeDemand(f.service, f.now)
+		f.Release(ended.Lease, Completed, f.now)
+		f.advanceClock(interval)
+		require.Equal(t, expectedCount, f.ProbeDemand(f.service, f.now).DeliveredCount)
+	}
 }

@@ -6,8 +6,8 @@ import (
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
-// MaxDivertedAge is the age from which a request stays: if it is back here, no other host has taken it.
-const MaxDivertedAge = time.Second
+// maxDivertedAge is the age from which a request stays: if it is back here, no other host has taken it.
+const maxDivertedAge = time.Second
 
 // DivertWaiters sends the requests that wait for a Restoring instance to other hosts, and returns
 // their number. It cancels the restore if none remains. It does nothing if the pool has a Ready instance.
@@ -19,7 +19,7 @@ func (g *Gate) DivertWaiters(id InstanceID, now time.Duration) (divertedCount in
 	pool := instance.pool
 	for waiter := pool.waiters.head; waiter != nil; {
 		next := waiter.next
-		if now-waiter.arrivedAt < MaxDivertedAge {
+		if now-waiter.arrivedAt < maxDivertedAge {
 			g.rejectWaiter(waiter, failure.Unavailable, now)
 			divertedCount++
 		}

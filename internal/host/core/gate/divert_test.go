@@ -15,7 +15,7 @@ func TestDivertedRequestsLeaveUnlessTheyHaveReturned(t *testing.T) {
 	f.requireRejections(3, failure.Unavailable)
 	require.Len(t, f.output.Stops, 1)
 
-	f.Acquire(f.service, Request{Age: MaxDivertedAge}, f.now)
+	f.Acquire(f.service, Request{Age: maxDivertedAge}, f.now)
 	f.queueRequests(1)
 	second := f.output.Restores[1].Instance
 	require.Equal(t, 1, f.DivertWaiters(second, f.now))

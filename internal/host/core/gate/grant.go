@@ -57,12 +57,13 @@ type Probe struct {
 	// MinimumDemand is the lowest number of requests that held or awaited a slot. If the intervals
 	// of several hosts overlap, the sum of their values is a lower bound on the demand at one instant.
 	MinimumDemand int32 `json:"minimum_demand,omitempty"`
-	// DeliveredCount counts the requests that were open in an instance at any time.
+	// DeliveredCount counts the requests that are open in an instance, or have just ended.
 	DeliveredCount int32 `json:"delivered,omitempty"`
 }
 
 type probeState struct {
 	Probe
+	startedAt time.Duration
 	// The last sequence numbers issued before the latest probe and before the one that preceded it.
 	latestSequenceNumber, previousSequenceNumber uint64
 	// Requests up to confirmedSequenceNumber are known to have found the service at its cap.
@@ -145,7 +146,7 @@ func (s *Service) isKnownSaturated() bool {
 }
 
 // ProbeDemand ends the interval of a Probe, and starts the next.
-func (g *Gate) ProbeDemand(service *Service) Probe {
+func (g *Gate) ProbeDemand(service *Service, now time.Duration) Probe {
 	activity := service.activity
 	if activity == nil {
 		return Probe{}
@@ -153,6 +154,10 @@ func (g *Gate) ProbeDemand(service *Service) Probe {
 	probe := &activity.probe
 	result := probe.Probe
 	probe.Probe = Probe{MinimumDemand: int32(activity.openCount + activity.slotQueue.length), DeliveredCount: int32(service.countDelivered())}
+	if now-probe.startedAt > limiter.TargetDelay { // Those that have ended may precede the waiters of other hosts.
+		result.DeliveredCount = probe.DeliveredCount
+	}
+	probe.startedAt = now
 	probe.previousSequenceNumber, probe.latestSequenceNumber = probe.latestSequenceNumber, g.lastSequenceNumber
 	return result
 }
