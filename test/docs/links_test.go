@@ -1,4 +1,4 @@
-// Package docs_test checks the repository's Markdown files.
+// Package docs_test checks the repository's Markdown files, and references to them in Go sources.
 package docs_test
 
 import (
@@ -23,6 +23,7 @@ var (
 	codeBlockPattern   = regexp.MustCompile("(?ms)^```.*?^```")
 	codeSpanPattern    = regexp.MustCompile("`[^`\n]*`")
 	linkPattern        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
+	referencePattern   = regexp.MustCompile(`\bdocs/[\w/-]+\.md(#[\w-]+)?`)
 	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
 	punctuationPattern = regexp.MustCompile(`[^\pL\pN _-]`)
 )
@@ -40,6 +41,9 @@ func TestRelativeLinksResolve(t *testing.T) {
 			pageCount++
 			assert.Empty(t, findBrokenLinks(t, repository, pagePath), "broken links in %s", pagePath)
 		}
+		if path.Ext(pagePath) == ".go" {
+			assert.Empty(t, findBrokenReferences(t, repository, pagePath), "broken references in %s", pagePath)
+		}
 		return nil
 	}))
 	assert.Positive(t, pageCount)
@@ -54,6 +58,15 @@ func TestBrokenLinksAreFound(t *testing.T) {
 	assert.Equal(t, []string{"other.md", "#absent", "../other.md#comment"}, findBrokenLinks(t, files, "guide/page.md"))
 }
 
+func TestBrokenReferencesAreFound(t *testing.T) {
+	const prefix = "docs/" // A complete path would be a broken reference of this file.
+	files := fstest.MapFS{
+		"main.go":          {Data: []byte("// See " + prefix + "page.md#title, " + prefix + "page.md#absent and " + prefix + "absent.md.")},
+		prefix + "page.md": {Data: []byte("# Title\n")},
+	}
+	assert.Equal(t, []string{prefix + "page.md#absent", prefix + "absent.md"}, findBrokenReferences(t, files, "main.go"))
+}
+
 // findBrokenLinks returns the relative links of a page whose file or anchor does not exist.
 func findBrokenLinks(t *testing.T, files fs.FS, pagePath string) []string {
 	var brokenLinks []string
@@ -63,17 +76,32 @@ func findBrokenLinks(t *testing.T, files fs.FS, pagePath string) []string {
 		if strings.Contains(link, "://") {
 			continue
 		}
-		relativePath, anchor, hasAnchor := strings.Cut(link, "#")
+		relativePath, anchor, _ := strings.Cut(link, "#")
 		targetPath := pagePath
 		if relativePath != "" {
 			targetPath = path.Join(path.Dir(pagePath), relativePath)
 		}
-		_, err := fs.Stat(files, targetPath)
-		if err != nil || hasAnchor && !slices.Contains(listAnchors(t, files, targetPath), anchor) {
+		if !hasTarget(t, files, targetPath, anchor) {
 			brokenLinks = append(brokenLinks, link)
 		}
 	}
 	return brokenLinks
+}
+
+// findBrokenReferences returns the paths of manual pages in a source file whose file or anchor does not exist.
+func findBrokenReferences(t *testing.T, files fs.FS, sourcePath string) []string {
+	source, err := fs.ReadFile(files, sourcePath)
+	require.NoError(t, err)
+	return slices.DeleteFunc(referencePattern.FindAllString(string(source), -1), func(reference string) bool {
+		targetPath, anchor, _ := strings.Cut(reference, "#")
+		return hasTarget(t, files, targetPath, anchor)
+	})
+}
+
+// hasTarget reports whether targetPath exists and, unless anchor is empty, has that anchor.
+func hasTarget(t *testing.T, files fs.FS, targetPath, anchor string) bool {
+	_, err := fs.Stat(files, targetPath)
+	return err == nil && (anchor == "" || slices.Contains(listAnchors(t, files, targetPath), anchor))
 }
 
 // listAnchors derives an anchor from each heading of a page, as GitHub does.
