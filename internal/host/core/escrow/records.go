@@ -5,6 +5,11 @@
 // service, the sum over hosts of max(grant, open) never exceeds the cap at the
 // moment of an admission.
 //
+// A refusal needs proof that more requests than the cap were present at one
+// instant, and that every slot was in use. A holder that is suspect, or silent for
+// FailureTimeout, counts as using all of its slots. A first deploy is acknowledged
+// once the responsive replicas have their standing grants.
+//
 // The package has no I/O, goroutine, lock or clock.
 package escrow
 
