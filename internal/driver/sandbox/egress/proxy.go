@@ -145,6 +145,9 @@ func (p *Proxy) NewEndpoint(sockets Sockets) (*Endpoint, error) {
 	err := errors.Join(
 		configureHandshakeSockets(tcpSocket, int(sockets.RawTCP.Fd())),
 		unix.SetsockoptInt(tcpSocket, unix.SOL_IP, unix.IP_TRANSPARENT, 1),
+		// An accepted socket occupies its destination's port in the namespace. It inherits
+		// this option, without which the app could not listen on the same port meanwhile.
+		unix.SetsockoptInt(tcpSocket, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
 		unix.Bind(tcpSocket, address),
 		unix.Listen(tcpSocket, unix.SOMAXCONN),
 		unix.Bind(int(sockets.UDP.Fd()), address),
