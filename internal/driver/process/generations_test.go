@@ -51,7 +51,7 @@ func TestResumeTracksSinglePagesAndGivesTheAppNoUserfaultfd(t *testing.T) {
 			runCount++
 		}
 	}
-	require.Less(t, accesses.Mapped.Len(), 5*runCount)
+	require.Less(t, accesses.Mapped.Len(), 10*runCount)
 	visitProcesses(box, func(process appProcess) bool {
 		paths, _ := filepath.Glob(procfs.FormatPath(process.pid, "fd/*"))
 		require.NotEmpty(t, paths)

@@ -13,7 +13,9 @@ import (
 
 // The definitions of linux/userfaultfd.h.
 const (
-	UserfaultRequestNew, UserfaultRequestAPI, userfaultRequestRegister = 0xaa00, 0xc018aa3f, 0xc020aa00
+	UserfaultRequestNew      = 0xaa00
+	UserfaultRequestAPI      = 0xc018aa3f
+	userfaultRequestRegister = 0xc020aa00
 
 	UserfaultFlags      = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY
 	UserfaultAPIVersion = 0xaa
