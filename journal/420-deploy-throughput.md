@@ -40,5 +40,5 @@ for Python's. A build of the test app cost about 0.2 s. Neither was changed: 417
 ## The restart
 
 `BenchmarkStoreSize` with 100,000 services took 20 s and 50 s of CPU. [352](352-store-size.md) had blamed garbage collection for 46% of the CPU, so I expected
-a larger heap during the start to be a cheap gain. With `GOGC=400` it took 21.5 s and 37 s of CPU: two thirds of the marking ran on idle cores. One run each.
+a larger heap during the start to be a cheap gain. With `GOGC=400` it took 21.5 s and 37 s of CPU: in the whole benchmark, two thirds of the marking ran on idle cores. One run each.
 The serial parts are etcd's key index and its range reads, and both follow the number of keys. Nothing cheap was left, and nothing was changed.

@@ -5,7 +5,7 @@ The budget allowed one full run ([422](422-full-load.md)), so each rehearsal kep
 ## The script, on ten small machines
 
 - **The machines had two kernel versions**, and so two compatibility classes. A host of the rarer class cannot download a snapshot and boots the app.
-  Its machine made 106 builds against 54 and 57, and was saturated for 90 s. Two replicas of that class both boot, and a shared snapshot is sought only on the replicas
+  Its machine made 106 builds against 51 and 57, and was saturated for 90 s. Two replicas of that class both boot, and a shared snapshot is sought only on the replicas
   of its latest user. That is unchanged. Later runs gave the hosts the most common class.
 - Next.js is 411 MB, so 2,500 copies would have been 1 TB through three controllers. The runs keep only the 12 MB that `npm start` and the five routes
   access under `strace`. My first copy lost a symbolic link, and the checker reported the 500s of `/query`.
@@ -32,7 +32,7 @@ so latencies mean nothing. All hosts were active 35 s after the first had starte
 Then a zone of 549 hosts, 12 routers and a controller was cut off. **353 hosts were fenced after 9 s, and the other 196 only after 50 s.** For that long, 1,570 shards
 had no home. All 549 were declared dead after 50 s, not 38.
 
-I first suspected the two changes of the witness set, which came in the same second as the last fence. The code showed a simpler cause. From a host's fence on,
+I first suspected the two changes of the witness set, which came just before the fences stopped. The code showed a simpler cause. From a host's fence on,
 each inspection also asks the router for its open requests on that host, and the router visited every event loop and all 3,800 sessions once for each host.
 353 hosts made that 2,800 round trips to the loops, with a timeout of 2.5 s. The same reply carries the evidence for fencing the other hosts. The router now counts
 all hosts in one pass. The timeouts are logged only at the debug level, so the cause was inferred; 422 has the times after the change.
