@@ -84,24 +84,30 @@ func hasProcessInfoClass(space *memory.Space) bool {
 // hasPsutilProcess finds an instance of psutil._pslinux.Process. Only its psutil.Process
 // refers to it, so it starts with the reference count 1 and its type.
 func hasPsutilProcess(space *memory.Space) bool {
-	const objectAlignment, minAddress, maxCachedTypeCount = 16, 1 << 16, 1 << 16
-	isPointer := func(word uint64) bool { return word >= minAddress && word%memory.WordSize == 0 }
-	isTypeChecked := map[uint64]bool{}
 	for object := range space.FindWords(func(word uint64) bool { return word == 1 }) {
-		// The object follows a PyGC_Head, which starts with a pointer.
-		if object%objectAlignment != 0 || !isPointer(space.ReadWord(object-objectAlignment)) {
-			continue
-		}
-		if objectType := space.ReadWord(object + memory.WordSize); isPointer(objectType) && !isTypeChecked[objectType] {
-			if isPsutilProcessType(space, objectType) {
-				return true
-			}
-			if len(isTypeChecked) < maxCachedTypeCount {
-				isTypeChecked[objectType] = true
-			}
+		if isObjectWithSlots(space, object) && isPsutilProcessType(space, space.ReadWord(object+memory.WordSize)) {
+			return true
 		}
 	}
 	return false
+}
+
+// isObjectWithSlots rejects most candidates without following a pointer, whose page may be on disk.
+func isObjectWithSlots(space *memory.Space, object uint64) bool {
+	const gcHeadSize, minSlotCount, minAssignedCount, minAddress, maxAddress = 16, 5, 3, 1 << 16, 1 << 47
+	isPointer := func(word uint64) bool { return word >= minAddress && word < maxAddress && word%memory.WordSize == 0 }
+	if object%gcHeadSize != 0 || !isPointer(space.ReadWord(object-gcHeadSize)) || !isPointer(space.ReadWord(object+memory.WordSize)) {
+		return false
+	}
+	assignedCount := 0
+	for index := range uint64(minSlotCount) {
+		if slot := space.ReadWord(object + (2+index)*memory.WordSize); isPointer(slot) {
+			assignedCount++
+		} else if slot != 0 {
+			return false
+		}
+	}
+	return assignedCount >= minAssignedCount
 }
 
 // isPsutilProcessType recognizes the type by its name and by one of its __slots__.
