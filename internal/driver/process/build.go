@@ -220,11 +220,12 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 
 // findPatches records the hazards in the app's memory, and returns the patches of its clones.
 func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
-	statHazard, err := procstat.FindHazard(ctx, processes)
+	statHazard, err := procstat.FindBootHazard(ctx, processes)
 	if err != nil {
 		return nil, err
 	}
 	_ = b.reportHazard(statHazard)
+	b.plan.FailsAfterSleep = statHazard != nil
 	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 		return nil, nil
 	}
@@ -232,7 +233,7 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if err != nil && (isTransient(err) || !b.canFallBackToBoot(ctx, err)) {
 		return nil, err
 	}
-	b.plan.FailsAfterSleep = found.HasFixedRateTimer
+	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || found.HasFixedRateTimer
 	if b.reportHazard(cmp.Or(err, found.Hazard)) != nil {
 		found.Patches = nil
 	}

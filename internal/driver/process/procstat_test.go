@@ -34,13 +34,14 @@ func TestAppThatComparesProcessTimesIsNotRestored(t *testing.T) {
 		"python3 app.py never":                   {},
 		"python3 app.py never 7</proc/self/stat": {"keeps /proc/2/stat open", "keeps /proc/2/stat open"},
 		"java Server child":                      {"a child process", "a child process"},
-		"java Server info":                       {"ProcessHandle.info", "ProcessHandle.info"},
+		"java Server info":                       {"ProcessHandle.info", ""},
 		"java Server pid":                        {},
 	} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "exec " + command}})
 			requireBootReason(t, spec, expected.bootReason)
+			require.Equal(t, expected.bootReason != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
 			for _, ignoresHazards := range []bool{false, true} {
 				app := restoreSnapshot(t, d, spec)
 				require.Equal(t, "ok", callApp(t, app, "/", ""))
