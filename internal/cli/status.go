@@ -35,6 +35,7 @@ func newStatusCommand() *cobra.Command {
 			{"Deployed", formatTime(service.GetDeployTime())},
 			{"Command", fmt.Sprintf("%q", revision.GetCommand())},
 			{"Start mode", formatStartMode(revision.GetStartMode(), revision.GetStartModeReason())},
+			{"Suspend", settings.GetSuspend()},
 			{"Idle timeout", settings.GetIdleTimeout().AsDuration()},
 			{"Max concurrency", settings.GetMaxConcurrency()},
 			{"Instance concurrency", settings.GetInstanceConcurrency()},

@@ -90,3 +90,30 @@ func TestRedeploysShareANewSnapshotAfterSystemFilesChange(t *testing.T) {
 	}
 	require.Equal(t, usedKeys[2], deployService("b"))
 }
+
+func TestAnotherAppDoesNotInheritForcedCloning(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	digests := map[string]string{}
+	forced := &cirrusv1.Settings{StartMode: new("clone")}
+	for _, step := range []struct {
+		content, command string
+		settings         *cirrusv1.Settings
+		expectedMode     string
+	}{
+		{"one", "./first", forced, "clone"},
+		{"two", "./first", nil, "clone"},
+		{"two", "./second", nil, "clone"},
+		{"three", "./third", forced, "clone"},
+		{"four", "./fourth", nil, "auto"},
+	} {
+		request := &cirrusv1.DeployRequest{Service: "a", Command: []string{step.command}, Settings: step.settings}
+		if digests[step.content] == "" {
+			digest, err := c.api.UploadDirectory(t.Context(), "", writeApp(t, step.content), nil)
+			require.NoError(t, err)
+			digests[step.content] = digest
+		}
+		request.ArtifactDigest = digests[step.content]
+		require.NoError(t, getError(c.api.DeployRevision(t.Context(), request, nil)))
+		require.Equal(t, step.expectedMode, c.getService("a").GetRevision().GetSettings().GetStartMode(), step)
+	}
+}

@@ -41,14 +41,19 @@ type buildResult struct {
 
 // prepareSnapshot builds the snapshot on one replica and copies it to the others and to the service's spread.
 func (d *Deployer) prepareSnapshot(ctx context.Context, a *attempt, revision uint64, boot *hostv1.BootSpec) (start *hostv1.StartDecision, err error) {
-	err = d.runStep(a.progress, StepSnapshot, "booting the app and taking its snapshot", func() error {
+	isNewSnapshot := d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == ""
+	message := "checking the existing snapshot"
+	if isNewSnapshot {
+		message = "booting the app and taking its snapshot"
+	}
+	err = d.runStep(a.progress, StepSnapshot, message, func() error {
 		ctx, cancel := context.WithTimeout(ctx, maxBootTimeoutCount*boot.BootTimeout.AsDuration()+transferTimeout)
 		defer cancel()
 		request := &hostv1.BuildSnapshotRequest{ServiceKey: a.record.Key, Revision: revision, Spec: boot}
 		settings := FindRevision(a.record, revision)
 		request.SuspendsBoot = settings.GetSuspendMode() != clusterv1.SuspendMode_SUSPEND_MODE_NEVER
 		request.ShutdownTimeout = durationpb.New(time.Duration(settings.GetShutdownTimeoutNanos()))
-		if d.config.Catalog.FindSnapshotUser(boot.SnapshotKey) == "" {
+		if isNewSnapshot {
 			d.startArtifactPrefetch(ctx, &hostv1.PrefetchArtifactRequest{ServiceKey: a.record.Key, ArtifactDigest: boot.ArtifactDigest})
 		}
 		result, err := d.waitForBuild(ctx, request, a.progress)

@@ -47,6 +47,10 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	if len(request.Command) > 0 {
 		spec.Command = request.Command
 	}
+	// Forced cloning skips the safety checks, so another app must not inherit it.
+	if spec.Settings.GetStartMode() == startModeClone && spec.ArtifactDigest != base.ArtifactDigest && !slices.Equal(spec.Command, base.Command) {
+		spec.Settings.StartMode = new(startModeAuto)
+	}
 	overrideSettings(spec.Settings, request.Settings)
 	spec.SnapshotScope = inheritSnapshotScope(base, spec)
 	maps.Copy(spec.Env, base.Env)

@@ -126,7 +126,7 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 			}
 			return err
 		},
-		IgnoresHazards: m.isSuspensionForced(e),
+		IgnoresHazards: m.isSuspensionForced(e.ServiceKey, e.Revision),
 		OnSleepHazard:  func(hazard error) { m.handleSleepHazard(e, hazard) },
 		OnPeerEvent:    func(address string) { m.handlePeerEvent(e, address) },
 	})

@@ -133,9 +133,11 @@ func (m *Manager) updateService(key string, update func(*service)) {
 // DescribeService returns the status of a revision whose snapshot has the decision start.
 func (m *Manager) DescribeService(key string, revision naming.Revision, start driver.StartDecision) *hostv1.Suspension {
 	status := &hostv1.Suspension{Reason: "no instance has become idle on the service's home"}
-	if start.FailsAfterSleep {
+	switch {
+	case m.isSuspensionForced(key, revision):
+	case start.FailsAfterSleep:
 		status.Reason = "the app misbehaves after a long sleep"
-	} else if start.Mode == driver.StartClone {
+	case start.Mode == driver.StartClone:
 		status.Reason = "no clone has become idle after a slow first request or a costly exit"
 	}
 	if err := m.checkRevision(key, revision); err != nil {
