@@ -120,7 +120,7 @@ func (s *suspension) saveInstance() (err error) {
 	killContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
 	defer cancel()
 	options := &checkpoint.Suspension{
-		Parent: parent, CheckAbort: s.checkAbort, Aborted: s.ctx.Done(), Commit: s.commitImage,
+		Parent: parent, CheckAbort: s.checkAbort, Awaited: s.ctx.Done(), Commit: s.commitImage,
 		VerifyConnection: func(source, destination netip.AddrPort, unreadData []byte) error {
 			return s.pause.VerifyConnection(source, destination, unreadData)
 		},

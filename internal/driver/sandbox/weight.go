@@ -38,6 +38,10 @@ func (s *slot) raiseCPUWeight() {
 // YieldToWakes follows StartRestore, and blocks until stopped is closed.
 func (s *Sandbox) YieldToWakes(stopped <-chan struct{}) {
 	for background.WaitForPause(stopped) {
+		if len(s.ReadEgressActivity().Destinations) > 0 { // A wake may wait for a lock that the connection holds.
+			background.YieldUntil(stopped)
+			continue
+		}
 		_ = s.setIdle(true) // only an optimization
 		resumeReads := func() {}
 		if s.memory != nil {

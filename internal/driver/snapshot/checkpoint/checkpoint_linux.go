@@ -174,7 +174,7 @@ func (s *saver) openSandbox() (err error) {
 	}
 	s.writer, err = image.Create(s.Path, s.Key)
 	if err == nil && s.Suspension != nil {
-		s.writer.StopYieldingAfter(s.Suspension.Aborted)
+		s.writer.StopYieldingAfter(s.Suspension.Awaited)
 	}
 	return err
 }

@@ -24,8 +24,8 @@ type Suspension struct {
 	Parent *Parent
 	// CheckAbort is called between short steps. Save returns its error.
 	CheckAbort func() error
-	// Aborted is closed when CheckAbort starts to fail. Save then stops yielding to wakes, since one waits for it.
-	Aborted <-chan struct{}
+	// Awaited is closed once a wake may wait for Save, which then stops yielding to wakes.
+	Awaited <-chan struct{}
 	// VerifyConnection accepts an outbound TCP connection if its other end has no data in transit. If that
 	// end has closed the connection, it must repeat unreadData and the close when the restore connects.
 	VerifyConnection func(source, destination netip.AddrPort, unreadData []byte) error
