@@ -41,6 +41,8 @@ type build struct {
 	bootDuration time.Duration
 	// isTrialUnavailable means that the tested instance answered defaultProbePath with status 503.
 	isTrialUnavailable bool
+	// isAppIsolated means that saveCheckpoint has closed the outbound connections of the running app.
+	isAppIsolated bool
 }
 
 // BuildSnapshot implements driver.Driver.
@@ -141,6 +143,9 @@ func (b *build) createSnapshot(ctx context.Context) error {
 		if err := b.checkRunningAppSleep(ctx, app, upper); err != nil {
 			return err
 		}
+		if b.isAppIsolated {
+			return b.writeBootOutput(ctx, nil, hazard)
+		}
 		return b.writeBootOutput(ctx, app, hazard)
 	}
 	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, upper, nil))
@@ -202,6 +207,10 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		Suspension:         suspension,
 		LeavesRunning:      suspension != nil,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+			if suspension != nil && findOpenConnection(box) != nil {
+				box.IsolateEgress()
+				b.isAppIsolated = true
+			}
 			manifest.PIDs = nil // of an attempt that a TransientError ended
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)

@@ -56,7 +56,8 @@ func (b *build) checkLongSleep(ctx context.Context) error {
 	return attributeToApp(b.reportHazard(hazard))
 }
 
-// checkRunningAppSleep is checkBootedAppSleep for a copy of app, which keeps running with its connections.
+// checkRunningAppSleep is checkBootedAppSleep for a copy of app. An app with outbound connections
+// loses them and is killed first, because it may hold a lock for which a wake waits. Any other keeps running.
 func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *os.Root) error {
 	if b.spec.StartMode == driver.StartBoot && b.spec.BootReason == "" {
 		return nil // The user chose this mode, which turns automatic suspension off.
@@ -74,6 +75,9 @@ func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *
 		saveError = b.saveCheckpoint(ctx, app.sandbox, upper, suspension)
 		return !isTransient(saveError)
 	})
+	if b.isAppIsolated {
+		app.killAndWait()
+	}
 	return b.checkBootedAppSleep(ctx, saveError)
 }
 

@@ -3,6 +3,7 @@ package suspension
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	hostv1 "cirrus.example/cirrus/api/host/v1"
@@ -38,7 +39,14 @@ func (m *Manager) NewBuildCallback(request *hostv1.BuildSnapshotRequest) func(dr
 
 // saveBuildEntry adds e to the table only when it is complete, because the build kills a process that still runs.
 func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
-	suspended, err := m.suspendProcess(e, process)
+	suspended, err := m.suspendBuildProcess(e, process)
+	if errors.Is(err, driver.ErrSuspensionAborted) {
+		m.countEvent("aborted")
+		e.running = process
+		m.stopInstance(e)
+		e.releaseFiles()
+		return
+	}
 	if err != nil {
 		m.countEvent("refused")
 		e.releaseFiles()
@@ -54,10 +62,29 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 			m.stopEntryLocked(row, errDraining)
 		case m.isFencedLocked():
 			m.stopEntryLocked(row, errFenced)
-		case (row.startingCount > 0 || row.bootCount > 1) && e.cost.ConnectionCount > 0: // bootCount includes the build of e.
+		case (row.hasStartBesideBuild() || e.ctx.Err() != nil) && e.cost.ConnectionCount > 0:
 			m.stopEntryLocked(row, errOtherStart)
 		default:
 			m.stopIfDisallowedLocked(row)
 		}
 	})
 }
+
+// suspendBuildProcess lets another start abort the save of a process with connections, for whose lock it may wait.
+func (m *Manager) suspendBuildProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
+	if process.HasOutboundConnection() {
+		m.updateService(e.ServiceKey, func(row *service) {
+			row.connectedBuilds = append(row.connectedBuilds, e)
+			if row.hasStartBesideBuild() {
+				e.cancel()
+			}
+		})
+		defer m.updateService(e.ServiceKey, func(row *service) {
+			row.connectedBuilds = slices.DeleteFunc(row.connectedBuilds, func(other *entry) bool { return other == e })
+		})
+	}
+	return m.suspendProcess(e, process)
+}
+
+// hasStartBesideBuild is for a caller whose own build is in bootCount.
+func (s *service) hasStartBesideBuild() bool { return s.startingCount > 0 || s.bootCount > 1 }

@@ -65,6 +65,8 @@ type Manager struct {
 
 type service struct {
 	entry *entry
+	// connectedBuilds has the entries that suspendBuildProcess is saving.
+	connectedBuilds []*entry
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
 	runningCount       int // calls of Track without their Instance.End
@@ -83,7 +85,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && len(s.stopping)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.

@@ -38,14 +38,21 @@ func TestInstanceOfADeploy(t *testing.T) {
 		defer f.BeginBoot(serviceKey)()
 		offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 2, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
 		offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
-		f.requireCalls("build", "suspend", "resume", "deliver", "stop within "+driver.DefaultGracePeriod.String())
+		f.requireCalls("build", "deliver", "stop within "+driver.DefaultGracePeriod.String())
 	})
 	runTest(t, "keeps no connection while another instance boots", func(f *fixture) {
 		f.app.bootDuration = time.Second
 		go f.startInstance()
+		synctest.Wait()
 		offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 2, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
 		offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
 		time.Sleep(f.app.bootDuration)
-		f.requireCalls("build", "suspend", "resume", "deliver", "stop within "+driver.DefaultGracePeriod.String(), "start")
+		f.requireCalls("build", "deliver", "stop within "+driver.DefaultGracePeriod.String(), "start")
+	})
+	runTest(t, "is stopped without a resume if a start arrives during its save", func(f *fixture) {
+		time.AfterFunc(time.Millisecond, func() { f.RecordRemoteStart(serviceKey) })
+		offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 2, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
+		offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
+		f.requireCalls("build", "deliver", "stop within "+driver.DefaultGracePeriod.String())
 	})
 }

@@ -139,6 +139,9 @@ func (m *Manager) stopIfPresent(e *entry, cause error) {
 }
 
 func (m *Manager) stopEntryLocked(row *service, cause error) {
+	for _, e := range row.connectedBuilds {
+		e.cancel()
+	}
 	if row.entry != nil {
 		m.startStopLocked(row, row.removeEntry(), cause)
 	}

@@ -182,6 +182,20 @@ func (e *Endpoint) Assign(tenant Tenant) (release func()) {
 	}
 }
 
+// Isolate applies Tenant.IsIsolated from now on. It closes the remote side of each established connection, which the app cannot observe.
+func (e *Endpoint) Isolate() {
+	if owner := e.assignment.Load(); owner != nil {
+		isolated := *owner
+		isolated.IsIsolated = true
+		e.assignment.CompareAndSwap(owner, &isolated)
+	}
+	for _, value := range e.relays.Range {
+		r := value.(*relay)
+		r.isIsolated.Store(true)
+		r.remote.Close()
+	}
+}
+
 func hasQueuedPacket(descriptor uintptr) bool {
 	_, _, err := unix.Recvfrom(int(descriptor), nil, unix.MSG_PEEK)
 	return !errors.Is(err, unix.EAGAIN)
