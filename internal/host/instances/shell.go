@@ -65,6 +65,7 @@ type Shell struct {
 	nextTick   atomic.Int64 // when timer is due; zero after it has fired. Written under mutex.
 
 	mutex     sync.Mutex
+	coreTime  time.Duration // the latest result of lockCore
 	core      *core.Core
 	output    core.Output
 	wakeUps   []func()
@@ -113,11 +114,23 @@ func (s *Shell) CallCore(call func(core *core.Core, now time.Duration)) {
 	call(s.core, now)
 }
 
-// lockCore reads the clock under the mutex. A process that is paused while it
-// waits for the mutex must not admit with the time from before the pause.
+// lockCore locks the mutex and returns the time, which never decreases. The clock is read anew for
+// each attempt: a process that is paused while it waits must not admit with the time from before the pause.
+//
+// It spins for up to about 0.1 ms, because parking an event loop costs far more than a critical
+// section. The clock is a system call, so reading it before an attempt also shortens that section.
 func (s *Shell) lockCore() (now time.Duration) {
+	const maxSpinCount = 200
+	for range maxSpinCount {
+		now = s.config.ReadClock()
+		if s.mutex.TryLock() {
+			s.coreTime = max(s.coreTime, now)
+			return s.coreTime
+		}
+	}
 	s.mutex.Lock()
-	return s.config.ReadClock()
+	s.coreTime = s.config.ReadClock()
+	return s.coreTime
 }
 
 func (s *Shell) unlockCore(now time.Duration) {
