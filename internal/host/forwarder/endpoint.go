@@ -31,9 +31,6 @@ type Instance interface {
 	FindWorker(clientPort int, waitsForFork bool) driver.Worker
 }
 
-// Silence is the result of Endpoint.GetSilence.
-type Silence = silence.Period
-
 // Endpoint holds the connections to one instance, and what is known about how it treats them.
 type Endpoint struct {
 	*silence.Tracker

@@ -10,7 +10,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/core"
-	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/host/forwarder/silence"
 )
 
 // An instance that has responded to nothing since a request timed out may be
@@ -138,26 +138,26 @@ func (s *Shell) waitUntilAccepting(ctx context.Context, process driver.Instance)
 }
 
 func (s *Shell) checkSilence(i *instance, health *healthState) {
-	silence, isRetired := i.endpoint.GetSilence(), false
-	if !health.addSilenceSample(silence, i.process.IsBusy) {
+	period, isRetired := i.endpoint.GetSilence(), false
+	if !health.addSilenceSample(period, i.process.IsBusy) {
 		return
 	}
 	s.CallCore(func(core *core.Core, now time.Duration) { isRetired = core.RetireHungInstance(i.id, now) })
 	if isRetired {
-		s.recordHang(i, fmt.Sprintf("%d requests timed out, and none got a response for %v", silence.TimeoutCount, health.silenceDuration))
+		s.recordHang(i, fmt.Sprintf("%d requests timed out, and none got a response for %v", period.TimeoutCount, health.silenceDuration))
 	}
 }
 
 // addSilenceSample is called once per healthCheckInterval, and reports whether the instance is hung.
-func (h *healthState) addSilenceSample(silence forwarder.Silence, isBusy func() bool) bool {
-	if silence.Number != h.silenceNumber {
-		h.silenceNumber, h.silenceDuration = silence.Number, 0
+func (h *healthState) addSilenceSample(period silence.Period, isBusy func() bool) bool {
+	if period.Number != h.silenceNumber {
+		h.silenceNumber, h.silenceDuration = period.Number, 0
 	}
 	h.silenceDuration += healthCheckInterval
-	if silence.TimeoutCount >= maxSilenceTimeoutCount && h.silenceDuration >= maxSilenceDuration {
+	if period.TimeoutCount >= maxSilenceTimeoutCount && h.silenceDuration >= maxSilenceDuration {
 		return true
 	}
-	return silence.TimeoutCount >= minDeadlockTimeoutCount && h.silenceDuration >= minDeadlockDuration && silence.IgnoresClose && !isBusy()
+	return period.TimeoutCount >= minDeadlockTimeoutCount && h.silenceDuration >= minDeadlockDuration && period.IgnoresClose && !isBusy()
 }
 
 func (s *Shell) recordHang(i *instance, reason string) {

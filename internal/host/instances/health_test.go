@@ -6,23 +6,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/host/forwarder/silence"
 )
 
 func TestSilenceCountsAsAHangOnlyWithEnoughEvidence(t *testing.T) {
 	const never = time.Hour
 	for name, test := range map[string]struct {
-		silence forwarder.Silence
+		silence silence.Period
 		isBusy  bool
 		// responseInterval is the time between late responses, each of which starts a new silence.
 		responseInterval, expected time.Duration
 	}{
-		"deadlock":                     {forwarder.Silence{TimeoutCount: 5, IgnoresClose: true}, false, never, minDeadlockDuration},
-		"endless computation":          {forwarder.Silence{TimeoutCount: 30, IgnoresClose: true}, true, never, maxSilenceDuration},
-		"stalled asynchronous handler": {forwarder.Silence{TimeoutCount: 30}, false, never, maxSilenceDuration},
-		"few timeouts":                 {forwarder.Silence{TimeoutCount: 4, IgnoresClose: true}, false, never, never},
-		"abandoned long polls":         {forwarder.Silence{TimeoutCount: 19}, false, never, never},
-		"slow app":                     {forwarder.Silence{TimeoutCount: 1000, IgnoresClose: true}, false, 14 * time.Second, never},
+		"deadlock":                     {silence.Period{TimeoutCount: 5, IgnoresClose: true}, false, never, minDeadlockDuration},
+		"endless computation":          {silence.Period{TimeoutCount: 30, IgnoresClose: true}, true, never, maxSilenceDuration},
+		"stalled asynchronous handler": {silence.Period{TimeoutCount: 30}, false, never, maxSilenceDuration},
+		"few timeouts":                 {silence.Period{TimeoutCount: 4, IgnoresClose: true}, false, never, never},
+		"abandoned long polls":         {silence.Period{TimeoutCount: 19}, false, never, never},
+		"slow app":                     {silence.Period{TimeoutCount: 1000, IgnoresClose: true}, false, 14 * time.Second, never},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var health healthState
