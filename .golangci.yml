@@ -17,7 +17,7 @@ linters:
     depguard:
       rules:
         router:
-          files: ["**/internal/router/**", "!$test"]
+          files: ["**/internal/router/**", "!**/routertest/**", "!$test"]
           deny:
             - {pkg: cirrus.example/cirrus/internal/host, desc: roles are independent}
             - {pkg: cirrus.example/cirrus/internal/controller, desc: roles are independent}

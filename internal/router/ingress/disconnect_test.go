@@ -1,4 +1,4 @@
-package ingress
+package ingress_test
 
 import (
 	"bytes"
@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/router/routertest"
 )
 
 var errTruncated = errors.New("the connection has reached its byte limit")
@@ -47,15 +49,15 @@ type uploadScript struct {
 }
 
 // disconnectAt sends the first offset bytes of the connection, and reports whether they were all of it.
-func (s uploadScript) disconnectAt(t *testing.T, f *fixture, offset int, appCalls <-chan struct{}) (isComplete bool) {
-	listener := f.listeners.Plain
+func (s uploadScript) disconnectAt(t *testing.T, f *routertest.Fixture, offset int, appCalls <-chan struct{}) (isComplete bool) {
+	listener := f.Listeners.Plain
 	if s.tlsVersion != 0 {
-		listener = f.listeners.TLS
+		listener = f.Listeners.TLS
 	}
 	socket, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	require.NoError(t, err)
 	defer socket.Close()
-	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.SetDeadline(time.Now().Add(routertest.WaitTimeout)))
 	var conn net.Conn = &truncatedConn{socket, offset}
 	if s.tlsVersion != 0 {
 		conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true, MaxVersion: s.tlsVersion, NextProtos: []string{s.protocol}, CurvePreferences: []tls.CurveID{tls.X25519}})
@@ -105,10 +107,10 @@ func TestDisconnectAtEveryByteOffsetReleasesEverything(t *testing.T) {
 func (s uploadScript) testEveryOffset(t *testing.T) {
 	t.Parallel()
 	appCalls := make(chan struct{}, 16)
-	f := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
+	f := routertest.Start(t, func(w http.ResponseWriter, r *http.Request) {
 		appCalls <- struct{}{}
 		if r.Header.Get("Upgrade") == "" {
-			echoBody(w, r)
+			routertest.EchoBody(w, r)
 		} else if conn, reader, err := http.NewResponseController(w).Hijack(); err == nil {
 			defer conn.Close()
 			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
@@ -118,5 +120,5 @@ func (s uploadScript) testEveryOffset(t *testing.T) {
 	for offset, isComplete := 0, false; !isComplete; offset++ {
 		isComplete = s.disconnectAt(t, f, offset, appCalls)
 	}
-	require.GreaterOrEqual(t, f.appCalls.Load(), int64(len(s.body)))
+	require.GreaterOrEqual(t, f.AppCalls.Load(), int64(len(s.body)))
 }

@@ -1,4 +1,4 @@
-package ingress
+package ingress_test
 
 import (
 	"bytes"
@@ -17,6 +17,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/router/ingress"
+	"cirrus.example/cirrus/internal/router/routertest"
 )
 
 // delayedLink is a network namespace in which 10.0.0.2 is the local address, after a round trip of 100 ms.
@@ -95,7 +98,7 @@ func (l *delayedLink) reflectPackets(device *os.File) {
 }
 
 // measureUpload sends 20 MiB over a new connection to listener, which is inside the namespace.
-func (l *delayedLink) measureUpload(client *testClient, listener net.Listener) time.Duration {
+func (l *delayedLink) measureUpload(client *routertest.Client, listener net.Listener) time.Duration {
 	const bodySize = 20 << 20
 	client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (conn net.Conn, err error) {
 		err = l.runInside(func() (err error) {
@@ -103,12 +106,12 @@ func (l *delayedLink) measureUpload(client *testClient, listener net.Listener) t
 			return err
 		})
 		if err == nil {
-			context.AfterFunc(client.t.Context(), func() { conn.Close() })
+			context.AfterFunc(client.T.Context(), func() { conn.Close() })
 		}
 		return conn, err
 	}
 	startTime := time.Now()
-	require.Equal(client.t, fmt.Sprint(bodySize), client.fetch(http.MethodPost, "app", bytes.NewReader(make([]byte, bodySize))).body)
+	require.Equal(client.T, fmt.Sprint(bodySize), client.Fetch(http.MethodPost, "app", bytes.NewReader(make([]byte, bodySize))).Text)
 	return time.Since(startTime)
 }
 
@@ -121,19 +124,19 @@ func TestDistantUploadGetsALargeWindow(t *testing.T) {
 	t.Parallel()
 	for _, protocol := range []string{"http1-tls", "h2"} {
 		link, direct := startDelayedLink(t), &httptest.Server{Config: &http.Server{Handler: http.HandlerFunc(writeBodySize)}, EnableHTTP2: protocol == "h2"}
-		var listeners Listeners
+		var listeners ingress.Listeners
 		require.NoError(t, link.runInside(func() (err error) {
 			if direct.Listener, err = net.Listen("tcp", "10.0.0.1:0"); err == nil {
-				listeners, err = Listen("10.0.0.1:0", "10.0.0.1:0")
+				listeners, err = ingress.Listen("10.0.0.1:0", "10.0.0.1:0")
 			}
 			return err
 		}))
-		f := startFixture(t, writeBodySize, func(f *fixture) { f.listeners = listeners })
-		duration := link.measureUpload(f.newClient(protocol), listeners.TLS)
+		f := routertest.Start(t, writeBodySize, func(f *routertest.Fixture) { f.Listeners = listeners })
+		duration := link.measureUpload(f.NewClient(protocol), listeners.TLS)
 		peakBytes := link.peakBytes.Load()
 		if testing.Verbose() {
 			direct.StartTLS()
-			t.Logf("%s: %v through the router, %v direct", protocol, duration, link.measureUpload(f.newClient(protocol), direct.Listener))
+			t.Logf("%s: %v through the router, %v direct", protocol, duration, link.measureUpload(f.NewClient(protocol), direct.Listener))
 			direct.Close()
 		}
 		if peakBytes <= 640<<10 {

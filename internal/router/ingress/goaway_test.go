@@ -1,4 +1,4 @@
-package ingress
+package ingress_test
 
 import (
 	"io"
@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"cirrus.example/cirrus/internal/router/routertest"
 )
 
 // readFrameOfType skips frames until one has type T.
@@ -25,10 +27,10 @@ func TestStreamThatCrossesTheFirstGoAwayIsServed(t *testing.T) {
 	t.Parallel()
 	for name, answersPing := range map[string]bool{"PING answered": true, "PING unanswered": false} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, func(http.ResponseWriter, *http.Request) {})
-			client := f.newFrameClient(t)
+			f := routertest.Start(t, func(http.ResponseWriter, *http.Request) {})
+			client := newFrameClient(t, f)
 			client.requireNoEvent()
-			f.ingress.Drain()
+			f.Ingress.Drain()
 			require.EqualValues(t, math.MaxInt32, readFrameOfType[*http2.GoAwayFrame](client).LastStreamID)
 			pingData := readFrameOfType[*http2.PingFrame](client).Data
 

@@ -1,4 +1,4 @@
-package ingress
+package ingress_test
 
 import (
 	"bytes"
@@ -20,6 +20,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"cirrus.example/cirrus/internal/router/routertest"
 )
 
 // frameClient sends frames that net/http's client would not. A failed write shows as a failed read.
@@ -28,8 +30,8 @@ type frameClient struct {
 	t *testing.T
 }
 
-func (f *fixture) newFrameClient(t *testing.T) frameClient {
-	_, framer := f.dialHTTP2(t, "h2c")
+func newFrameClient(t *testing.T, f *routertest.Fixture) frameClient {
+	_, framer := dialHTTP2(t, f, "h2c")
 	framer.AllowIllegalWrites, framer.ReadMetaHeaders = true, hpack.NewDecoder(4096, nil)
 	return frameClient{framer, t}
 }
@@ -81,8 +83,8 @@ func (c frameClient) requireNoEvent() {
 
 func TestInvalidHTTP2Input(t *testing.T) {
 	const malformed, fatal = "RST_STREAM PROTOCOL_ERROR", "GOAWAY PROTOCOL_ERROR"
-	f := startFixture(t, writeOK)
-	f.hosts[0].queueService("app")
+	f := routertest.Start(t, routertest.WriteOK)
+	f.Hosts[0].QueueService("app")
 	for name, test := range map[string]struct {
 		expectedEvent string
 		send          func(frameClient)
@@ -111,7 +113,7 @@ func TestInvalidHTTP2Input(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			client := f.newFrameClient(t)
+			client := newFrameClient(t, f)
 			test.send(client)
 			require.Equal(t, test.expectedEvent, client.readEvent())
 		})
@@ -120,8 +122,8 @@ func TestInvalidHTTP2Input(t *testing.T) {
 
 // The connections of a loop share one framer.
 func TestUnfinishedPushPromiseAffectsNoOtherConnection(t *testing.T) {
-	f := startFixture(t, writeOK)
-	valid, invalid := f.newFrameClient(t), f.newFrameClient(t)
+	f := routertest.Start(t, routertest.WriteOK)
+	valid, invalid := newFrameClient(t, f), newFrameClient(t, f)
 	valid.requireNoEvent()
 	_ = invalid.WritePushPromise(http2.PushPromiseParam{StreamID: 1, PromiseID: 2})
 	require.Equal(t, "GOAWAY PROTOCOL_ERROR", invalid.readEvent())
@@ -129,16 +131,16 @@ func TestUnfinishedPushPromiseAffectsNoOtherConnection(t *testing.T) {
 }
 
 func TestHTTP2HeadIsConvertedForTheApp(t *testing.T) {
-	client := startFixture(t, func(w http.ResponseWriter, r *http.Request) {
+	client := newFrameClient(t, routertest.Start(t, func(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, r.Host, r.Header["Cookie"], r.Header["Content-Length"])
-	}).newFrameClient(t)
+	}))
 	client.sendHead(1, true, "cookie", "a=1", "host", "other.localhost", "cookie", "b=2")
 	require.Equal(t, "HEADERS 200", client.readEvent())
 	require.Equal(t, "DATA app.localhost[a=1; b=2] [0]", client.readEvent())
 }
 
 func TestHTTP2ResponseFollowsWindowChanges(t *testing.T) {
-	client := startFixture(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "abcdef") }).newFrameClient(t)
+	client := newFrameClient(t, routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "abcdef") }))
 	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
 	client.sendHead(1, true)
 	require.Equal(t, "HEADERS 200", client.readEvent())
@@ -154,12 +156,12 @@ func TestHTTP2ResponseFollowsWindowChanges(t *testing.T) {
 
 func TestLargeHTTP2ResponseHeadSpansFrames(t *testing.T) {
 	value := strings.Repeat("~", 40_000)
-	f := startFixture(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Large", value) })
-	require.Equal(t, value, f.newClient("h2").fetch(http.MethodGet, "app", nil).Header.Get("Large"))
+	f := routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("Large", value) })
+	require.Equal(t, value, f.NewClient("h2").Fetch(http.MethodGet, "app", nil).Header.Get("Large"))
 }
 
 func TestUnfinishedHTTP2UploadIsResetAndTheIdleConnectionCloses(t *testing.T) {
-	client := startFixture(t, writeOK, func(f *fixture) { f.options.IdleTimeout = time.Second }).newFrameClient(t)
+	client := newFrameClient(t, routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Options.IdleTimeout = time.Second }))
 	client.sendFields(1, false, ":method", "HEAD", ":scheme", "http", ":authority", "unknown", ":path", "/")
 	for _, expectedEvent := range []string{"HEADERS 404", "RST_STREAM NO_ERROR", "GOAWAY NO_ERROR"} {
 		require.Equal(t, expectedEvent, client.readEvent())
@@ -171,7 +173,7 @@ func TestHTTP2ClientThatReadsNothingCannotKeepSending(t *testing.T) {
 	for framer := http2.NewFramer(&pings, nil); pings.Len() < 64<<10; {
 		require.NoError(t, framer.WritePing(false, [8]byte{}))
 	}
-	conn, _ := startFixture(t, writeOK).dialHTTP2(t, "h2c")
+	conn, _ := dialHTTP2(t, routertest.Start(t, routertest.WriteOK), "h2c")
 	var err error
 	for sentBytes := 0; err == nil && sentBytes < 128<<20; sentBytes += pings.Len() {
 		require.NoError(t, conn.SetWriteDeadline(time.Now().Add(300*time.Millisecond)))
@@ -181,7 +183,7 @@ func TestHTTP2ClientThatReadsNothingCannotKeepSending(t *testing.T) {
 }
 
 func TestRapidHTTP2ResetsEndTheConnectionButNotItsOpenStream(t *testing.T) {
-	client := startFixture(t, echoBody).newFrameClient(t)
+	client := newFrameClient(t, routertest.Start(t, routertest.EchoBody))
 	client.sendHead(1, false)
 	for streamID := uint32(3); streamID < 20_000; streamID += 2 {
 		client.sendHead(streamID, false)
@@ -195,9 +197,9 @@ func TestRapidHTTP2ResetsEndTheConnectionButNotItsOpenStream(t *testing.T) {
 }
 
 func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
-	f := startFixture(t, writeOK)
-	f.hosts[0].queueService("app")
-	client := f.newFrameClient(t)
+	f := routertest.Start(t, routertest.WriteOK)
+	f.Hosts[0].QueueService("app")
+	client := newFrameClient(t, f)
 	client.requireNoEvent() // skips the initial WINDOW_UPDATE
 	const uploadSize, maxUnreportedSize = 60 << 10, 32 << 10
 	unreturnedSize := 0
@@ -226,24 +228,26 @@ func TestCanceledAndRefusedUploadsReturnTheConnectionWindow(t *testing.T) {
 
 func TestQueuedUploadsDoNotBlockALeasedOne(t *testing.T) {
 	const queuedCount = 100
-	f := startFixture(t, echoBody)
-	client, body := f.newClient("h2c"), make([]byte, 1<<20)
-	client.fetch(http.MethodGet, "queued", nil)
-	f.hosts[0].queueService("queued")
+	f := routertest.Start(t, routertest.EchoBody)
+	client, body := f.NewClient("h2c"), make([]byte, 1<<20)
+	client.Fetch(http.MethodGet, "queued", nil)
+	f.Hosts[0].QueueService("queued")
 	for range queuedCount {
-		go func() { readResult(client.Do(client.newRequest(http.MethodPut, "queued", bytes.NewReader(body)))) }()
+		go func() {
+			routertest.ReadResult(client.Do(client.NewRequest(http.MethodPut, "queued", bytes.NewReader(body))))
+		}()
 	}
-	f.waitForMetric("buffer_requests", queuedCount)
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	f.WaitForMetric("buffer_requests", queuedCount)
+	ctx, cancel := context.WithTimeout(t.Context(), routertest.WaitTimeout)
 	defer cancel()
-	echoed := readResult(client.Do(client.newRequest(http.MethodPut, "app", bytes.NewReader(body)).WithContext(ctx)))
-	require.NoError(t, echoed.err)
-	require.Equal(t, len(body), len(echoed.body))
-	require.EqualValues(t, 1, f.readMetric("connections"))
+	echoed := routertest.ReadResult(client.Do(client.NewRequest(http.MethodPut, "app", bytes.NewReader(body)).WithContext(ctx)))
+	require.NoError(t, echoed.Err)
+	require.Equal(t, len(body), len(echoed.Text))
+	require.EqualValues(t, 1, f.ReadMetric("connections"))
 }
 
 func TestDataThatCrossesAResetIsDiscarded(t *testing.T) {
-	client := startFixture(t, writeOK).newFrameClient(t)
+	client := newFrameClient(t, routertest.Start(t, routertest.WriteOK))
 	client.sendFields(1, false, ":method", "HEAD", ":scheme", "http", ":authority", "unknown", ":path", "/")
 	require.Equal(t, "HEADERS 404", client.readEvent())
 	require.Equal(t, "RST_STREAM NO_ERROR", client.readEvent())
@@ -253,7 +257,7 @@ func TestDataThatCrossesAResetIsDiscarded(t *testing.T) {
 
 func TestEndedResponseWithoutAWindowIsResetAfterTheIdleTimeout(t *testing.T) {
 	t.Parallel()
-	client := startFixture(t, writeOK, func(f *fixture) { f.options.IdleTimeout = time.Second }).newFrameClient(t)
+	client := newFrameClient(t, routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Options.IdleTimeout = time.Second }))
 	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
 	client.sendHead(1, true)
 	for _, expectedEvent := range []string{"HEADERS 200", "DATA o", "RST_STREAM CANCEL", "GOAWAY NO_ERROR"} {
@@ -263,22 +267,22 @@ func TestEndedResponseWithoutAWindowIsResetAfterTheIdleTimeout(t *testing.T) {
 
 // Each host's session is on another loop, so a change of the home moves the connection.
 func TestHTTP2StreamsSurviveMovesBetweenLoopsAndCanceledSiblings(t *testing.T) {
-	f := startFixture(t, echoFullDuplex)
-	client := f.newClient("h2")
-	response, upload, exchangeMessage := client.openEcho()
+	f := routertest.Start(t, routertest.EchoFullDuplex)
+	client := f.NewClient("h2")
+	response, upload, exchangeMessage := client.OpenEcho()
 	var requests sync.WaitGroup
 	for index := range 60 {
-		f.setHome(f.hosts[index/6%2])
+		f.SetHome(f.Hosts[index/6%2])
 		requests.Go(func() {
 			body := strings.Repeat(fmt.Sprint(index, ","), index*3000)
-			echoed := readResult(client.Do(client.newRequest(http.MethodPut, fmt.Sprint("app-", index%7), strings.NewReader(body))))
-			assert.NoError(t, echoed.err)
-			assert.True(t, body == echoed.body, "body %d differs", index)
+			echoed := routertest.ReadResult(client.Do(client.NewRequest(http.MethodPut, fmt.Sprint("app-", index%7), strings.NewReader(body))))
+			assert.NoError(t, echoed.Err)
+			assert.True(t, body == echoed.Text, "body %d differs", index)
 		})
 		requests.Go(func() { // The fixture checks that canceled streams leave nothing behind.
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(index%10)*200*time.Microsecond)
 			defer cancel()
-			readResult(client.Do(client.newRequest(http.MethodPut, fmt.Sprint("app-", index%7), rand.NewChaCha8([32]byte{})).WithContext(ctx)))
+			routertest.ReadResult(client.Do(client.NewRequest(http.MethodPut, fmt.Sprint("app-", index%7), rand.NewChaCha8([32]byte{})).WithContext(ctx)))
 		})
 		exchangeMessage(strings.Repeat(fmt.Sprint(index), 10_000))
 	}
@@ -287,7 +291,7 @@ func TestHTTP2StreamsSurviveMovesBetweenLoopsAndCanceledSiblings(t *testing.T) {
 	_, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
 	require.Equal(t, "42", response.Trailer.Get("Echoed"))
-	require.EqualValues(t, 1, f.readMetric("connections"))
+	require.EqualValues(t, 1, f.ReadMetric("connections"))
 }
 
 // FuzzHTTP2Frames requires that any input ends with a closed connection and nothing held.
@@ -304,9 +308,9 @@ func FuzzHTTP2Frames(fuzzer *testing.F) {
 	_ = client.WriteRSTStream(1, http2.ErrCodeCancel)
 	_ = client.WriteGoAway(0, http2.ErrCodeNo, nil)
 	fuzzer.Add(frames.Bytes())
-	f := startFixture(fuzzer, writeOK)
+	f := routertest.Start(fuzzer, routertest.WriteOK)
 	fuzzer.Fuzz(func(t *testing.T, input []byte) {
-		conn, _ := f.dialHTTP2(t, "h2c")
+		conn, _ := dialHTTP2(t, f, "h2c")
 		_, _ = conn.Write(input)
 		_ = conn.(*net.TCPConn).CloseWrite()
 		_, err := io.Copy(io.Discard, conn)

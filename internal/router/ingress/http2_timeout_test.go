@@ -1,4 +1,4 @@
-package ingress
+package ingress_test
 
 import (
 	"bytes"
@@ -12,20 +12,22 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"cirrus.example/cirrus/internal/router/routertest"
 )
 
 const shortHeaderTimeout = 2 * time.Second
 
-func (f *fixture) dialHTTP2(t *testing.T, protocol string) (conn net.Conn, framer *http2.Framer) {
+func dialHTTP2(t *testing.T, f *routertest.Fixture, protocol string) (conn net.Conn, framer *http2.Framer) {
 	var err error
 	if protocol == "h2" {
-		conn, err = tls.Dial("tcp", f.listeners.TLS.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
+		conn, err = tls.Dial("tcp", f.Listeners.TLS.Addr().String(), &tls.Config{InsecureSkipVerify: true, NextProtos: []string{protocol}})
 	} else {
-		conn, err = net.Dial("tcp", f.listeners.Plain.Addr().String())
+		conn, err = net.Dial("tcp", f.Listeners.Plain.Addr().String())
 	}
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
-	require.NoError(t, conn.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, conn.SetDeadline(time.Now().Add(routertest.WaitTimeout)))
 	_, err = io.WriteString(conn, http2.ClientPreface)
 	require.NoError(t, err)
 	framer = http2.NewFramer(conn, conn)
@@ -61,7 +63,7 @@ func requireClosedByRouter(t *testing.T, framer *http2.Framer) {
 }
 
 func TestHeaderTimeoutAppliesOnlyToAnIncompleteHTTP2Head(t *testing.T) {
-	f := startFixture(t, echoBody, func(f *fixture) { f.options.HeaderTimeout = shortHeaderTimeout })
+	f := routertest.Start(t, routertest.EchoBody, func(f *routertest.Fixture) { f.Options.HeaderTimeout = shortHeaderTimeout })
 	block := encodeFieldBlock(t, "POST")
 	tests := map[string]func(*testing.T, net.Conn, *http2.Framer){
 		"truncated frame": func(t *testing.T, conn net.Conn, framer *http2.Framer) {
@@ -93,7 +95,7 @@ func TestHeaderTimeoutAppliesOnlyToAnIncompleteHTTP2Head(t *testing.T) {
 		for _, protocol := range []string{"h2c", "h2"} {
 			t.Run(protocol+" "+name, func(t *testing.T) {
 				t.Parallel()
-				conn, framer := f.dialHTTP2(t, protocol)
+				conn, framer := dialHTTP2(t, f, protocol)
 				test(t, conn, framer)
 			})
 		}

@@ -1,4 +1,4 @@
-package ingress
+package dispatch_test
 
 import (
 	"strings"
@@ -9,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/routertest"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -17,10 +18,10 @@ import (
 func TestDeadlineDoesNotIncludeAStallBeforeTheRequest(t *testing.T) {
 	t.Parallel()
 	const deadline, stallDuration = 400 * time.Millisecond, 200 * time.Millisecond
-	f := startFixture(t, echoBody)
+	f := routertest.Start(t, routertest.EchoBody)
 	stalls, resume := make(chan struct{}), make(chan struct{})
-	f.hosts[0].setDecision(func(host *scriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
-		decision := host.grantLease(1)
+	f.Hosts[0].SetDecision(func(host *routertest.ScriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
+		decision := host.GrantLease(1)
 		switch request.Service {
 		case "stall":
 			stalls <- struct{}{}
@@ -30,17 +31,17 @@ func TestDeadlineDoesNotIncludeAStallBeforeTheRequest(t *testing.T) {
 		}
 		return decision
 	})
-	startUpload := func(service string) *rawClient {
-		return f.sendRaw("PUT / HTTP/1.1\r\nHost: " + service + ".localhost\r\nContent-Length: 1000000\r\n\r\n")
+	startUpload := func(service string) *routertest.RawClient {
+		return f.SendRaw("PUT / HTTP/1.1\r\nHost: " + service + ".localhost\r\nContent-Length: 1000000\r\n\r\n")
 	}
 	filler := startUpload("filler")
-	f.waitForCount(&f.appCalls, 1)
+	f.WaitForCount(&f.AppCalls, 1)
 	startUpload("stall")
 	<-stalls
 	startUpload("stall")
-	f.waitForMetric("open_requests", 3)
-	filler.sendText(strings.Repeat("a", reactor.ReadSize))
-	f.waitForMetric("request_body_bytes_total", reactor.ReadSize)
+	f.WaitForMetric("open_requests", 3)
+	filler.SendText(strings.Repeat("a", reactor.ReadSize))
+	f.WaitForMetric("request_body_bytes_total", reactor.ReadSize)
 	time.Sleep(stallDuration)
 	resume <- struct{}{}
 	<-stalls
@@ -48,9 +49,9 @@ func TestDeadlineDoesNotIncludeAStallBeforeTheRequest(t *testing.T) {
 
 	startTime := time.Now()
 	timed := startUpload("timed")
-	f.waitForMetric("open_requests", 4)
+	f.WaitForMetric("open_requests", 4)
 	time.Sleep(stallDuration / 10)
 	resume <- struct{}{}
-	timed.readResponse().requireRefusal(t, failure.DeadlineExceeded)
+	timed.ReadResponse().RequireRefusal(t, failure.DeadlineExceeded)
 	require.GreaterOrEqual(t, time.Since(startTime), deadline)
 }

@@ -1,0 +1,122 @@
+package routertest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+type DecideFunc func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision
+
+// ScriptedHost is a forwarder's Admitter, Lease and Instance.
+type ScriptedHost struct {
+	Record       *clusterv1.NodeRecord
+	CloseServer  func()
+	endpoint     *forwarder.Endpoint
+	appPort      int
+	Decide       atomic.Pointer[DecideFunc]
+	AcquireCount atomic.Int64
+	LeaseCount   atomic.Int64
+}
+
+func (*ScriptedHost) CountArrival(*session.Acquire) bool { return false }
+
+func (h *ScriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waiter) (forwarder.Lease, forwarder.Decision) {
+	h.AcquireCount.Add(1)
+	h.LeaseCount.Add(1)
+	if decide := h.Decide.Load(); decide != nil {
+		return h, (*decide)(h, request, waiter)
+	}
+	return h, h.GrantLease(1)
+}
+
+func (*ScriptedHost) MarkDelivered() {}
+
+func (*ScriptedHost) MarkAnswered() {}
+
+func (h *ScriptedHost) Release(forwarder.Outcome, bool) { h.LeaseCount.Add(-1) }
+func (h *ScriptedHost) Exited() <-chan struct{}         { return nil }
+func (h *ScriptedHost) IsCrashing() bool                { return false }
+
+func (*ScriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
+func (*ScriptedHost) ForksPerConnection() bool              { return false }
+func (*ScriptedHost) FindWorker(int, bool) driver.Worker    { return nil }
+
+func (h *ScriptedHost) Restored() <-chan struct{} {
+	restored := make(chan struct{})
+	close(restored)
+	return restored
+}
+
+func (h *ScriptedHost) Connect() (int, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err == nil {
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
+		_ = unix.Connect(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: h.appPort}) // EINPROGRESS
+	}
+	return fd, err
+}
+
+func (h *ScriptedHost) SetDecision(decide DecideFunc) { h.Decide.Store(&decide) }
+
+func (h *ScriptedHost) GrantLease(revision naming.Revision) forwarder.Decision {
+	return forwarder.Decision{Leased: session.Leased{Revision: revision, Instance: h.Record.Name}, Endpoint: h.endpoint, Deadline: time.Hour}
+}
+
+func (h *ScriptedHost) RejectAll(code failure.Code, retry session.Retry, hints ...string) {
+	h.SetDecision(func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision {
+		return forwarder.Decision{Rejection: session.Rejection{Code: code, Retry: retry, Holders: hints}}
+	})
+}
+
+// QueueService makes requests for service wait for a decision by the test.
+func (h *ScriptedHost) QueueService(service string) <-chan forwarder.Waiter {
+	waiters := make(chan forwarder.Waiter, 1000)
+	h.SetDecision(func(_ *ScriptedHost, request forwarder.Request, waiter forwarder.Waiter) forwarder.Decision {
+		if request.Service != service {
+			return h.GrantLease(1)
+		}
+		waiters <- waiter
+		return forwarder.Decision{}
+	})
+	return waiters
+}
+
+// PauseLoop blocks the host's event loop at its next request, as SIGSTOP would.
+func (h *ScriptedHost) PauseLoop(t *testing.T) (resume func()) {
+	ctx, resume := context.WithCancel(t.Context())
+	h.SetDecision(func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision {
+		<-ctx.Done()
+		return h.GrantLease(1)
+	})
+	return resume
+}
+
+func startHost(t testing.TB, identity *pki.Identity, appPort int) *ScriptedHost {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	host := &ScriptedHost{appPort: appPort, Record: &clusterv1.NodeRecord{
+		Name: identity.Name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, SessionAddress: listener.Addr().String(),
+	}}
+	host.endpoint = forwarder.NewEndpoint(host, forwarder.ProtocolHTTP1)
+	server, err := forwarder.New(forwarder.Config{TLS: identity.ServerTLS(pki.RoleRouter), Hello: session.Hello{Name: identity.Name}, Admitter: host, LoopCount: 1})
+	require.NoError(t, err)
+	go func() { _ = server.Serve(listener) }()
+	host.CloseServer = sync.OnceFunc(func() { listener.Close(); server.Close() })
+	t.Cleanup(host.CloseServer)
+	return host
+}
