@@ -15,11 +15,11 @@ const (
 	// iterationOverhead is what an iteration costs on a VM whatever its number of requests: a wake-up,
 	// and a read and a write of a session. Utilization omits it, because more load makes iterations
 	// longer and fewer. With it, a loop with small batches would always look nearly full.
-	iterationOverhead = 40 * time.Microsecond
+	iterationOverhead = 45 * time.Microsecond
 
 	// The active set grows after growIntervalCount intervals above growUtilization. Each loop feeds
 	// one loop of a peer, which may have more work per request, so the peers' utilization counts too.
-	growUtilization   = 0.85
+	growUtilization   = 0.8
 	growIntervalCount = 2
 
 	// It shrinks if one loop fewer would have stayed below shrinkUtilization over shrinkDelay.
