@@ -6,8 +6,10 @@ import (
 	"net/http"
 )
 
+// WriteOK responds with "ok".
 func WriteOK(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "ok") }
 
+// EchoBody reads the whole request body, and then responds with it.
 func EchoBody(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
@@ -16,6 +18,7 @@ func EchoBody(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprintf(w, "%s", body)
 }
 
+// EchoFullDuplex writes each part of the request body back as it arrives.
 func EchoFullDuplex(w http.ResponseWriter, r *http.Request) {
 	controller := http.NewResponseController(w)
 	_ = controller.EnableFullDuplex()

@@ -16,18 +16,21 @@ import (
 	"cirrus.example/cirrus/internal/model/failure"
 )
 
+// RunForEachProtocol runs test as a subtest for each protocol of NewClient.
 func RunForEachProtocol(t *testing.T, test func(t *testing.T, protocol string)) {
 	for _, protocol := range []string{"http1", "http1-tls", "h2c", "h2"} {
 		t.Run(protocol, func(t *testing.T) { test(t, protocol) })
 	}
 }
 
+// Client is an HTTP client of the router.
 type Client struct {
 	*http.Client
 	T      testing.TB
 	scheme string
 }
 
+// NewClient returns a client for protocol: "http1", "http1-tls", "h2c" or "h2".
 func (f *Fixture) NewClient(protocol string) *Client {
 	scheme, address := "http", f.Listeners.Plain.Addr().String()
 	if protocol == "http1-tls" || protocol == "h2" {
@@ -50,6 +53,7 @@ func (f *Fixture) NewClient(protocol string) *Client {
 	return &Client{Client: &http.Client{Transport: transport}, T: f.T, scheme: scheme}
 }
 
+// NewRequest returns a request for the root path of service.
 func (c *Client) NewRequest(method, service string, body io.Reader) *http.Request {
 	request, _ := http.NewRequestWithContext(c.T.Context(), method, c.scheme+"://localhost/", body)
 	request.Host = service + ".localhost" // all services share the connections
@@ -72,12 +76,14 @@ func (c *Client) OpenEcho() (response *http.Response, upload *io.PipeWriter, exc
 	}
 }
 
+// Result is a response with its body in Text, or an error.
 type Result struct {
 	*http.Response
 	Text string
 	Err  error
 }
 
+// ReadResult reads and closes the body of response, unless err is set.
 func ReadResult(response *http.Response, err error) Result {
 	if err != nil {
 		return Result{Err: err}
@@ -87,6 +93,7 @@ func ReadResult(response *http.Response, err error) Result {
 	return Result{response, string(body), err}
 }
 
+// Fetch sends a request and requires a complete response.
 func (c *Client) Fetch(method, service string, body io.Reader) Result {
 	c.T.Helper()
 	fetched := ReadResult(c.Do(c.NewRequest(method, service, body)))
@@ -94,6 +101,7 @@ func (c *Client) Fetch(method, service string, body io.Reader) Result {
 	return fetched
 }
 
+// StartRequests sends count concurrent GET requests to service.
 func (c *Client) StartRequests(service string, count int) <-chan Result {
 	results := make(chan Result, count)
 	for range count {
@@ -102,6 +110,7 @@ func (c *Client) StartRequests(service string, count int) <-chan Result {
 	return results
 }
 
+// RequireRefusal requires the platform's error response for code.
 func (r Result) RequireRefusal(t *testing.T, code failure.Code) {
 	t.Helper()
 	require.NoError(t, r.Err)
@@ -112,14 +121,17 @@ func (r Result) RequireRefusal(t *testing.T, code failure.Code) {
 	require.Equal(t, expected.RetryAfter, r.Header.Get("Retry-After") != "")
 }
 
+// RawClient is a plain TCP connection to the router.
 type RawClient struct {
 	*net.TCPConn
 	t      testing.TB
 	Reader *bufio.Reader
 }
 
+// PostPrefix is the head of a POST request without its framing fields and final line.
 const PostPrefix = "POST / HTTP/1.1\r\nHost: app.localhost\r\n"
 
+// GetRequest is a complete request.
 const GetRequest = "GET / HTTP/1.1\r\nHost: app.localhost\r\n\r\n"
 
 // SendRaw opens a plain connection and writes text to it.
@@ -131,6 +143,7 @@ func (f *Fixture) SendRaw(text string) *RawClient {
 	return (&RawClient{TCPConn: conn, t: f.T, Reader: bufio.NewReader(conn)}).SendText(text)
 }
 
+// SendText writes text and returns c.
 func (c *RawClient) SendText(text string) *RawClient {
 	c.t.Helper()
 	_, err := io.WriteString(c, text)
@@ -138,6 +151,7 @@ func (c *RawClient) SendText(text string) *RawClient {
 	return c
 }
 
+// ReadResponse requires a complete response.
 func (c *RawClient) ReadResponse() Result {
 	c.t.Helper()
 	response := ReadResult(http.ReadResponse(c.Reader, nil))
@@ -145,6 +159,7 @@ func (c *RawClient) ReadResponse() Result {
 	return response
 }
 
+// RequireEOF requires that the router closes the connection without further output.
 func (c *RawClient) RequireEOF() {
 	c.t.Helper()
 	_, err := c.Reader.ReadByte()

@@ -28,6 +28,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
+// WaitTimeout bounds each wait of a test.
 const WaitTimeout = 30 * time.Second
 
 // Fixture is a router's whole data path, three real forwarders whose admission
@@ -48,6 +49,7 @@ type Fixture struct {
 	MaxClients  int64
 }
 
+// Start applies configure to a Fixture and starts it, with handler as the app.
 func Start(t testing.TB, handler http.HandlerFunc, configure ...func(*Fixture)) *Fixture {
 	issue := pkitest.NewIssuer(t)
 	identity := issue(pki.RoleRouter, "router")
@@ -104,6 +106,7 @@ func (f *Fixture) startRouter() {
 	require.NoError(f.T, err)
 }
 
+// SetHome makes home the only host of the shard.
 func (f *Fixture) SetHome(home *ScriptedHost) {
 	f.Table.Apply(&clusterclient.Update{Shards: []*clusterv1.ShardRecord{{Home: home.Record.Name}}})
 }
@@ -118,6 +121,7 @@ func (f *Fixture) waitUntilReleased() {
 	}
 }
 
+// ReadMetric returns the sum of the series of cirrus_router_NAME, or -1 if there is none.
 func (f *Fixture) ReadMetric(name string) (sum float64) {
 	families, _ := f.metrics.Gather()
 	for _, family := range families {
@@ -131,11 +135,13 @@ func (f *Fixture) ReadMetric(name string) (sum float64) {
 	return -1
 }
 
+// WaitForMetric waits until ReadMetric(name) returns expected.
 func (f *Fixture) WaitForMetric(name string, expected float64) {
 	f.T.Helper()
 	require.Eventually(f.T, func() bool { return f.ReadMetric(name) == expected }, WaitTimeout, 2*time.Millisecond, "metric %s is not %v", name, expected)
 }
 
+// WaitForCount waits until count equals expected.
 func (f *Fixture) WaitForCount(count *atomic.Int64, expected int64) {
 	f.T.Helper()
 	require.Eventually(f.T, func() bool { return count.Load() == expected }, WaitTimeout, time.Millisecond)

@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
+// DecideFunc returns a host's decision on a request.
 type DecideFunc func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision
 
 // ScriptedHost is a forwarder's Admitter, Lease and Instance.
@@ -33,8 +34,10 @@ type ScriptedHost struct {
 	LeaseCount   atomic.Int64
 }
 
+// CountArrival implements forwarder.Admitter.
 func (*ScriptedHost) CountArrival(*session.Acquire) bool { return false }
 
+// Acquire decides with Decide, and grants a lease by default.
 func (h *ScriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waiter) (forwarder.Lease, forwarder.Decision) {
 	h.AcquireCount.Add(1)
 	h.LeaseCount.Add(1)
@@ -44,24 +47,38 @@ func (h *ScriptedHost) Acquire(request forwarder.Request, waiter forwarder.Waite
 	return h, h.GrantLease(1)
 }
 
+// MarkDelivered implements forwarder.Lease.
 func (*ScriptedHost) MarkDelivered() {}
 
+// MarkAnswered implements forwarder.Lease.
 func (*ScriptedHost) MarkAnswered() {}
 
+// Release decrements LeaseCount.
 func (h *ScriptedHost) Release(forwarder.Outcome, bool) { h.LeaseCount.Add(-1) }
-func (h *ScriptedHost) Exited() <-chan struct{}         { return nil }
-func (h *ScriptedHost) IsCrashing() bool                { return false }
 
+// Exited returns nil: the app never exits.
+func (h *ScriptedHost) Exited() <-chan struct{} { return nil }
+
+// IsCrashing implements forwarder.Instance.
+func (h *ScriptedHost) IsCrashing() bool { return false }
+
+// DetectServerModel implements forwarder.Instance.
 func (*ScriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
-func (*ScriptedHost) ForksPerConnection() bool              { return false }
-func (*ScriptedHost) FindWorker(int, bool) driver.Worker    { return nil }
 
+// ForksPerConnection implements forwarder.Instance.
+func (*ScriptedHost) ForksPerConnection() bool { return false }
+
+// FindWorker implements forwarder.Instance.
+func (*ScriptedHost) FindWorker(int, bool) driver.Worker { return nil }
+
+// Restored returns a closed channel.
 func (h *ScriptedHost) Restored() <-chan struct{} {
 	restored := make(chan struct{})
 	close(restored)
 	return restored
 }
 
+// Connect starts a connection to the app.
 func (h *ScriptedHost) Connect() (int, error) {
 	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
 	if err == nil {
@@ -71,12 +88,15 @@ func (h *ScriptedHost) Connect() (int, error) {
 	return fd, err
 }
 
+// SetDecision makes decide answer all later requests.
 func (h *ScriptedHost) SetDecision(decide DecideFunc) { h.Decide.Store(&decide) }
 
+// GrantLease returns a decision that admits a request to revision.
 func (h *ScriptedHost) GrantLease(revision naming.Revision) forwarder.Decision {
 	return forwarder.Decision{Leased: session.Leased{Revision: revision, Instance: h.Record.Name}, Endpoint: h.endpoint, Deadline: time.Hour}
 }
 
+// RejectAll rejects all later requests with code, and names hints as the hosts to try.
 func (h *ScriptedHost) RejectAll(code failure.Code, retry session.Retry, hints ...string) {
 	h.SetDecision(func(*ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision {
 		return forwarder.Decision{Rejection: session.Rejection{Code: code, Retry: retry, Holders: hints}}
