@@ -95,24 +95,24 @@ func (c *connection) attach(owner *worker, conn *reactor.Conn) {
 		return
 	}
 	c.worker, c.conn = owner, conn
-	owner.connections[c] = struct{}{}
+	owner.Connections[c] = struct{}{}
 	c.startIdleTimer()
 }
 
 func (c *connection) detach() {
 	c.state = stateDetached
-	c.worker.loop.StopTimer(&c.timer)
-	delete(c.worker.connections, c)
+	c.worker.Loop.StopTimer(&c.timer)
+	delete(c.worker.Connections, c)
 }
 
 func (c *connection) startTimer(timeout time.Duration) {
-	c.worker.loop.StartTimer(&c.timer, timeout, c)
+	c.worker.Loop.StartTimer(&c.timer, timeout, c)
 }
 
 func (c *connection) startIdleTimer() {
-	c.idleTime = c.worker.loop.Now()
+	c.idleTime = c.worker.Loop.Now()
 	switch server := c.worker.server; {
-	case server.isDraining.Load():
+	case server.IsDraining():
 		c.startTimer(drainIdleTimeout)
 	case c.state == stateNew:
 		c.startTimer(min(firstRequestTimeout, server.config.IdleTimeout))

@@ -48,7 +48,7 @@ func (c *connection) readHead(data []byte) int {
 		c.switchToHTTP2()
 		return 0
 	}
-	request := &c.worker.request
+	request := &c.worker.Request
 	var headLength int
 	if c.state != statePartialHead || http1.NeedsParse(data, int(c.partialHeadLength)) {
 		var err error
@@ -72,8 +72,8 @@ func (c *connection) readHead(data []byte) int {
 		c.authority = string(request.Host)
 		c.hostName = routing.NormalizeHost(c.authority)
 	}
-	route := c.worker.dispatcher.Resolve(c.hostName)
-	if target := c.worker.dispatcher.SelectDispatcher(route.Service, c.peer.PlacementKey); target != c.worker.dispatcher && !c.hasMoved {
+	route := c.worker.Dispatcher.Resolve(c.hostName)
+	if target := c.worker.Dispatcher.SelectDispatcher(route.Service, c.peer.PlacementKey); target != c.worker.Dispatcher && !c.hasMoved {
 		c.moveTo(target.GetLoop())
 		return 0
 	}
@@ -82,7 +82,7 @@ func (c *connection) readHead(data []byte) int {
 
 // startExchange returns how many bytes of input belong to the request's body.
 func (c *connection) startExchange(request *http1.Request, route routing.Route, input []byte) int {
-	c.worker.loop.StopTimer(&c.timer)
+	c.worker.Loop.StopTimer(&c.timer)
 	c.state, c.hasRequests, c.hasMoved, c.lingerDeadline = stateAwaitingResponse, true, false, 0
 	c.body = request.NewBodyDecoder()
 	c.request = requestFlags{
@@ -95,7 +95,7 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 	if !c.peer.IsPooling && !c.worker.server.config.ChargeConnection(&c.projectCharge, route.Service) {
 		refusalCode, c.request.isLast = failure.QueueFull, true
 	}
-	c.exchange.Begin(c.worker.dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route), Refusal: refusalCode}, c)
+	c.exchange.Begin(c.worker.Dispatcher, dispatch.Request{Head: request, Peer: &c.peer, Route: route, Revision: c.pins.Get(route), Refusal: refusalCode}, c)
 	consumed := 0
 	if request.HasBody() {
 		consumed = c.readBody(input)
@@ -156,7 +156,7 @@ func (c *connection) moveTo(loop *reactor.Loop) {
 
 // switchToHTTP2 hands the connection over after OnData, when it has retained the preface.
 func (c *connection) switchToHTTP2() {
-	c.worker.loop.Defer(func() {
+	c.worker.Loop.Defer(func() {
 		if c.state != stateDetached {
 			c.detach()
 			c.worker.server.config.ServeHTTP2(c.conn, c.peer)

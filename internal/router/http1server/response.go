@@ -72,7 +72,7 @@ func (c *connection) shouldCloseAfterResponse() bool {
 	// A client that got no 100 response may or may not send its body.
 	isBodyUncertain := c.request.awaitsContinue && !c.body.IsDone()
 	return c.request.closesConnection || c.request.isLast || isBodyUncertain || c.framing == framingCloseDelimited ||
-		c.exchange.ShouldClose() || c.pins.IsFull() || c.worker.server.isDraining.Load()
+		c.exchange.ShouldClose() || c.pins.IsFull() || c.worker.server.IsDraining()
 }
 
 // setResetOnClose has the kernel reset the connection if this process dies. Its
@@ -92,7 +92,7 @@ func (c *connection) OnResponseData(data []byte) {
 	if c.framing != framingChunked {
 		c.conn.Write(data)
 	} else if len(data) > 0 {
-		c.conn.Write(http1.AppendChunkSize(c.worker.scratch, len(data)))
+		c.conn.Write(http1.AppendChunkSize(c.worker.Scratch, len(data)))
 		c.conn.Write(data)
 		c.writeString("\r\n")
 	}
@@ -100,18 +100,18 @@ func (c *connection) OnResponseData(data []byte) {
 
 func (c *connection) OnEarlyResponseEnd(trailers []byte) {
 	if c.framing == framingChunked {
-		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))
+		c.conn.Write(http1.AppendLastChunk(c.worker.Scratch, trailers))
 		c.framing = framingIdentity
 	}
 	// A client may close as soon as it has the response, with its body still unread in the socket.
 	c.state = stateUploading
-	c.worker.loop.StopTimer(&c.timer)
+	c.worker.Loop.StopTimer(&c.timer)
 }
 
 func (c *connection) OnResponseEnd(trailers []byte) {
 	c.finishUpload()
 	if c.framing == framingChunked {
-		c.conn.Write(http1.AppendLastChunk(c.worker.scratch, trailers))
+		c.conn.Write(http1.AppendLastChunk(c.worker.Scratch, trailers))
 	}
 	c.unconsumedBytes = 0
 	if c.request.closesConnection || c.isEOF {
@@ -134,7 +134,7 @@ func (c *connection) OnRefused(refusal *rewrite.Refusal) {
 
 // refuseRequest answers a request that gets no exchange. request is nil if it could not be parsed.
 func (c *connection) refuseRequest(request *http1.Request, refusal rewrite.Refusal) {
-	id := c.worker.dispatcher.RecordInvalidRequest(request, &c.peer, &refusal)
+	id := c.worker.Dispatcher.RecordInvalidRequest(request, &c.peer, &refusal)
 	c.request = requestFlags{closesConnection: true}
 	c.writeRefusal(&refusal, &id)
 }

@@ -84,9 +84,9 @@ func (c *connection) finishUpload() {
 func (c *connection) restartUploadTimer() {
 	c.upload.stallCharge.Release()
 	if c.upload.isLeased && c.upload.isPaused {
-		c.worker.loop.StartTimer(&c.upload.timer, c.worker.server.getStallThreshold(), (*uploadTimerHandler)(c))
+		c.worker.Loop.StartTimer(&c.upload.timer, c.worker.server.getStallThreshold(), (*uploadTimerHandler)(c))
 	} else {
-		c.worker.loop.StopTimer(&c.upload.timer)
+		c.worker.Loop.StopTimer(&c.upload.timer)
 	}
 }
 
@@ -101,7 +101,7 @@ func (h *uploadTimerHandler) OnTimer() {
 	case c.upload.stallCharge.IsHeld():
 		c.failUpload(fmt.Sprintf("the app neither read the request body nor responded within the upload stall timeout of %v", config.UploadStallTimeout))
 	case c.upload.stallCharge.TryAcquire(&server.stalledUploads, project, config.MaxStalledUploads):
-		c.worker.loop.StartTimer(&c.upload.timer, config.UploadStallTimeout-server.getStallThreshold(), h)
+		c.worker.Loop.StartTimer(&c.upload.timer, config.UploadStallTimeout-server.getStallThreshold(), h)
 	default:
 		c.failUpload(fmt.Sprintf("the app does not read the request body, and its project is at the limit of %d stalled uploads", config.MaxStalledUploads))
 	}

@@ -71,8 +71,8 @@ func (c *connection) getFramer() *http2.Framer {
 
 // attach registers the connection with its worker, and starts its timers there.
 func (c *connection) attach() {
-	c.worker.connections[c] = struct{}{}
-	c.mailbox.setLoop(c.worker.loop)
+	c.worker.Connections[c] = struct{}{}
+	c.mailbox.setLoop(c.worker.Loop)
 	if c.state == stateAwaitingPreface {
 		c.startHeadTimer()
 	}
@@ -82,20 +82,20 @@ func (c *connection) attach() {
 	if c.goAway == goAwayAnnounced {
 		c.startGoAwayTimer()
 	}
-	if c.worker.server.isDraining.Load() {
+	if c.worker.server.IsDraining() {
 		c.announceGoAway()
 	}
 	c.checkIdle()
 }
 
 func (c *connection) detach() {
-	delete(c.worker.connections, c)
+	delete(c.worker.Connections, c)
 	c.mailbox.setLoop(nil)
-	c.worker.loop.StopTimer(&c.idleTimer)
-	c.worker.loop.StopTimer(&c.headTimer)
-	c.worker.loop.StopTimer(&c.goAwayTimer)
+	c.worker.Loop.StopTimer(&c.idleTimer)
+	c.worker.Loop.StopTimer(&c.headTimer)
+	c.worker.Loop.StopTimer(&c.goAwayTimer)
 	for _, open := range c.streams {
-		c.worker.loop.StopTimer(&open.timer)
+		c.worker.Loop.StopTimer(&open.timer)
 	}
 }
 
@@ -103,7 +103,7 @@ func (c *connection) detach() {
 // field block, so its stream cannot be refused alone.
 func (c *connection) startHeadTimer() {
 	if !c.headTimer.IsActive() {
-		c.worker.loop.StartTimer(&c.headTimer, c.worker.server.config.HeaderTimeout, reactor.TimerFunc(func() {
+		c.worker.Loop.StartTimer(&c.headTimer, c.worker.server.config.HeaderTimeout, reactor.TimerFunc(func() {
 			c.writeFinalGoAway(http2.ErrCodeProtocol)
 			c.close(false)
 		}))
@@ -117,8 +117,8 @@ func (c *connection) checkIdle() {
 	case c.goAway == goAwayFinal:
 		c.close(true)
 	default:
-		c.idleTime = c.worker.loop.Now()
-		c.worker.loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
+		c.idleTime = c.worker.Loop.Now()
+		c.worker.Loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
 	}
 }
 

@@ -5,15 +5,8 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"cirrus.example/cirrus/internal/router/eviction"
 	"cirrus.example/cirrus/internal/router/linger"
-	"cirrus.example/cirrus/internal/transport/reactor"
 )
-
-// AppendIdleConnections appends the connections of loop that have no stream. It must be called on loop.
-func (s *Server) AppendIdleConnections(idle []eviction.IdleConnection, loop *reactor.Loop) []eviction.IdleConnection {
-	return eviction.AppendIdle(idle, s.workers[loop.Index()].connections, loop.Index())
-}
 
 // GetIdleTime reports false while the kernel still sends a response, since the client's next
 // WINDOW_UPDATE would make a closed socket discard it.

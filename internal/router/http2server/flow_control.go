@@ -43,7 +43,7 @@ func (s *stream) releaseWindows(byteCount int) {
 
 func (s *stream) enlargeReceiveWindow() {
 	if !s.isWindowEnlarged && !s.isRequestEnded {
-		s.isWindowEnlarged, s.sampleTime = true, s.connection.worker.loop.Now()
+		s.isWindowEnlarged, s.sampleTime = true, s.connection.worker.Loop.Now()
 		s.connection.releaseWindow(&s.receiveWindow, s.id, leasedStreamWindow-defaultWindow)
 	}
 }
@@ -54,10 +54,10 @@ func (s *stream) sampleUploadRate(byteCount int) {
 		return
 	}
 	worker := s.connection.worker
-	if worker.loop.Now()-s.sampleTime < fastUploadInterval && s.windowCharge.TryAcquire(worker.server.config.LargeUploads, s.route.Service) {
+	if worker.Loop.Now()-s.sampleTime < fastUploadInterval && s.windowCharge.TryAcquire(worker.server.config.LargeUploads, s.route.Service) {
 		s.connection.releaseWindow(&s.receiveWindow, s.id, largeStreamWindow-leasedStreamWindow)
 	}
-	s.sampledBytes, s.sampleTime = 0, worker.loop.Now()
+	s.sampledBytes, s.sampleTime = 0, worker.Loop.Now()
 }
 
 func (c *connection) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {

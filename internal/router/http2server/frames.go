@@ -35,7 +35,7 @@ const (
 func (c *connection) OnData(data []byte) (consumed int) {
 	for consumed < len(data) && c.state != stateClosed {
 		if c.conn.Buffered() > maxOutputForReading {
-			c.worker.loop.StopTimer(&c.headTimer)
+			c.worker.Loop.StopTimer(&c.headTimer)
 			c.conn.PauseRead()
 			return consumed
 		}
@@ -75,7 +75,7 @@ func (c *connection) consumeInput(data []byte) (int, error) {
 		return 0, errProtocol
 	}
 	c.state = stateOpen
-	c.worker.loop.StopTimer(&c.headTimer)
+	c.worker.Loop.StopTimer(&c.headTimer)
 	frame, err := c.parseFrame(data[:size], isFieldBlock)
 	if err == nil {
 		err = c.handleFrame(frame)

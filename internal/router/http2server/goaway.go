@@ -37,7 +37,7 @@ func (c *connection) announceGoAway() {
 }
 
 func (c *connection) startGoAwayTimer() {
-	c.worker.loop.StartTimer(&c.goAwayTimer, goAwayTimeout, reactor.TimerFunc(c.finishGoAway))
+	c.worker.Loop.StartTimer(&c.goAwayTimer, goAwayTimeout, reactor.TimerFunc(c.finishGoAway))
 }
 
 // finishGoAway lets the open streams finish. The client may repeat any later one on a new connection.
@@ -49,7 +49,7 @@ func (c *connection) finishGoAway() {
 func (c *connection) writeFinalGoAway(code http2.ErrCode) {
 	if c.goAway != goAwayFinal {
 		c.goAway = goAwayFinal
-		c.worker.loop.StopTimer(&c.goAwayTimer)
+		c.worker.Loop.StopTimer(&c.goAwayTimer)
 		_ = c.getFramer().WriteGoAway(c.lastStreamID, code, nil)
 	}
 }

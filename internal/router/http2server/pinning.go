@@ -20,14 +20,14 @@ import (
 func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode failure.Code) {
 	c := s.connection
 	request := dispatch.Request{Head: head, Peer: &c.peer, Route: s.route, Revision: c.pins.Get(s.route), Refusal: refusalCode}
-	s.arrivalTime = cmp.Or(s.arrivalTime, c.worker.loop.Now())
-	request.PinWaitDuration = max(0, c.worker.loop.Now()-s.arrivalTime)
+	s.arrivalTime = cmp.Or(s.arrivalTime, c.worker.Loop.Now())
+	request.PinWaitDuration = max(0, c.worker.Loop.Now()-s.arrivalTime)
 	switch {
 	case request.Revision != 0 || refusalCode != failure.None:
 	case !slices.Contains(c.pinningServices, s.route.Service):
 		request.IsAwaited, s.isFirst = true, true
 		c.pinningServices = append(c.pinningServices, s.route.Service)
-	case c.worker.dispatcher.GetBuffer().Reserve(s.route.Service, int64(len(text))):
+	case c.worker.Dispatcher.GetBuffer().Reserve(s.route.Service, int64(len(text))):
 		s.waitingHead = bytes.Clone(text)
 		c.waitingStreams = append(c.waitingStreams, s)
 		return
@@ -36,7 +36,7 @@ func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode f
 	}
 	s.acceptsBody = head.HasBody()
 	dispatcher := c.selectDispatcher(s.route.Service)
-	s.relay = relay{stream: s, loop: dispatcher.GetLoop(), isRemote: dispatcher != c.worker.dispatcher}
+	s.relay = relay{stream: s, loop: dispatcher.GetLoop(), isRemote: dispatcher != c.worker.Dispatcher}
 	if s.relay.isRemote {
 		request.Head = parseValidHead(bytes.Clone(text))
 	}
@@ -53,7 +53,7 @@ func parseValidHead(text []byte) *http1.Request {
 
 func (s *stream) stopWaiting() {
 	if c := s.connection; s.waitingHead != nil {
-		c.worker.dispatcher.GetBuffer().Release(s.route.Service, int64(len(s.waitingHead)))
+		c.worker.Dispatcher.GetBuffer().Release(s.route.Service, int64(len(s.waitingHead)))
 		c.waitingStreams, s.waitingHead = removeStream(c.waitingStreams, s), nil
 	}
 }

@@ -13,7 +13,7 @@ import (
 const selectionsForMove = 4
 
 func (c *connection) selectDispatcher(service string) *dispatch.Dispatcher {
-	dispatcher := c.worker.dispatcher.SelectDispatcher(service, c.peer.PlacementKey)
+	dispatcher := c.worker.Dispatcher.SelectDispatcher(service, c.peer.PlacementKey)
 	switch loop := dispatcher.GetLoop(); c.selectedLoop {
 	case nil: // most connections address one service
 		c.selectedLoop, c.selectionCount = loop, selectionsForMove
@@ -27,7 +27,7 @@ func (c *connection) selectDispatcher(service string) *dispatch.Dispatcher {
 
 // followStreams moves the connection if that is due. The caller must not use c afterwards.
 func (c *connection) followStreams() {
-	if c.selectionCount < selectionsForMove || c.selectedLoop == c.worker.loop {
+	if c.selectionCount < selectionsForMove || c.selectedLoop == c.worker.Loop {
 		return
 	}
 	c.detach()

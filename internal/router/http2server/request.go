@@ -29,7 +29,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	opened := &stream{connection: c, id: streamID, remainingLength: -1, receiveWindow: receiveWindow{available: defaultWindow}, sendWindow: c.initialSendWindow}
 	c.streams[streamID] = opened
-	c.worker.loop.StopTimer(&c.idleTimer)
+	c.worker.Loop.StopTimer(&c.idleTimer)
 	return opened.handleRequestHead(frame)
 }
 
@@ -41,9 +41,9 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 		return nil
 	}
 	var expectsContinue bool
-	worker.scratch, expectsContinue = appendRequestHead(worker.scratch[:0], frame)
-	head := &worker.request
-	if _, err := head.Parse(worker.scratch); err != nil {
+	worker.Scratch, expectsContinue = appendRequestHead(worker.Scratch[:0], frame)
+	head := &worker.Request
+	if _, err := head.Parse(worker.Scratch); err != nil {
 		s.refuseRequest(nil, new(rewrite.DescribeParseError(err)))
 		return nil
 	}
@@ -54,13 +54,13 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 		s.refuseRequest(head, refusal)
 		return nil
 	}
-	s.route = worker.dispatcher.Resolve(routing.NormalizeHost(string(head.Host)))
+	s.route = worker.Dispatcher.Resolve(routing.NormalizeHost(string(head.Host)))
 	refusalCode := failure.None
 	if c := s.connection; !c.peer.IsPooling && !worker.server.config.ChargeConnection(&c.projectCharge, s.route.Service) {
 		refusalCode = failure.QueueFull
 		c.announceGoAway()
 	}
-	s.dispatchRequest(head, worker.scratch, refusalCode)
+	s.dispatchRequest(head, worker.Scratch, refusalCode)
 	if expectsContinue && s.response == responseOpen && !s.isRequestEnded {
 		s.writeHead([]byte("HTTP/1.1 100 Continue\r\n"), false)
 	}

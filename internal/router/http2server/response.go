@@ -93,7 +93,7 @@ func (s *stream) writeEnd() {
 // refuseRequest answers a request that gets no exchange. head is nil if it could not be parsed.
 func (s *stream) refuseRequest(head *http1.Request, refusal *rewrite.Refusal) {
 	c := s.connection
-	s.sendRefusal(refusal, c.worker.dispatcher.RecordInvalidRequest(head, &c.peer, refusal), false)
+	s.sendRefusal(refusal, c.worker.Dispatcher.RecordInvalidRequest(head, &c.peer, refusal), false)
 }
 
 func (s *stream) sendRefusal(refusal *rewrite.Refusal, id session.RequestID, shouldClose bool) {

@@ -5,19 +5,16 @@ package http2server
 
 import (
 	"bytes"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/router/httpserver"
 	"cirrus.example/cirrus/internal/router/linger"
 	"cirrus.example/cirrus/internal/router/rewrite"
-	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
-	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // The protocol's initial values.
@@ -43,43 +40,22 @@ const (
 	lingerTimeout = 10 * time.Second
 )
 
-// Config configures a Server.
-type Config struct {
-	Dispatchers  *dispatch.Group
-	LargeUploads *uploads.LargeBuffers
-	// HeaderTimeout bounds the connection preface and each request head.
-	HeaderTimeout time.Duration
-	// IdleTimeout closes a connection that has no stream, and resets a stream
-	// whose response has ended and that has accepted none of the rest for so long.
-	IdleTimeout time.Duration
-	// ChargeConnection counts a connection against the project of service, unless that is at its limit.
-	ChargeConnection func(charge *quota.Charge, service string) bool
-	// OnClosed is called once for each connection.
-	OnClosed func()
-}
-
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.
 type Server struct {
-	config     Config
-	closer     linger.Closer
-	workers    []*worker
-	isDraining atomic.Bool
+	httpserver.WorkerGroup[*connection]
+	config  httpserver.Config
+	closer  linger.Closer
+	workers []*worker
 }
 
-// worker is the part of a Server that belongs to one loop.
 type worker struct {
-	server      *Server
-	loop        *reactor.Loop
-	dispatcher  *dispatch.Dispatcher
-	connections map[*connection]struct{}
+	*httpserver.Worker[*connection]
+	server *Server
 
 	// The connections share one framer with its buffers. It reads from input and writes to output.
 	framer *http2.Framer
 	input  bytes.Reader
 	output *reactor.Conn
-	// request and scratch are valid during one callback.
-	request http1.Request
-	scratch []byte
 }
 
 func (w *worker) Write(frame []byte) (int, error) {
@@ -94,12 +70,12 @@ func (w *worker) resetFramer() {
 }
 
 // New returns a server for connections on loops.
-func New(loops []*reactor.Loop, config Config) *Server {
+func New(loops []*reactor.Loop, config httpserver.Config) *Server {
 	server := &Server{config: config, closer: linger.Closer{
 		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
 	}}
 	for _, loop := range loops {
-		added := &worker{server: server, loop: loop, dispatcher: config.Dispatchers.GetDispatcher(loop), connections: map[*connection]struct{}{}}
+		added := &worker{Worker: server.AddWorker(loop, config.Dispatchers), server: server}
 		added.resetFramer()
 		server.workers = append(server.workers, added)
 	}
@@ -129,13 +105,4 @@ func (s *Server) Serve(conn *reactor.Conn, peer rewrite.Peer) {
 }
 
 // Drain sends GOAWAY on every connection, which closes after its last stream. It does not wait.
-func (s *Server) Drain() {
-	s.isDraining.Store(true)
-	for _, worker := range s.workers {
-		worker.loop.Post(func() {
-			for open := range worker.connections {
-				open.announceGoAway()
-			}
-		})
-	}
-}
+func (s *Server) Drain() { s.StartDrain((*connection).announceGoAway) }

@@ -70,9 +70,9 @@ func (s *stream) startTimer() {
 	switch worker := s.connection.worker; s.response {
 	case responseOpen:
 	case responseEnded, responseAborted:
-		worker.loop.StartTimer(&s.timer, worker.server.config.IdleTimeout, s)
+		worker.Loop.StartTimer(&s.timer, worker.server.config.IdleTimeout, s)
 	case responseSent:
-		worker.loop.StartTimer(&s.timer, discardTimeout, s)
+		worker.Loop.StartTimer(&s.timer, discardTimeout, s)
 	}
 }
 
@@ -103,7 +103,7 @@ func (s *stream) close() {
 	if s.isInSendQueue {
 		c.sendQueue = removeStream(c.sendQueue, s)
 	}
-	c.worker.loop.StopTimer(&s.timer)
+	c.worker.Loop.StopTimer(&s.timer)
 	c.releaseWindow(&c.receiveWindow, 0, s.requestData.Len())
 	s.requestData.Reset()
 	s.windowCharge.Release()

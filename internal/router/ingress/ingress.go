@@ -20,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/http1server"
 	"cirrus.example/cirrus/internal/router/http2server"
+	"cirrus.example/cirrus/internal/router/httpserver"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -89,24 +90,20 @@ type Ingress struct {
 // Start takes ownership of listeners. When ctx ends, TLS handshakes are aborted.
 func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, error) {
 	i := &Ingress{config: config, acceptLoop: config.Loops.Loops()[0]}
-	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
+	serverConfig := httpserver.Config{
 		LargeUploads:     &i.largeUploads,
 		Dispatchers:      config.Dispatchers,
 		HeaderTimeout:    config.HeaderTimeout,
 		IdleTimeout:      config.IdleTimeout,
 		ChargeConnection: config.Connections.chargeConnection,
 		OnClosed:         config.Connections.remove,
-	})
+	}
+	i.http2Server = http2server.New(config.Loops.Loops(), serverConfig)
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
-		LargeUploads:       &i.largeUploads,
-		Dispatchers:        config.Dispatchers,
-		HeaderTimeout:      config.HeaderTimeout,
-		IdleTimeout:        config.IdleTimeout,
+		Config:             serverConfig,
 		UploadStallTimeout: cmp.Or(config.UploadStallTimeout, DefaultUploadStallTimeout),
 		MaxStalledUploads:  cmp.Or(config.MaxStalledUploads, DefaultMaxStalledUploads),
 		ServeHTTP2:         i.http2Server.Serve,
-		ChargeConnection:   config.Connections.chargeConnection,
-		OnClosed:           config.Connections.remove,
 	})
 	evictionContext, stopEviction := context.WithCancel(ctx)
 	i.stopEviction = stopEviction
