@@ -19,8 +19,31 @@ CPU time per page of a FastAPI clone, from a profile at 1 kHz on a shared machin
 | Copying a written page | 5 |
 
 No function dominates these steps. With 1,100 to 3,700 accessed pages, that alone is 10 to 33 ms of CPU time before the app runs.
-**So warmed-up clones were already near what this design allows, and only Java's became faster.** Resumes had three further costs: pages that they did not need, misses, and prefetching
+**So warmed-up clones were already near what this design allows, and only Java's became clearly faster.** Resumes had three further costs: pages that they did not need, misses, and prefetching
 after the response. See [451](451-tracking-accesses.md), [452](452-cost-of-misses.md) and [453](453-java-timer-task.md).
+
+## All changes together
+
+1160679 → 70a30bc, which also has that day's changes to checkpoints and to the Java agent. Three pairs of simultaneous runs, which swapped their cores, with 20 wakes per cell and run.
+Overheads are the median of the runs' medians, and their range. CPU time is that of host and app until the first byte. One core had one run. All are in ms.
+
+| | Overhead before | After | CPU time | Slowest of 60 | Overhead on one core |
+| --- | --- | --- | --- | --- | --- |
+| Resume: Express | 20.6 (16.3–21.1) | 15.2 (13.4–15.7) | 46 → 37 | 39 → 35 | 42 → 32 |
+| FastAPI | 21.7 (20.0–21.9) | 17.6 (16.2–18.4) | 52 → 43 | 106 → 77 | 48 → 37 |
+| Django | 23.8 (22.9–24.2) | 19.1 (17.6–19.1) | 63 → 51 | 47 → 46 | 61 → 44 |
+| Java | 33.1 (32.6–33.8) | 24.0 (23.6–24.6) | 86 → 68 | 50 → 46 | 80 → 58 |
+| Next.js | 50.7 (43.5–51.4) | 34.4 (27.4–35.6) | 118 → 95 | 96 → 62 | 109 → 80 |
+| Go | 11.3 (9.8–11.9) | 11.0 (9.2–11.3) | 21 → 21 | 18 → 19 | 17 → 17 |
+| Warmed-up clone: Express | 7.9 (7.3–8.4) | 8.3 (8.0–9.2) | 27 → 27 | 13 → 14 | 22 → 24 |
+| FastAPI | 13.6 (11.2–14.0) | 12.6 (11.6–12.8) | 42 → 38 | 23 → 18 | 36 → 30 |
+| Django | 11.8 (10.4–12.3) | 12.3 (9.5–14.0) | 41 → 39 | 31 → 19 | 35 → 32 |
+| Java | 31.1 (27.4–36.2) | 20.5 (18.5–21.7) | 78 → 62 | 45 → 55 | 47 → 44 |
+| Next.js | 22.6 (20.7–23.6) | 22.1 (20.1–23.4) | 79 → 77 | 63 → 44 | 66 → 55 |
+| Go | 6.7 (6.1–6.8) | 7.6 (7.2–7.7) | 15 → 15 | 17 → 19 | 11 → 11 |
+
+**Only the clones of Go and Django meet their median targets.** Go's clones lost 0.9 ms in all three pairs, probably to the registration for tracking, which pays
+only on unseen routes. Java's slowest clones became slower, which is unexplained. Clones without a warm-up that were then suspended gained 5 to 25%.
 
 ## Small changes
 

@@ -30,7 +30,7 @@ A clone extended its set only if it missed 6 pages for each earlier extension, s
 ## After the wake
 
 The window grew from the 16th miss on. The next three requests usually miss more than that, and then loaded 9 to 20 MB. It now grows from the 96th.
-With 64, Django's next three requests loaded 3 MB instead of 9 after a resume and 5 instead of 16 in a clone, and the host used 13 and 28 ms less CPU time. A full collection pays up to 80 more misses.
+With 64, Django's next three requests loaded 3 MB instead of 9 after a resume and 5 instead of 16 in a clone, and the host used 13 and 28 ms less CPU time. A full collection pays up to 80 more misses; that was not compared on one image.
 
 ## Rejected
 
