@@ -74,3 +74,19 @@ func TestStallsBehindOtherWorkCauseNoRefusal(t *testing.T) {
 		require.Zero(t, clients.summarizePeriod(0, s.now).refusalCount, "stalls of %v", stallDuration)
 	}
 }
+
+// Refusals start just before a request is too old to be diverted.
+func TestRequestThatHasCausedARefusalIsNotDiverted(t *testing.T) {
+	s := startScript(t, newSettings(1))
+	s.home.downloadDelay = 2 * time.Second
+	defer func() { s.home.downloadDelay = 0 }()
+	first := s.routers[1].startRequest(&request{service: s.service, duration: time.Millisecond})
+	s.runFor(time.Millisecond)
+	require.Equal(t, failure.ConcurrencyLimit, s.sendRequest().code)
+	s.routers[0].startRequest(&request{service: s.service, duration: time.Hour})
+	s.runFor(time.Millisecond)
+	s.home.core.DivertWaiters(s.home.instances[0].Instance, s.home.readClock())
+	s.home.executeOutput()
+	s.waitUntil(time.Minute, func() bool { return first.isFinished })
+	require.Equal(t, failure.None, first.code)
+}

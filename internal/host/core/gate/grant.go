@@ -68,6 +68,8 @@ type probeState struct {
 	latestSequenceNumber, previousSequenceNumber uint64
 	// Requests up to confirmedSequenceNumber are known to have found the service at its cap.
 	confirmedSequenceNumber uint64
+	// Requests that had a slot at confirmedAt have caused refusals.
+	confirmedAt time.Duration
 }
 
 // GetGrant returns the current grant, whose Slots may have shrunk since SetGrant.
@@ -167,6 +169,7 @@ func (g *Gate) ProbeDemand(service *Service, now time.Duration) Probe {
 func (g *Gate) ConfirmSaturation(service *Service, now time.Duration) {
 	if activity := service.activity; activity != nil {
 		activity.probe.confirmedSequenceNumber = max(activity.probe.confirmedSequenceNumber, activity.probe.previousSequenceNumber)
+		activity.probe.confirmedAt = now
 		g.updateService(service, now)
 	}
 }
