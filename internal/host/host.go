@@ -122,7 +122,6 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	}
 	holders := &holderUpdater{send: h.controllers.UpdateHolders}
 	coreConfig := core.NewDefaultConfig(h.config.Name)
-	coreConfig.Escrow.ScaleToMachine(runtime.NumCPU())
 	coreConfig.Gate.ScaleToMachine(runtime.NumCPU())
 	h.shell, err = instances.New(instances.Config{
 		Core:          coreConfig,

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
 )
 
@@ -192,12 +191,8 @@ func (c *cluster) stallRandomFeed() {
 
 func (h *host) setFull(isFull bool) {
 	h.isFull = isFull
-	load := gate.LoadNormal
-	if isFull {
-		// The load monitor may not have noticed yet, and then the restore fails.
-		load = drawElement(h.cluster, gate.LoadFull, gate.LoadNormal)
-	}
-	h.core.SetLoad(load, h.readClock())
+	// The load monitor may not have noticed yet, and then the restore fails.
+	h.core.SetMemoryFull(isFull && drawElement(h.cluster, true, false))
 }
 
 func (c *cluster) fillRandomHost() {

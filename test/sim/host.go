@@ -77,7 +77,6 @@ func (h *host) start() {
 	config.Escrow, config.Gate.MaxParallelRestores = h.cluster.escrow, 4
 	if h.cluster.coreCount > 0 {
 		config.Gate.ScaleToMachine(h.cluster.coreCount)
-		config.Escrow.ScaleToMachine(h.cluster.coreCount)
 	}
 	core, err := core.New(config)
 	if err != nil {

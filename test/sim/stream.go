@@ -24,7 +24,7 @@ type stream struct {
 }
 
 func (h *host) acquireLease(s *stream, acquire *frames.Acquire) {
-	decision := h.core.Acquire(core.ConvertAcquire(acquire), h.readClock())
+	decision := h.core.Acquire(gate.Request{Acquire: *acquire}, h.readClock())
 	s.lease, h.streams[decision.Lease] = decision.Lease, s
 	s.session.ends[hostEnd].streams = append(s.session.ends[hostEnd].streams, s)
 	h.handleDecision(s, decision)

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // maxTickInterval bounds Output.NextTick, so that the caller's timer arithmetic cannot overflow.
@@ -116,19 +117,19 @@ func (c *Core) updateAdmission(now time.Duration) {
 	c.escrow.Flush(now)
 }
 
-// SetLoad records the host's load level.
-func (c *Core) SetLoad(load gate.Load, _ time.Duration) { c.gate.SetLoad(load) }
+// SetMemoryFull records whether no further instance fits in memory.
+func (c *Core) SetMemoryFull(isFull bool) { c.gate.SetMemoryFull(isFull) }
 
 // Acquire returns a Leased, Rejected or Pending decision.
 func (c *Core) Acquire(request gate.Request, now time.Duration) gate.Decision {
 	if service := c.escrow.FindService(request.Service); service != nil {
 		return c.gate.Acquire(service, request, now)
 	}
-	decision := gate.Decision{Status: gate.Rejected, Code: failure.Unavailable, Session: request.Session, Stream: request.Stream}
+	decision := gate.Decision{Status: gate.Rejected, Code: failure.Unavailable, Retry: session.RetryElsewhere, Session: request.Session, Stream: request.Stream}
 	// Only the home can tell that a service does not exist.
 	switch homeName, isThisHost := c.escrow.FindHome(request.Service); {
 	case isThisHost && c.gate.CanAdmit(now):
-		decision.Code = failure.ServiceNotFound
+		decision.Code, decision.Retry = failure.ServiceNotFound, session.RetryNever
 	case !isThisHost && homeName != "":
 		decision.Hosts = []string{homeName}
 	}
@@ -174,6 +175,12 @@ func (c *Core) RetireHungInstance(instance gate.InstanceID, now time.Duration) (
 // FailHungRestore stops a restored instance that accepts no connection.
 func (c *Core) FailHungRestore(instance gate.InstanceID, now time.Duration) {
 	c.gate.FailHungRestore(instance, now)
+}
+
+// DivertWaiters is gate.Gate.DivertWaiters.
+func (c *Core) DivertWaiters(instance gate.InstanceID, now time.Duration) (divertedCount int) {
+	defer c.escrow.Flush(now)
+	return c.gate.DivertWaiters(instance, now)
 }
 
 // Receive handles a message from the authenticated host sender.

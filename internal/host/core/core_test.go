@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // The protocol between hosts is tested in test/sim.
@@ -74,14 +75,14 @@ func prepareWarmRequest(t testing.TB, name string, serviceCount int) func() {
 	cores := startCores(t, update)
 	core := cores[name]
 	for _, record := range update.Services {
-		core.Release(core.Acquire(gate.Request{Service: record.Key}, startTime).Lease, gate.Aborted, startTime)
+		core.Release(core.Acquire(gate.Request{Acquire: session.Acquire{Service: record.Key}}, startTime).Lease, gate.Aborted, startTime)
 		executeOutputs(cores, startTime)
 	}
 	var output Output
 	now, index := startTime, 0
 	return func() {
 		now, index = now+1, (index+7919)%serviceCount
-		decision := core.Acquire(gate.Request{Service: update.Services[index].Key}, now)
+		decision := core.Acquire(gate.Request{Acquire: session.Acquire{Service: update.Services[index].Key}}, now)
 		if decision.Status != gate.Leased {
 			t.Fatalf("status is %d with code %v, expected Leased", decision.Status, decision.Code)
 		}
@@ -134,7 +135,7 @@ func TestDormantServiceIsSmallRowWithoutTimer(t *testing.T) {
 }
 
 func TestOnlyCurrentMemberReportsUnknownService(t *testing.T) {
-	core, request := newCore(t, "home"), gate.Request{Service: "unknown"}
+	core, request := newCore(t, "home"), gate.Request{Acquire: session.Acquire{Service: "unknown"}}
 	require.Equal(t, failure.Unavailable, core.Acquire(request, startTime).Code, "before the records")
 	core.Apply(buildUpdate(1), startTime)
 	require.Equal(t, failure.ServiceNotFound, core.Acquire(request, startTime).Code)

@@ -4,6 +4,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func convertOutcome(outcome forwarder.Outcome, hasResponse bool) gate.Outcome {
@@ -35,9 +36,7 @@ func (s *Shell) Acquire(request forwarder.Request, waiter forwarder.Waiter) (for
 		routerIndex = uint64(len(s.routerIndexes))
 		s.routerIndexes[request.Owner.Router.Name] = routerIndex
 	}
-	gateRequest := core.ConvertAcquire(&request.Acquire)
-	gateRequest.Session, gateRequest.Stream = gate.SessionID(request.Owner.SessionID), routerIndex
-	decision := s.core.Acquire(gateRequest, now)
+	decision := s.core.Acquire(gate.Request{Acquire: request.Acquire, Session: gate.SessionID(request.Owner.SessionID), Stream: routerIndex}, now)
 	if decision.Status == gate.Pending {
 		s.waiters[decision.Lease] = waiter
 	}
@@ -90,7 +89,7 @@ func (s *Shell) convertDecisionLocked(decision *gate.Decision) (result forwarder
 		result.Endpoint, result.Deadline = leased.endpoint, decision.Deadline
 		result.Leased.Instance = leased.name
 	case gate.Rejected:
-		if !decision.Superseded {
+		if decision.Retry != session.RetryUnpinned {
 			s.metrics.rejections.WithLabelValues(decision.Code.String()).Inc()
 		}
 	}

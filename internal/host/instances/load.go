@@ -1,10 +1,6 @@
 package instances
 
-import (
-	"time"
-
-	"cirrus.example/cirrus/internal/host/core/gate"
-)
+import "time"
 
 const loadInterval = 250 * time.Millisecond
 
@@ -17,16 +13,11 @@ func (s *Shell) monitorLoad() {
 			return
 		case <-ticks:
 		}
-		load := gate.LoadNormal
-		memory := s.config.Driver.ReadMemory()
-		if memory.HeadroomBytes <= 0 {
-			load = gate.LoadFull
-		}
+		isFull := s.config.Driver.ReadMemory().HeadroomBytes <= 0
 		now := s.lockCore()
-		if isRunning = len(s.instances) > 0 || load == gate.LoadFull; !isRunning {
-			s.isMonitoringLoad, load = false, gate.LoadNormal
-		}
-		s.core.SetLoad(load, now)
+		isRunning = len(s.instances) > 0 || isFull
+		s.isMonitoringLoad = isRunning
+		s.core.SetMemoryFull(isFull)
 		s.unlockCore(now)
 	}
 }

@@ -1,6 +1,10 @@
 package escrow
 
-import "time"
+import (
+	"time"
+
+	"cirrus.example/cirrus/internal/host/core/gate"
+)
 
 // account is what the home knows about one holder's share of one service. At
 // most one grant is unacknowledged, so a report that echoes it is current.
@@ -66,7 +70,7 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 
 // sendGrant moves the holder towards its share, with at most freeSlots beyond its charge.
 // It returns the increase of the charge. Lowering a share frees slots only with the holder's report.
-func (s *service) sendGrant(account *account, freeSlots int, signals signals, now time.Duration) (usedSlots int) {
+func (s *service) sendGrant(account *account, freeSlots int, signals gate.Signals, now time.Duration) (usedSlots int) {
 	link, escrow, key := account.link, s.shard.escrow, s.Record.Key
 	// A silent holder keeps its slots, because the silence may be the home's own.
 	isWaiting := !link.isCollected || !account.isAcknowledged() || link.isSilent(now) && link.host.State < Fenced
@@ -86,13 +90,13 @@ func (s *service) sendGrant(account *account, freeSlots int, signals signals, no
 	// A report that precedes the first grant may be a delayed one, of an account that was deleted since.
 	isReportCurrent := account.grant.Sequence != 0 && (account.report.LacksRecord || account.report.CapVersion == s.Record.CapVersion)
 	hasSlots := slots == account.report.Slots && (slots == 0 || isReportCurrent)
-	if hasSlots && signals == account.grant.signals && account.probe != probeRequested && !account.isSaturationProven {
+	if hasSlots && signals == account.grant.Signals && account.probe != probeRequested && !account.isSaturationProven {
 		return 0
 	}
 	escrow.lastSequence++
 	account.grant = grantState{
 		Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion, Slots: slots,
-		IsSaturated: account.isSaturationProven, IsProbe: account.probe == probeRequested, signals: signals,
+		IsSaturated: account.isSaturationProven, IsProbe: account.probe == probeRequested, Signals: signals,
 	}
 	account.isSaturationProven = false
 	if account.grant.IsProbe {

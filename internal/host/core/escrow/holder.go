@@ -3,6 +3,7 @@ package escrow
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/scaler"
 	"cirrus.example/cirrus/internal/host/core/timerheap"
 )
@@ -52,7 +53,7 @@ func (s *shard) receiveFromHome(sender string, message Message, now time.Duratio
 
 // CanJoinSpread reports whether this host would accept a further service of which it is no replica.
 func (e *Escrow) CanJoinSpread() bool {
-	return e.gate.CountSpreads() < maxSpreadsPerCPU*e.config.CPUCount
+	return e.gate.CountSpreads() < maxSpreadsPerCPU*e.gate.CountCPUs()
 }
 
 func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Duration) {
@@ -66,8 +67,8 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 	if grant.IsSpread && (!canJoin || grant.IsWarmUp && !hostGate.WarmUp(&s.Service, now)) {
 		grant.IsSpread, s.hasDeclined = false, true
 	}
-	hostGate.SetGrant(&s.Service, grant.buildGrant(grant.Slots), now)
-	if !grant.isUnsignaled() {
+	hostGate.SetGrant(&s.Service, gate.Grant{Slots: grant.Slots, Signals: grant.Signals}, now)
+	if grant.HasSignal() {
 		s.startMonitor(now)
 	}
 	if grant.IsSaturated {
@@ -79,7 +80,7 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 }
 
 func (s *service) readLoad(now time.Duration) Load {
-	return Load{Time: now, CPUCount: s.shard.escrow.config.CPUCount, IsWarm: s.IsWarm(), InstanceCount: s.CountInstances(), Counters: s.GetUsage().Counters}
+	return Load{Time: now, CPUCount: s.shard.escrow.gate.CountCPUs(), IsWarm: s.IsWarm(), InstanceCount: s.CountInstances(), Counters: s.GetUsage().Counters}
 }
 
 func (s *service) buildReport(now time.Duration) Report {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/scaler"
 )
 
@@ -147,7 +148,7 @@ func (s *service) balanceLedger(now time.Duration) {
 	if needsShares {
 		s.computeShares(budget, now)
 	}
-	signals := signals{IsStalled: isStalled}
+	signals := gate.Signals{IsStalled: isStalled}
 	if rounds := ledger.rounds; rounds != nil {
 		signals.IsWatched, signals.IsOverloaded, signals.UsesReplicas = rounds.isWatched, rounds.target.IsOverloaded, s.usesUnlistedReplica()
 	}
@@ -167,11 +168,11 @@ func (s *service) balanceLedger(now time.Duration) {
 		}
 	}
 	signals.IsSpread = ledger.rounds != nil && len(ledger.rounds.members) > 1
-	grant := signals.buildGrant(max(0, min(ledger.homeShare, budget-s.sumCharges())))
+	grant := gate.Grant{Slots: max(0, min(ledger.homeShare, budget-s.sumCharges())), Signals: signals}
 	grant.IsWholeCap = isComplete && grant.Slots == budget
 	shard.escrow.gate.SetGrant(&s.Service, grant, now)
 
 	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
-		return account.isQuiescent() && account.share+account.report.Slots == 0 && account.probe == probeNone && account.grant.isUnsignaled()
+		return account.isQuiescent() && account.share+account.report.Slots == 0 && account.probe == probeNone && !account.grant.HasSignal()
 	})
 }

@@ -81,27 +81,7 @@ type grantState struct {
 	// IsSaturated is the result of the previous probe, and IsProbe requests the next.
 	IsSaturated bool `json:"saturated,omitempty"`
 	IsProbe     bool `json:"probe,omitempty"`
-	signals
-}
-
-// signals holds the flags that last until the next grant. All but IsWarmUp are those of gate.Grant.
-type signals struct {
-	IsWatched    bool `json:"watched,omitempty"`
-	IsStalled    bool `json:"stalled,omitempty"`
-	IsSpread     bool `json:"spread,omitempty"`
-	IsOverloaded bool `json:"overloaded,omitempty"`
-	UsesReplicas bool `json:"uses_replicas,omitempty"`
-	// IsWarmUp asks the holder to start an instance before routers are told about it.
-	IsWarmUp bool `json:"warm_up,omitempty"`
-}
-
-func (s signals) isUnsignaled() bool { return s == signals{} }
-
-func (s signals) buildGrant(slots int) gate.Grant {
-	return gate.Grant{
-		Slots: slots, IsWatched: s.IsWatched, IsStalled: s.IsStalled,
-		IsSpread: s.IsSpread, IsOverloaded: s.IsOverloaded, UsesReplicas: s.UsesReplicas,
-	}
+	gate.Signals
 }
 
 // Report is a holder's state for one service. Until it applies a later Grant,

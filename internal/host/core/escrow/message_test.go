@@ -11,7 +11,9 @@ import (
 func TestMessagesSurviveEncoding(t *testing.T) {
 	messages := []Message{
 		{Kind: KindGrant, Shard: 1, Ballot: Ballot{2, 3}, HolderIncarnation: 4, ShardVersion: 5, Grants: []Grant{
-			{"app.project", grantState{1<<63 + 1, 2, 3, true, true, signals{true, true, true, true, true, true}}},
+			{"app.project", grantState{1<<63 + 1, 2, 3, true, true, gate.Signals{
+				IsWatched: true, IsStalled: true, IsSpread: true, IsOverloaded: true, UsesReplicas: true, IsWarmUp: true,
+			}}},
 		}},
 		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{
 			"app", reportState{1, 2, 3, 4, 5, true, true, gate.Probe{MinimumDemand: 6, DeliveredCount: 4}}, true, Load{7, 8, true, 2, gate.Counters{ArrivalCount: 9, AdmittedCount: 10, QueuedTime: 11, BusyTime: 12}},

@@ -37,8 +37,8 @@ func (s *service) MarkDirty() {
 	}
 }
 
-// NoteGrowth starts the measurement of the service's load.
-func (s *service) NoteGrowth(now time.Duration) {
+// StartLoadMeasurement starts rounds on the home, and the monitor on a holder.
+func (s *service) StartLoadMeasurement(now time.Duration) {
 	if s.ledger != nil {
 		s.startRounds(now)
 	} else {

@@ -139,7 +139,7 @@ func (s *shard) takeOver(now time.Duration) {
 }
 
 // stepDown discards the ledgers. The gate keeps the slots that were not granted
-// to others, and serves from them until the next home recalls them.
+// to others, and serves from them until the next home lowers its grant.
 func (s *shard) stepDown(now time.Duration) {
 	if !s.isHome {
 		return

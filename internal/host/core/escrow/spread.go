@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/core/scaler"
 )
 
@@ -201,7 +200,7 @@ func (s *service) resizeSpread(demand int, now time.Duration) {
 	s.recordLoad(home, s.readLoad(now), now)
 	sample := s.takeSample(demand, now)
 	rounds.backlog = int(sample.Backlog)
-	if now < rounds.excludedUntil[home] && escrow.gate.GetLoad() == gate.LoadFull && sample.ArrivalRate > 0 {
+	if now < rounds.excludedUntil[home] && escrow.gate.IsMemoryFull() && sample.ArrivalRate > 0 {
 		rounds.excludedUntil[home] = now + escrow.config.ShrinkDelay
 	}
 	wasOverloaded := rounds.target.IsOverloaded

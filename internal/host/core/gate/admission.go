@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
-// growthNoticeInterval is the number of requests between calls of Observer.NoteGrowth.
+// growthNoticeInterval is the number of requests between calls of Observer.StartLoadMeasurement.
 const growthNoticeInterval = 256
 
 // relayCPUTime estimates the CPU time that one request costs outside its instance.
@@ -19,7 +20,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	lease := g.leases.allocate()
 	lease.service = service
 	lease.session, lease.stream = request.Session, request.Stream
-	lease.requestedRevision, lease.isPreview = request.Revision, request.Preview
+	lease.requestedRevision, lease.isPreview = request.Revision, request.IsPreview
 	lease.arrivedAt, lease.acquiredAt = now-request.Age, now
 	g.countArrivals(service, &request, now)
 
@@ -36,10 +37,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		return g.rejectLease(lease, failure.ServiceNotFound, now)
 	}
 	if request.RejectsSuperseded && revision.Weight == 0 && !lease.isRamped {
-		decision := lease.buildDecision(Rejected, now)
-		decision.Code, decision.Superseded = failure.Unavailable, true
-		g.leases.recycle(lease)
-		return decision
+		return g.finishRejection(lease, failure.Unavailable, session.RetryUnpinned, now)
 	}
 	activity := g.activateService(service)
 	switch {
@@ -52,9 +50,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	case service.isKnownSaturated() && service.Record.QueueTimeout == 0:
 		return g.rejectLease(lease, failure.ConcurrencyLimit, now)
 	case request.MayRejectFull:
-		decision := lease.buildDecision(Rejected, now)
-		decision.Code, decision.IsFull = failure.Unavailable, true
-		g.leases.recycle(lease)
+		decision := g.finishRejection(lease, failure.Unavailable, session.RetryFull, now)
 		g.updateService(service, now)
 		return decision
 	case activity.slotQueue.length >= g.config.MaxQueueLength:
@@ -85,7 +81,7 @@ func (g *Gate) countArrivals(service *Service, request *Request, now time.Durati
 	service.counters.QueuedTime += request.QueuedTime
 	service.counters.ArrivalCount += count
 	if service.counters.ArrivalCount%growthNoticeInterval < count {
-		service.Observer.NoteGrowth(now)
+		service.Observer.StartLoadMeasurement(now)
 	}
 }
 
@@ -211,7 +207,9 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			}
 		case g.isDue(service, deadline, now):
 			g.rejectWaiter(lease, code, now)
-			g.output.Decisions[len(g.output.Decisions)-1].IsFinal = service.grant.HasHomeFailed
+			if service.grant.HasHomeFailed {
+				g.output.Decisions[len(g.output.Decisions)-1].Retry = session.RetryNever
+			}
 		default:
 			return
 		}
@@ -241,41 +239,47 @@ func (g *Gate) rejectWaiter(lease *lease, code failure.Code, now time.Duration) 
 	g.output.Decisions = append(g.output.Decisions, g.rejectLease(lease, code, now))
 }
 
-// rejectLease recycles lease, which must be in no list, and returns its rejection.
+// rejectLease is finishRejection with the retry and the hosts that follow from code.
 func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) Decision {
-	if code == failure.ServiceNotFound && !lease.service.Observer.IsAuthoritative() {
+	service := lease.service
+	if code == failure.ServiceNotFound && !service.Observer.IsAuthoritative() {
 		code = failure.Unavailable
 	}
-	lease.pool = nil // A rejection names no revision.
-	decision := lease.buildDecision(Rejected, now)
-	decision.Code = code
+	var hosts []string
 	switch code {
 	case failure.ServiceNotFound:
 		// A connection whose pinned revision is gone can still reach the service without its pin.
 		// A revision above all of Record.Revisions is not gone: this host has yet to receive it.
-		if !lease.isPreview && lease.service.chooseRevision(0) != nil {
-			decision.Code = failure.Unavailable
-			decision.Superseded = slices.ContainsFunc(lease.service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision })
+		if !lease.isPreview && service.chooseRevision(0) != nil {
+			code = failure.Unavailable
+			if slices.ContainsFunc(service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision }) {
+				return g.finishRejection(lease, code, session.RetryUnpinned, now)
+			}
 		}
 	case failure.Unavailable, failure.NoCapacity, failure.RestoreFailed:
-		decision.Hosts = lease.service.Observer.Redirect(code, now)
+		hosts = service.Observer.Redirect(code, now)
 	}
-	g.leases.recycle(lease)
+	decision := g.finishRejection(lease, code, session.RetryNever, now)
+	if code == failure.Unavailable || len(hosts) > 0 {
+		decision.Retry, decision.Hosts = session.RetryElsewhere, hosts
+	}
 	return decision
 }
 
-// returnLease rejects a request that this host has no time for. Unlike a lack of
-// memory, that does not move the service away.
-func (g *Gate) returnLease(lease *lease, now time.Duration) Decision {
+// finishRejection recycles lease, which must be in no list, and returns its rejection.
+func (g *Gate) finishRejection(lease *lease, code failure.Code, retry session.Retry, now time.Duration) Decision {
+	lease.pool = nil // A rejection names no revision.
 	decision := lease.buildDecision(Rejected, now)
-	decision.Code, decision.IsShed = failure.NoCapacity, true
+	decision.Code, decision.Retry = code, retry
 	g.leases.recycle(lease)
 	return decision
 }
 
-func (g *Gate) returnWaiter(lease *lease, now time.Duration) {
+// shedWaiter rejects a request that this host has no CPU time for. Unlike a lack of
+// memory, that does not move the service away.
+func (g *Gate) shedWaiter(lease *lease, retry session.Retry, now time.Duration) {
 	g.detachLease(lease)
-	g.output.Decisions = append(g.output.Decisions, g.returnLease(lease, now))
+	g.output.Decisions = append(g.output.Decisions, g.finishRejection(lease, failure.NoCapacity, retry, now))
 }
 
 func (l *lease) buildDecision(status Status, now time.Duration) Decision {

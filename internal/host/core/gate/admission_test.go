@@ -8,6 +8,7 @@ import (
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func TestCapCountsAllRevisionsAndRequestsThatWaitForRestore(t *testing.T) {
@@ -89,11 +90,11 @@ func TestRevisionChoice(t *testing.T) {
 		isSuperseded bool
 	}{
 		"unpinned":           {Request{}, 3, failure.None, false},
-		"pinned to current":  {Request{Revision: 3}, 3, failure.None, false},
-		"pinned to previous": {Request{Revision: 2}, 2, failure.None, true},
-		"preview":            {Request{Revision: 2, Preview: true}, 2, failure.None, false},
-		"pinned to removed":  {Request{Revision: 1}, 0, failure.Unavailable, true},
-		"preview of removed": {Request{Revision: 1, Preview: true}, 0, failure.ServiceNotFound, false},
+		"pinned to current":  {Request{Acquire: session.Acquire{Revision: 3}}, 3, failure.None, false},
+		"pinned to previous": {Request{Acquire: session.Acquire{Revision: 2}}, 2, failure.None, true},
+		"preview":            {Request{Acquire: session.Acquire{Revision: 2, IsPreview: true}}, 2, failure.None, false},
+		"pinned to removed":  {Request{Acquire: session.Acquire{Revision: 1}}, 0, failure.Unavailable, true},
+		"preview of removed": {Request{Acquire: session.Acquire{Revision: 1, IsPreview: true}}, 0, failure.ServiceNotFound, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1, 1)
@@ -101,7 +102,7 @@ func TestRevisionChoice(t *testing.T) {
 			decision := f.Acquire(f.service, test.request, f.now)
 			require.Equal(t, test.revision, decision.Revision)
 			require.Equal(t, test.code, decision.Code)
-			require.Equal(t, test.isSuperseded, decision.Superseded)
+			require.Equal(t, test.isSuperseded, decision.Superseded || decision.Retry == session.RetryUnpinned)
 		})
 	}
 }
@@ -137,8 +138,8 @@ func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
 
 func TestRejectedRequestsCountAsArrivals(t *testing.T) {
 	f := newFixture(t, 1, 10)
-	f.acquireLease(Request{ArrivalCount: 1})
-	require.Equal(t, Rejected, f.Acquire(f.service, Request{ArrivalCount: 5}, f.now).Status)
+	f.acquireLease(Request{Acquire: session.Acquire{ArrivalCount: 1}})
+	require.Equal(t, Rejected, f.Acquire(f.service, Request{Acquire: session.Acquire{ArrivalCount: 5}}, f.now).Status)
 	require.EqualValues(t, 6, f.service.GetUsage().ArrivalCount)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func TestDivertedRequestsLeaveUnlessTheyHaveReturned(t *testing.T) {
@@ -15,7 +16,7 @@ func TestDivertedRequestsLeaveUnlessTheyHaveReturned(t *testing.T) {
 	f.requireRejections(3, failure.Unavailable)
 	require.Len(t, f.output.Stops, 1)
 
-	f.Acquire(f.service, Request{Age: maxDivertedAge}, f.now)
+	f.Acquire(f.service, Request{Acquire: session.Acquire{Age: maxDivertedAge}}, f.now)
 	f.queueRequests(1)
 	second := f.output.Restores[1].Instance
 	require.Equal(t, 1, f.DivertWaiters(second, f.now))

@@ -26,7 +26,7 @@ type fixture struct {
 func (*fixture) CanGetSlots() bool                               { return true }
 func (*fixture) IsAuthoritative() bool                           { return true }
 func (*fixture) MarkDirty()                                      {}
-func (*fixture) NoteGrowth(time.Duration)                        {}
+func (*fixture) StartLoadMeasurement(time.Duration)              {}
 func (f *fixture) Redirect(failure.Code, time.Duration) []string { return f.otherHosts }
 
 func newFixture(t *testing.T, serviceCap int, instanceConcurrency uint32) *fixture {

@@ -36,7 +36,7 @@ func NewDefaultConfig() Config {
 		SlowRestoreTimeout:  2 * time.Second,
 		RestoreTimeout:      30 * time.Second,
 		MaxParallelRestores: 64,
-		CPUCount:            16,
+		CPUCount:            1,
 		InstanceBurstSize:   8,
 		MaxQueueLength:      10_000,
 	}
@@ -74,7 +74,7 @@ type Gate struct {
 	output *Output
 
 	admissionDeadline time.Duration
-	load              Load
+	isMemoryFull      bool
 	isDraining        bool
 
 	leases             leaseTable
@@ -105,11 +105,14 @@ func (g *Gate) SetAdmissionDeadline(deadline time.Duration) { g.admissionDeadlin
 // CanAdmit reports whether the admission lease is valid and the host is not draining.
 func (g *Gate) CanAdmit(now time.Duration) bool { return now < g.admissionDeadline && !g.isDraining }
 
-// SetLoad records the host's load level.
-func (g *Gate) SetLoad(load Load) { g.load = load }
+// SetMemoryFull records whether no further instance fits in memory.
+func (g *Gate) SetMemoryFull(isFull bool) { g.isMemoryFull = isFull }
 
-// GetLoad returns the host's load level.
-func (g *Gate) GetLoad() Load { return g.load }
+// IsMemoryFull returns the value of SetMemoryFull.
+func (g *Gate) IsMemoryFull() bool { return g.isMemoryFull }
+
+// CountCPUs returns Config.CPUCount.
+func (g *Gate) CountCPUs() int { return g.config.CPUCount }
 
 // SetDraining starts or ends a drain, in which the gate takes nothing new and
 // stops each instance as soon as it is idle.

@@ -15,20 +15,30 @@ type Grant struct {
 	Slots int
 	// IsWholeCap means that Slots is the cap, so that its exhaustion proves saturation.
 	IsWholeCap bool
+	// HasHomeFailed makes a refusal under IsStalled final, since the request would wait as long on every other host.
+	HasHomeFailed bool
+	Signals
+}
+
+// Signals holds the flags that a home sends with each grant.
+type Signals struct {
 	// IsWatched makes every release call Observer.MarkDirty.
-	IsWatched bool
-	// IsOverloaded means that the service needs more hosts and can get none.
-	IsOverloaded bool
-	// UsesReplicas tells routers to use all replicas, although the shard record does not list them as ready.
-	UsesReplicas bool
-	// IsSpread means that this host is a member of the service's spread.
-	IsSpread bool
+	IsWatched bool `json:"watched,omitempty"`
 	// IsStalled means that neither slots nor a proof of saturation can be expected,
 	// because the home has failed or cannot collect an earlier holder.
-	IsStalled bool
-	// HasHomeFailed makes the resulting refusal final, since the request would wait as long on every other host.
-	HasHomeFailed bool
+	IsStalled bool `json:"stalled,omitempty"`
+	// IsSpread means that this host is a member of the service's spread.
+	IsSpread bool `json:"spread,omitempty"`
+	// IsOverloaded means that the service needs more hosts and can get none.
+	IsOverloaded bool `json:"overloaded,omitempty"`
+	// UsesReplicas tells routers to use all replicas, although the shard record does not list them as ready.
+	UsesReplicas bool `json:"uses_replicas,omitempty"`
+	// IsWarmUp asks the holder to call WarmUp before routers are told about it.
+	IsWarmUp bool `json:"warm_up,omitempty"`
 }
+
+// HasSignal reports whether any flag is set.
+func (s Signals) HasSignal() bool { return s != Signals{} }
 
 // Usage describes how a service uses its grant.
 type Usage struct {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func TestRequestAtIdleDeadlineWinsOrTriggersRestore(t *testing.T) {
@@ -53,7 +54,7 @@ func TestSupersededInstanceStopsSoonAfterItsLastStream(t *testing.T) {
 	f.advanceClock(supersededIdleTimeout)
 	require.Len(t, f.output.Stops, 1)
 
-	f.Release(f.acquireLease(Request{Revision: 1, Preview: true}).Lease, Completed, f.now)
+	f.Release(f.acquireLease(Request{Acquire: session.Acquire{Revision: 1, IsPreview: true}}).Lease, Completed, f.now)
 	f.advanceClock(idleTimeout - 1)
 	require.Len(t, f.output.Stops, 1, "a preview has the full idle timeout")
 }

@@ -226,7 +226,7 @@ func TestWakeOverloadOfOneProjectSparesOthers(t *testing.T) {
 
 func TestIdleInstanceRecoversFromAbandonedRequests(t *testing.T) {
 	m := newCPUModel(t, 1, 100)
-	m.SetGrant(m.service, Grant{Slots: 100, IsSpread: true}, m.now)
+	m.SetGrant(m.service, Grant{Slots: 100, Signals: Signals{IsSpread: true}}, m.now)
 	m.requestCost, m.clientTimeout = cost{sleepTime: 15 * time.Millisecond}, time.Second
 	m.sendRequest(false)
 	m.runUntilAllEnded()

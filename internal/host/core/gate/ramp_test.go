@@ -9,12 +9,13 @@ import (
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // startRampFixture deploys revision 2 to a spread that runs revision 1.
 func startRampFixture(t *testing.T) *fixture {
 	f := newFixture(t, 100, 100)
-	f.SetGrant(f.service, Grant{Slots: 10, IsSpread: true}, f.now)
+	f.SetGrant(f.service, Grant{Slots: 10, Signals: Signals{IsSpread: true}}, f.now)
 	f.Release(f.acquireLease(Request{}).Lease, Completed, f.now)
 	f.setWeights(1, 0, 100)
 	return f
@@ -31,7 +32,7 @@ func TestRampMovesPinnedConnectionsGradually(t *testing.T) {
 		newCount := 0
 		for range 2000 {
 			pin := &pins[random.IntN(len(pins))]
-			decision := f.acquireLease(Request{Revision: *pin})
+			decision := f.acquireLease(Request{Acquire: session.Acquire{Revision: *pin}})
 			*pin = decision.Revision
 			if decision.Superseded {
 				*pin = 0
@@ -46,14 +47,14 @@ func TestRampMovesPinnedConnectionsGradually(t *testing.T) {
 	require.Less(t, reconnectCount, 3*len(pins)/2)
 	require.False(t, f.service.IsRamping(f.now))
 	require.EqualValues(t, 2, f.acquireLease(Request{}).Revision)
-	require.True(t, f.acquireLease(Request{Revision: 1}).Superseded)
+	require.True(t, f.acquireLease(Request{Acquire: session.Acquire{Revision: 1}}).Superseded)
 }
 
 func TestRampMakesNoRequestWaitForTheNewInstance(t *testing.T) {
 	f := startRampFixture(t)
 	require.Len(t, f.output.Restores, 1)
 	f.advanceClock(900 * time.Millisecond)
-	for _, request := range []Request{{}, {Revision: 1}, {Revision: 1, RejectsSuperseded: true}} {
+	for _, request := range []Request{{}, {Acquire: session.Acquire{Revision: 1}}, {Acquire: session.Acquire{Revision: 1, RejectsSuperseded: true}}} {
 		decision := f.Acquire(f.service, request, f.now)
 		require.Equal(t, Leased, decision.Status)
 		require.False(t, decision.Superseded)
@@ -64,8 +65,8 @@ func TestRampMakesNoRequestWaitForTheNewInstance(t *testing.T) {
 func TestRampEndsWithTheLastSlot(t *testing.T) {
 	f := startRampFixture(t)
 	require.True(t, f.service.IsRamping(f.now))
-	f.SetGrant(f.service, Grant{IsSpread: true}, f.now)
-	f.SetGrant(f.service, Grant{Slots: 10, IsSpread: true}, f.now)
+	f.SetGrant(f.service, Grant{Signals: Signals{IsSpread: true}}, f.now)
+	f.SetGrant(f.service, Grant{Slots: 10, Signals: Signals{IsSpread: true}}, f.now)
 	require.EqualValues(t, 2, f.acquireLease(Request{}).Revision)
 }
 

@@ -174,7 +174,7 @@ func (g *Gate) checkRestoreAllowed(pool *pool, now time.Duration) failure.Code {
 	switch {
 	case now < pool.retryAt:
 		return pool.retryCode
-	case g.load == LoadFull:
+	case g.isMemoryFull:
 		return failure.NoCapacity
 	default:
 		return failure.None

@@ -108,7 +108,7 @@ func TestServicesTakeTurnsAtTheRestoreLimit(t *testing.T) {
 func TestFullHostRedirectsOnlyWhatItsInstancesCannotTake(t *testing.T) {
 	f := newFixture(t, 100, 2)
 	first := f.acquireLease(Request{})
-	f.SetLoad(LoadFull)
+	f.SetMemoryFull(true)
 	f.acquireLease(Request{})
 	f.queueRequests(1) // There is no other host, so it waits for the instance.
 	f.Release(first.Lease, Completed, f.now)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/limiter"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // A sample costs about as much as a request, so its interval depends on what waits for the result.
@@ -67,7 +68,7 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 		service.counters.BusyTime += time.Duration(interval.RunnableCores * duration)
 		service.counters.CPUTime += time.Duration(interval.UsedCores * duration)
 		if instance.limiter.IsBusy() && instance.leases.length > 1 {
-			service.Observer.NoteGrowth(now)
+			service.Observer.StartLoadMeasurement(now)
 		}
 	}
 	utilization := 0.0
@@ -138,10 +139,10 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 		}
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
-		g.returnWaiter(pool.waiters.head, now)
+		g.shedWaiter(pool.waiters.head, session.RetryLater, now)
 		if usesCPU || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
 			pool.overloadEndTime = now + limiter.OverloadDuration
 		}
-		pool.service.Observer.NoteGrowth(now)
+		pool.service.Observer.StartLoadMeasurement(now)
 	}
 }

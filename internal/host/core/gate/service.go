@@ -13,8 +13,8 @@ import (
 type Observer interface {
 	// MarkDirty reports that a request waits for a slot, that a slot can be returned or that a warm-up has ended.
 	MarkDirty()
-	// NoteGrowth reports that the service has had many requests or needs a further instance.
-	NoteGrowth(now time.Duration)
+	// StartLoadMeasurement is called when the service has had many requests or needs a further instance.
+	StartLoadMeasurement(now time.Duration)
 	// CanGetSlots reports whether the home would move slots to this host for waiting requests.
 	CanGetSlots() bool
 	// IsAuthoritative reports whether a revision that the record lacks is certain not to exist.

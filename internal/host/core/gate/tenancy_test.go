@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func TestGateAdmitsOnlyListedDomains(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.service.Record.Domains = map[string]bool{"shop.test": true}
-	f.acquireLease(Request{Domain: "shop.test"})
-	for _, request := range []Request{{Domain: "moved.test"}, {Domain: "moved.test", Revision: 1}} {
+	f.acquireLease(Request{Acquire: session.Acquire{Domain: "shop.test"}})
+	for _, request := range []Request{{Acquire: session.Acquire{Domain: "moved.test"}}, {Acquire: session.Acquire{Domain: "moved.test", Revision: 1}}} {
 		require.Equal(t, failure.Unavailable, f.Acquire(f.service, request, f.now).Code)
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // LeaseID identifies a request from Acquire until its release or rejection.
@@ -63,27 +64,11 @@ type Revision struct {
 
 // Request asks for a lease.
 type Request struct {
-	// Service is not retained, so it may alias a read buffer.
-	Service string
-	// Domain is the custom domain that the router mapped to Service, or empty. It is not retained.
-	Domain string
-	// Revision is the revision that the client connection is pinned to, or the
-	// previewed one. Zero lets the gate choose.
-	Revision naming.Revision
-	Preview  bool
-	// RejectsSuperseded rejects the request, with Decision.Superseded, if Revision has no traffic.
-	RejectsSuperseded bool
-	Session           SessionID
+	// The strings of Acquire are not retained, so they may alias a read buffer.
+	session.Acquire
+	Session SessionID
 	// Stream is an opaque value that every Decision on this request repeats.
 	Stream uint64
-	// Age is the time since the request reached its router.
-	Age time.Duration
-	// MayRejectFull rejects the request, with Decision.IsFull, where it would wait for a slot.
-	MayRejectFull bool
-	// QueuedTime is the time that the service's requests have spent in the router's queue since its previous Request.
-	QueuedTime time.Duration
-	// ArrivalCount is the number of the service's requests that have reached the router in that period.
-	ArrivalCount uint32
 }
 
 // Status is the kind of a Decision.
@@ -103,22 +88,15 @@ const (
 // Decision is the gate's answer to a Request.
 type Decision struct {
 	Status Status
-	// Code is the reason for Rejected.
-	Code failure.Code
+	// Code is the reason for Rejected, and Retry what the router does next.
+	Code  failure.Code
+	Retry session.Retry
 	// Superseded means that the client connection must close after this request.
 	Superseded bool
-	// IsShed means that the request was rejected for lack of CPU. Hosts is then the spread.
-	IsShed bool
-	// IsWakeRefused means that too many services wait to wake here. Another replica may have time for it.
-	IsWakeRefused bool
-	// IsFull means that the request was rejected because of Request.MayRejectFull.
-	IsFull bool
-	// IsFinal means that the router must not retry a rejection with Unavailable.
-	IsFinal bool
 	// IsQueued means that a Pending request waits for a slot under a queue timeout above zero.
 	IsQueued bool
-	// IsOverloaded and UsesReplicas repeat the fields of the service's Grant.
-	IsOverloaded, UsesReplicas bool
+	// LoadFlags repeats fields of the service's Grant.
+	session.LoadFlags
 	// Woke means that the request waited for a restore.
 	Woke     bool
 	Lease    LeaseID
@@ -151,16 +129,6 @@ const (
 	Unreachable
 	// Truncated means that the instance failed after its response headers.
 	Truncated
-)
-
-// Load is the host's assessment of its own resources.
-type Load uint8
-
-// The load levels.
-const (
-	LoadNormal Load = iota
-	// LoadFull means that no further instance fits in memory.
-	LoadFull
 )
 
 // InstanceAction asks the caller to restore or to stop an instance.

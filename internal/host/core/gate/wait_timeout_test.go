@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 func TestWakeTimeoutCountsFromTheArrivalAtTheRouter(t *testing.T) {
@@ -14,7 +15,7 @@ func TestWakeTimeoutCountsFromTheArrivalAtTheRouter(t *testing.T) {
 		f := newFixture(t, 10, 10)
 		f.service.Record.Revisions[0].Deadline = deadline
 		require.Equal(t, expectedTimeout, f.acquireOne().WaitTimeout)
-		f.Acquire(f.service, Request{Age: expectedTimeout - time.Second}, f.now)
+		f.Acquire(f.service, Request{Acquire: session.Acquire{Age: expectedTimeout - time.Second}}, f.now)
 		for _, interval := range []time.Duration{time.Second, expectedTimeout - time.Second} {
 			f.advanceClock(interval - 1)
 			require.Empty(t, f.takeDecisions())

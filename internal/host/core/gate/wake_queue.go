@@ -7,6 +7,7 @@ import (
 	"cirrus.example/cirrus/internal/host/core/limiter"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // Wakes that share a CPU all finish late, so only Config.MaxParallelRestores run at once. A wake
@@ -94,21 +95,16 @@ func (g *Gate) popRestoreQueue() *pool {
 	return next
 }
 
-// queueRestore adds pool to the queue, or refuses its waiters. Unlike a lack of
-// memory, that does not move the service: its download would add to the overload.
+// queueRestore adds pool to the queue, or sends its waiters to the other
+// replicas. A download to any further host would add to the overload.
 func (g *Gate) queueRestore(pool *pool, now time.Duration) {
 	if len(pool.instances) > 0 || pool.isWarmingUp || g.admitWake(pool, now) {
 		pool.isQueued, pool.queuedAt = true, now
 		g.restoreQueue = append(g.restoreQueue, pool)
 		return
 	}
-	for lease := pool.waiters.head; lease != nil; lease = pool.waiters.head {
-		g.detachLease(lease)
-		lease.pool = nil
-		decision := lease.buildDecision(Rejected, now)
-		decision.Code, decision.IsWakeRefused = failure.NoCapacity, true
-		g.output.Decisions = append(g.output.Decisions, decision)
-		g.leases.recycle(lease)
+	for pool.waiters.head != nil {
+		g.shedWaiter(pool.waiters.head, session.RetryElsewhere, now)
 	}
 }
 
@@ -147,6 +143,6 @@ func (g *Gate) startInstance(pool *pool, now time.Duration) {
 	g.output.Restores = append(g.output.Restores, started.buildAction())
 	g.timers.ScheduleBy(&pool.service.activity.timer, now+g.config.SlowRestoreTimeout)
 	if len(pool.instances) > 1 {
-		pool.service.Observer.NoteGrowth(now)
+		pool.service.Observer.StartLoadMeasurement(now)
 	}
 }
