@@ -39,6 +39,8 @@ type Hooks struct {
 	OnShard func(host *Host, shard *clusterv1.ShardRecord)
 	OnBuild func(ctx context.Context, request *hostv1.BuildSnapshotRequest) (*hostv1.BuildFailure, error)
 	OnApply func(ctx context.Context) error
+	// OnReplicate runs for each snapshot that host is asked to copy.
+	OnReplicate func(host *Host)
 	// DescribeStart returns the start decision of a build.
 	DescribeStart func(spec *hostv1.BootSpec) *hostv1.StartDecision
 }
@@ -151,6 +153,9 @@ func (h *Host) BuildSnapshot(ctx context.Context, request *connect.Request[hostv
 
 // ReplicateSnapshot succeeds.
 func (h *Host) ReplicateSnapshot(context.Context, *connect.Request[hostv1.ReplicateSnapshotRequest]) (*connect.Response[hostv1.ReplicateSnapshotResponse], error) {
+	if h.hooks.OnReplicate != nil {
+		h.hooks.OnReplicate(h)
+	}
 	return connect.NewResponse(&hostv1.ReplicateSnapshotResponse{}), nil
 }
 

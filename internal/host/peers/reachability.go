@@ -34,13 +34,12 @@ func (n *Network) checkReachability(hostName string) {
 	nextCheckTime := time.Now().Add(reachabilityTimeout)
 	ctx, cancel := context.WithTimeout(n.ctx, escrow.FailureTimeout)
 	defer cancel()
-	cancelIfUnanswered := func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.State == unix.BPF_TCP_SYN_SENT {
-			cancel()
-		}
-	}
 	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error {
-		time.AfterFunc(reachabilityTimeout, func() { _ = socket.Control(cancelIfUnanswered) }) // fails once the socket is closed
+		time.AfterFunc(reachabilityTimeout, func() {
+			if hasUnansweredSYN(socket) {
+				cancel()
+			}
+		})
 		return nil
 	}}
 	if connection, err := dialer.DialContext(ctx, "tcp", n.config.FindAddress(hostName)); err == nil {
@@ -49,4 +48,13 @@ func (n *Network) checkReachability(hostName string) {
 		n.config.Receive(hostName, []escrow.Message{{Kind: escrow.KindUnreachable}})
 	}
 	time.Sleep(time.Until(nextCheckTime))
+}
+
+// hasUnansweredSYN is false for a closed socket.
+func hasUnansweredSYN(socket syscall.RawConn) (isUnanswered bool) {
+	_ = socket.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isUnanswered = err == nil && info.State == unix.BPF_TCP_SYN_SENT
+	})
+	return isUnanswered
 }

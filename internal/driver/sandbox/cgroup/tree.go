@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -49,7 +50,7 @@ func NewTree() (*Tree, error) {
 			return nil, errors.Join(err, tree.Close())
 		}
 	}
-	if err := tree.raiseCPUWeight(parent); err != nil {
+	if err := tree.raiseCPUWeight(parent, os.DirFS("/proc"), runtime.NumCPU()); err != nil {
 		return nil, errors.Join(err, tree.Close())
 	}
 	return tree, nil

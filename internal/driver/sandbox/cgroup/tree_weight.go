@@ -3,9 +3,9 @@
 package cgroup
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 )
 
 // minTreeWeight matches the runnable threads that the host process has even on one CPU.
@@ -13,16 +13,16 @@ const minTreeWeight = 4
 
 // raiseCPUWeight gives the tree the weight of one thread per CPU where it competes with single threads.
 // All instances together would otherwise get no more than one busy thread of any other process.
-func (t *Tree) raiseCPUWeight(parent location) error {
-	if parent.isUnified || isInAutogroup(parent) { // The whole host has one default weight, and would starve.
+func (t *Tree) raiseCPUWeight(parent location, procFS fs.FS, cpuCount int) error {
+	if parent.isUnified || isInAutogroup(parent, procFS) { // The whole host has one default weight, and would starve.
 		return nil
 	}
-	return (&Group{location: t.location}).SetCPUWeight(float64(max(minTreeWeight, runtime.NumCPU())))
+	return (&Group{location: t.location}).SetCPUWeight(float64(max(minTreeWeight, cpuCount)))
 }
 
-func isInAutogroup(own location) bool {
+func isInAutogroup(own location, procFS fs.FS) bool {
 	_, err := os.Stat(filepath.Join(own.cpu, "release_agent")) // only in the root, where autogroups apply
-	isEnabled, _ := os.ReadFile("/proc/sys/kernel/sched_autogroup_enabled")
-	autogroup, _ := os.ReadFile("/proc/self/autogroup")
+	isEnabled, _ := fs.ReadFile(procFS, "sys/kernel/sched_autogroup_enabled")
+	autogroup, _ := fs.ReadFile(procFS, "self/autogroup")
 	return err == nil && string(isEnabled) == "1\n" && len(autogroup) > 0
 }
