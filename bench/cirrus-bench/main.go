@@ -15,7 +15,7 @@ import (
 
 func main() {
 	root := &cobra.Command{Use: "cirrus-bench", Short: "Measure Cirrus and its peers", SilenceUsage: true, SilenceErrors: true}
-	root.AddCommand(newCompareCommand(), newRealMixCommand(), newWakeCommand(), newCommandsCommand(), newSoakCommand(), newDeployCommand(), newLoadCommand(), newReportCommand(), &cobra.Command{
+	root.AddCommand(newCompareCommand(), newRealMixCommand(), newCompareWakesCommand(), newWakeCommand(), newCommandsCommand(), newSoakCommand(), newDeployCommand(), newLoadCommand(), newReportCommand(), &cobra.Command{
 		Use: target.ReverseProxyCommand, Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return target.ServeReverseProxy(command.Context(), arguments[0])

@@ -47,3 +47,13 @@ func evictTree(directory string) error {
 		return err
 	})
 }
+
+// syncFilesystem writes the dirty pages of directory's filesystem, which evictTree cannot evict.
+func syncFilesystem(directory string) error {
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Syncfs(int(file.Fd()))
+}

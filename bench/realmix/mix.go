@@ -172,7 +172,12 @@ func (m *Mix) timeRequest(service *Service, route string, random *rand.Rand, sta
 			return (&net.Dialer{}).DialContext(ctx, network, router)
 		},
 	}}
-	response, err := client.Get("https://" + service.HostName + route + "?seed=" + seed)
+	return timeResponse(client, "https://"+service.HostName, service, route, seed, start)
+}
+
+// timeResponse requests route at origin, verifies the body, and returns the time from start to the response head.
+func timeResponse(client *http.Client, origin string, service *Service, route, seed string, start time.Time) (millis float64, header http.Header, err error) {
+	response, err := client.Get(origin + route + "?seed=" + seed)
 	if err != nil {
 		return 0, nil, err
 	}

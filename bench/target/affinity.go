@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"runtime"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -43,6 +44,20 @@ func StartPinnedCirrus(ctx context.Context, executable, directory string, argume
 		}
 	}
 	return target, nil
+}
+
+// Run calls work on a thread that is pinned to the CPUs. Processes that work starts inherit the affinity.
+func (r CPURange) Run(work func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var originalSet, set unix.CPUSet
+	for index := range r.Count {
+		set.Set(r.First + index)
+	}
+	if err := errors.Join(unix.SchedGetaffinity(0, &originalSet), unix.SchedSetaffinity(0, &set)); err != nil {
+		return fmt.Errorf("pin a thread to %d CPUs from index %d: %w", r.Count, r.First, err)
+	}
+	return errors.Join(work(), unix.SchedSetaffinity(0, &originalSet))
 }
 
 func setAffinity(pid int, set *unix.CPUSet) error {
