@@ -67,12 +67,8 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 }
 
 // RemoveService sends the waiting requests of service to other hosts and stops
-// its instances once they are idle. The caller must not use service afterwards.
+// its instances once they are idle. The caller must have cleared its grant, and must not use it afterwards.
 func (g *Gate) RemoveService(service *Service, now time.Duration) {
-	if service.grant.IsSpread {
-		service.grant.IsSpread = false
-		g.spreadCount--
-	}
 	if service.activity == nil {
 		return
 	}
