@@ -28,6 +28,16 @@ so fewer at once leave CPUs to the neighbors:
 | Twice the permits; on one core, one instead of two | +12% | −5% |
 | The gate admits two wakes per CPU, not four | +9% | −4% |
 
+After the pager's changes I tried the kernel's scheduler again, without bursts:
+
+| Variant | 881 wakes with `--warmup`, ±2% | 1,106 with default settings, ±3% | 258 in bursts on one core, ±5% |
+| --- | --- | --- | --- |
+| All sandboxes have an eighth of their weight during a load | −4% | −6% | +1% |
+| They have eight times their weight after it | +3% | +5% | −12% |
+| `SCHED_OTHER` during the wake | +4% | +1% | +6% |
+
+None moved the p99, which was about 85 and 170 ms, so none is kept. What remains is the apps' own work and seconds in which the whole VM is slow.
+
 The weight's extension has a budget of a tenth of the host's CPU time, so that a flood of costly wakes cannot starve warm apps.
 
 ## Deploys and exits
@@ -46,6 +56,9 @@ The misses matter because the host serves them at its own priority. With `--warm
 | After | 18, 20 | 84, 72 | 217, 248 | 65, 95 | 212, 55 | 5,600, 7,600 |
 
 The awake requests that are subtracted get no such priority, so these overheads flatter the gain by a few ms. The p99 did not move: it was Java's timer task.
+
+The first version also delayed apps with an outbound connection. On two cores, the fault suite then found a deploy's instance that held a lock for 10 to 19 s,
+while it yielded to the wakes that waited for that lock. Such an app and its trials no longer yield, and both seeds pass.
 
 ## Smaller changes
 
