@@ -157,6 +157,9 @@ func (c *Core) ReportBoot(instance gate.InstanceID, bootTimeout time.Duration) {
 	c.gate.ReportBoot(instance, bootTimeout)
 }
 
+// ReportResume reports that an instance continues a suspended one.
+func (c *Core) ReportResume(instance gate.InstanceID) { c.gate.ReportResume(instance) }
+
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 func (c *Core) FinishRestore(instance gate.InstanceID, code failure.Code, now time.Duration) {
 	c.gate.FinishRestore(instance, code, now)

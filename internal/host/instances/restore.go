@@ -46,6 +46,11 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
 	project, _ := naming.SplitKey(i.serviceKey)
 	i.suspension = s.config.Suspensions.Track(i.describeIdentity(), settings.SuspendMode)
+	if i.suspension.MayResume() {
+		now := s.lockCore()
+		s.core.ReportResume(i.id)
+		s.unlockCore(now)
+	}
 	i.process, err = i.suspension.Start(ctx, driver.RestoreSpec{
 		Project:           project,
 		Snapshot:          i.files.Snapshot.Snapshot,
@@ -82,7 +87,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 // only a few at once, each has a short timeout, and the router's retry after a
 // failure takes the ordinary order, in which the app must also accept a connection first.
 func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
-	if followsFailure := i.files.Snapshot.HasLastRestoreFailed.Load(); followsFailure || !s.overlapSlots.TryAcquire(1) {
+	if followsFailure := i.files.Snapshot.HasLastRestoreFailed.Load(); followsFailure || !s.tryAcquireOverlap(i) {
 		err := waitUntilRestored(ctx, i.process)
 		if err == nil && followsFailure {
 			err = s.waitUntilAccepting(ctx, i.process)
@@ -93,6 +98,7 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 		return err
 	}
 	defer s.overlapSlots.Release(1)
+	defer i.files.Snapshot.HasOverlappedRestore.Store(false)
 	i.endpoint.BeginOverlap()
 	s.markLeasable(i)
 	// After a pause of this process the app may be serving although Restored is not
@@ -104,6 +110,19 @@ func (s *Shell) completeRestore(ctx context.Context, i *instance) error {
 	err := waitUntilRestored(ctx, i.process)
 	i.endpoint.EndOverlap()
 	return err
+}
+
+// tryAcquireOverlap allows one overlapped restore per snapshot. The gate retries one timeout at once, but
+// takes two for a broken snapshot and refuses its requests, although a stalled machine causes both.
+func (s *Shell) tryAcquireOverlap(i *instance) bool {
+	if !s.overlapSlots.TryAcquire(1) {
+		return false
+	}
+	if i.files.Snapshot.HasOverlappedRestore.Swap(true) {
+		s.overlapSlots.Release(1)
+		return false
+	}
+	return true
 }
 
 func waitUntilRestored(ctx context.Context, process driver.Instance) (err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
+	"golang.org/x/sync/semaphore"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
@@ -323,5 +324,27 @@ func BenchmarkWake(b *testing.B) {
 	for index := range b.N {
 		lease, _ := acquireLease(shell, strconv.Itoa(index))
 		lease.Release(forwarder.OutcomeCompleted, true)
+	}
+}
+
+func TestStallAbortsOnlyOneRestoreOfASnapshot(t *testing.T) {
+	instances := make(chan *fakedriver.Instance, 8)
+	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {
+		instance.IsHung = true
+		instances <- instance
+		return nil
+	}})
+	shell.overlapSlots, shell.config.Core.Gate.SlowRestoreTimeout = semaphore.NewWeighted(2), 200*time.Millisecond
+	deployService(shell, "web", time.Hour)
+	for range 101 { // one more than the instance concurrency
+		lease, _ := shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, make(channelWaiter, 1))
+		defer lease.Release(forwarder.OutcomeCanceled, false)
+	}
+	first, second := <-instances, <-instances
+	<-first.Exited()
+	select {
+	case <-second.Exited():
+		t.Fatal("the second restore was aborted too, so the gate refuses the requests")
+	case <-time.After(shell.config.Core.Gate.SlowRestoreTimeout):
 	}
 }

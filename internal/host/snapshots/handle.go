@@ -31,8 +31,8 @@ type Handle struct {
 // entry is all that the store keeps of a snapshot without a handle.
 type entry struct {
 	Snapshot driver.Snapshot
-	// HasLastRestoreFailed is maintained by the users of the handles.
-	HasLastRestoreFailed atomic.Bool
+	// HasLastRestoreFailed and HasOverlappedRestore are maintained by the users of the handles.
+	HasLastRestoreFailed, HasOverlappedRestore atomic.Bool
 
 	// Guarded by Store.mutex.
 	referenceCount   int32

@@ -33,9 +33,10 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
 type Instance struct {
-	manager  *Manager
-	identity Identity
-	mode     clusterv1.SuspendMode
+	manager   *Manager
+	identity  Identity
+	mode      clusterv1.SuspendMode
+	mayResume bool
 
 	// Set by Start.
 	spec      driver.RestoreSpec
@@ -55,12 +56,16 @@ func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance
 	instance := &Instance{manager: m, identity: identity, mode: mode, isRunning: true}
 	m.updateService(identity.ServiceKey, func(row *service) {
 		row.runningCount++
+		instance.mayResume = row.entry != nil && row.entry.hasSameRevision(identity)
 		if row.costlyExitRevision == identity.Revision {
 			instance.benefit.Store(new("the exit of a clone takes more CPU time than a checkpoint"))
 		}
 	})
 	return instance
 }
+
+// MayResume reports whether Track has found a suspended instance for Start.
+func (i *Instance) MayResume() bool { return i.mayResume }
 
 // Start resumes the service's suspended instance if it can, and otherwise calls driver.Driver.Restore.
 func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {

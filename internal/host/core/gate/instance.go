@@ -37,6 +37,8 @@ type instance struct {
 	isWaking bool
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool
+	// isResume is set by ReportResume.
+	isResume bool
 	// isVerified means that the restore has been counted as a success or a failure.
 	isVerified bool
 	// hasCrashed means that the instance exited without being stopped.

@@ -52,6 +52,14 @@ func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
 	}
 }
 
+// ReportResume reports that a Restoring instance continues a suspended one. No second
+// one starts beside it if it is slow, because that would lack its state and wait for its locks.
+func (g *Gate) ReportResume(id InstanceID) {
+	if instance := g.instances[id]; instance != nil {
+		instance.isResume = true
+	}
+}
+
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 // After a failure the instance is gone, and RemoveInstance is not needed.
 func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration) {
@@ -141,7 +149,7 @@ func (p *pool) countInstances() (counts instanceCounts) {
 		switch {
 		case instance.state == Ready:
 			counts.addReady(instance)
-		case instance.state == Restoring && instance.isSlow && p.bootTimeout == 0:
+		case instance.state == Restoring && instance.isSlow && !instance.isResume && p.bootTimeout == 0:
 			counts.slow++
 		case instance.state == Restoring:
 			counts.restoring++

@@ -70,6 +70,15 @@ func TestHungRestoresTimeOutWithoutBlockingOtherServices(t *testing.T) {
 	f.requireDormant()
 }
 
+func TestNoSecondInstanceStartsBesideASlowResume(t *testing.T) {
+	f := newFixture(t, 100, 100)
+	f.queueRequests(1)
+	f.ReportResume(f.output.Restores[0].Instance)
+	f.advanceClock(2 * f.config.SlowRestoreTimeout)
+	require.Equal(t, 1, f.finishRestores(failure.None))
+	require.Equal(t, Leased, f.takeDecisions()[0].Status)
+}
+
 func TestRepeatedlyHungRestoresBackOff(t *testing.T) {
 	f := newFixture(t, 100, 100)
 	f.queueRequests(1)
