@@ -33,11 +33,12 @@ type exchange struct {
 	early      *earlyRequest
 	// crashQueries is set once watchWorker has been called.
 	crashQueries chan func(hasCrashed bool)
-	// timer sends a deferred LEASED, reports the answer, and enforces the deadline.
+	// timer sends HOLD and a deferred LEASED, reports the answer, and enforces the deadline.
 	timer     reactor.Timer
 	leased    session.Leased
 	startTime time.Duration
 	deadline  time.Duration // counted from startTime; zero means none
+	holdTime  time.Duration // set if the first decision has no instance
 	charge    quotaCharge
 
 	state           exchangeState
@@ -50,6 +51,7 @@ type exchange struct {
 	mayDeferLeased       bool
 	isLeasedDeferred     bool
 	isAnswerUnreported   bool
+	isHeld               bool // between HOLD and CONFIRM
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
@@ -66,6 +68,11 @@ func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	e.service = acquire.Service
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
+	if decision.Endpoint == nil && decision.Rejection.Code == failure.None {
+		e.holdTime = e.startTime + session.HoldAge - acquire.Age
+		e.holdIfDue()
+		e.startTimer()
+	}
 	e.applyDecision(&decision)
 }
 
@@ -83,23 +90,28 @@ func (e *exchange) applyDecision(decision *Decision) {
 		e.stream.WriteLeased(&decision.Leased)
 	case decision.Leased.Revision != 0:
 		e.leased, e.deadline, e.isLeasedDeferred = decision.Leased, decision.Deadline, true
-		e.leased.IsRestoring = decision.Endpoint == nil
-		if e.leased.IsRestoring || !e.mayDeferLeased {
+		e.endpoint = decision.Endpoint
+		e.leased.IsRestoring = e.endpoint == nil || e.watchOverlappedRestore()
+		if e.leased.IsRestoring || !e.mayDeferLeased || e.isHeld {
 			e.sendDeferredLeased()
 		}
 		e.startTimer()
-		if e.endpoint = decision.Endpoint; e.endpoint == nil {
-			return
+		if e.endpoint != nil {
+			e.endpoint.requestCount.Add(1)
+			e.startEarlyRequest()
 		}
-		e.endpoint.requestCount.Add(1)
-		if e.early == nil {
-			return
-		}
-		if e.router.backlog.CanStartNow() {
-			e.Start()
-		} else {
-			e.router.backlog.Push(e.service, e)
-		}
+	}
+}
+
+func (e *exchange) canDeliver() bool { return e.endpoint != nil && !e.isHeld }
+
+func (e *exchange) startEarlyRequest() {
+	switch {
+	case e.early == nil || !e.canDeliver():
+	case e.router.backlog.CanStartNow():
+		e.Start()
+	default:
+		e.router.backlog.Push(e.service, e)
 	}
 }
 
@@ -125,6 +137,9 @@ func (e *exchange) startTimer() {
 	if e.isAnswerUnreported {
 		delay = min(delay, answerReportDelay)
 	}
+	if e.endpoint == nil && !e.isHeld {
+		delay = min(delay, e.holdTime-e.router.loop.Now())
+	}
 	e.router.loop.StartTimer(&e.timer, delay, e)
 }
 
@@ -138,6 +153,7 @@ func (e *exchange) OnTimer() {
 		e.isAnswerUnreported = false
 		e.lease.MarkAnswered()
 	}
+	e.holdIfDue()
 	e.sampleSocketMemory()
 	e.startTimer()
 }
@@ -209,12 +225,12 @@ func (e *exchange) holdHead(head *session.RequestHead) {
 
 func (e *exchange) OnHead(head *session.RequestHead) {
 	e.hasRequestEnded = head.Framing == session.BodyNone || head.Framing == session.BodyUpgrade
-	if e.endpoint != nil && e.router.backlog.CanStartNow() {
+	if e.canDeliver() && e.router.backlog.CanStartNow() {
 		e.startRelay(head)
 		return
 	}
 	e.holdHead(head)
-	if e.endpoint != nil {
+	if e.canDeliver() {
 		e.router.backlog.Push(e.service, e)
 	}
 }
@@ -269,6 +285,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 	if !head.IsValid() {
 		return fmt.Errorf("response head with status %d and %d bytes is out of range", head.Status, len(head.Text))
 	}
+	e.completeLease()
 	if e.leased.WakeDuration != 0 && e.headCount == 1 {
 		if overlap := e.endpoint.EndOverlap(); overlap != 0 {
 			e.leased.WakeDuration += overlap

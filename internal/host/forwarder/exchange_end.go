@@ -10,7 +10,6 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
 	"cirrus.example/cirrus/internal/model/failure"
-	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -26,6 +25,7 @@ func (e *exchange) complete(trailers []byte) {
 // fail ends an exchange whose request may have reached the app. The client is told cause, if it is not nil.
 func (e *exchange) fail(outcome Outcome, code failure.Code, cause error) {
 	e.release(outcome)
+	e.completeLease()
 	e.sendDeferredLeased()
 	if cause != nil {
 		e.stream.WriteCause(strings.ReplaceAll(cause.Error(), "\n", ": "))
@@ -90,8 +90,7 @@ func (e *exchange) reject(outcome Outcome, code failure.Code, retry session.Retr
 
 // ReturnToRouter returns a leased request to the router, unless that may have dropped its copy of the body.
 func (e *exchange) ReturnToRouter() (isReturned bool) {
-	isComplete := e.early.hasEnded || e.early.head.Framing == session.BodyNone || e.early.head.Framing == session.BodyUpgrade
-	if !isComplete || e.early.body.Len() > reactor.ReadSize {
+	if !e.isResendable() {
 		return false
 	}
 	e.release(OutcomeRejected)
@@ -134,6 +133,7 @@ func (e *exchange) isTimeout(outcome Outcome) bool {
 // answerNotFound ends an exchange that has no app connection.
 func (e *exchange) answerNotFound() {
 	e.release(OutcomeCanceled)
+	e.completeLease()
 	e.sendDeferredLeased()
 	e.stream.WriteHead(&session.ResponseHead{Status: http.StatusNotFound, Text: []byte("HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\n")})
 	e.stream.End(nil)

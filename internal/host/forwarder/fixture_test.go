@@ -233,6 +233,7 @@ type result struct {
 	hasEndedEarly bool
 	hasEnded      bool
 	isBlocked     bool
+	wasHeld       bool
 }
 
 // call is the router's end of one stream.
@@ -272,6 +273,7 @@ func (c *call) OnEarlyEnd(text []byte) {
 	c.update(func(r *result) { r.trailers, r.hasEndedEarly = string(text), true })
 }
 func (c *call) OnCause(cause string) { c.update(func(r *result) { r.cause = cause }) }
+func (c *call) OnHold()              { c.update(func(r *result) { r.wasHeld = true }) }
 func (c *call) OnWritable()          { c.update(func(r *result) { r.isBlocked = false }) }
 
 func (c *call) OnHead(head *session.ResponseHead) {

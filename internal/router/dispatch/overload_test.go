@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -100,11 +101,16 @@ func TestSentRequestOnAPausedHostEndsAtItsDeadlineAndStaysCounted(t *testing.T) 
 		f.Dispatch.SessionTimeouts = session.Timeouts{Silence: time.Second, Unresponsive: time.Hour}
 	})
 	waiters := f.Hosts[0].QueueService("app")
+	startTime := time.Now()
 	client := f.SendRaw(routertest.GetRequest)
 	(<-waiters).Deliver(forwarder.Decision{Leased: session.Leased{Revision: 1}})
 	f.NewClient("http1").Fetch(http.MethodGet, "follows-the-lease", nil)
 	defer f.Hosts[0].PauseLoop(t)()
 	f.NewClient("http1").StartRequests("other", 1)
+	f.WaitForCount(&f.Hosts[0].AcquireCount, 3)
+	if elapsed := time.Since(startTime); elapsed >= session.HoldAge {
+		t.Skipf("the host paused only after %v, so it may have held the request", elapsed)
+	}
 	client.ReadResponse().RequireRefusal(t, failure.HostLost)
 	counts, err := f.Dispatchers.CountRequests(t.Context(), []string{"host-0"})
 	require.NoError(t, err)
@@ -155,4 +161,25 @@ func TestOverloadRefusalKeepsAPinnedConnectionOpen(t *testing.T) {
 	client.SendText(routertest.GetRequest).ReadResponse().RequireRefusal(t, failure.NoCapacity)
 	f.Hosts[0].Decide.Store(nil)
 	require.Equal(t, http.StatusOK, client.SendText(routertest.GetRequest).ReadResponse().StatusCode)
+}
+
+func TestRequestThatWaitsWhenItsHostPausesIsRefusedAndNeverDelivered(t *testing.T) {
+	t.Parallel()
+	handler := func(_ http.ResponseWriter, r *http.Request) { assert.NotEqual(t, "app.localhost", r.Host) }
+	f := routertest.Start(t, handler, func(f *routertest.Fixture) {
+		f.Dispatch.SessionTimeouts = session.Timeouts{Silence: time.Second, Unresponsive: time.Hour}
+	})
+	waiters := f.Hosts[0].QueueService("app")
+	client := f.SendRaw(routertest.GetRequest)
+	waiter := <-waiters
+	waiter.Deliver(forwarder.Decision{Leased: session.Leased{Revision: 1, WaitTimeout: 4 * time.Second}})
+	time.Sleep(2 * session.HoldAge)
+	f.NewClient("http1").Fetch(http.MethodGet, "follows-the-hold", nil)
+	resume := f.Hosts[0].PauseLoop(t)
+	other := f.NewClient("http1").StartRequests("other", 1)
+	client.ReadResponse().RequireRefusal(t, failure.Unavailable)
+	waiter.Deliver(f.Hosts[0].GrantLease(1))
+	resume()
+	<-other
+	f.WaitForCount(&f.Hosts[0].LeaseCount, 0)
 }

@@ -80,7 +80,7 @@ func (p *pendingRequest) releaseBuffer() {
 func (p *pendingRequest) OpenStream(host *routing.Host, acquire session.Acquire) {
 	e, d := p.exchange, p.exchange.dispatcher
 	open := d.ensureSession(host)
-	isOptimistic := d.loop.Now() < open.optimisticDeadline
+	isOptimistic := d.loop.Now() < open.optimisticDeadline && acquire.Age < session.HoldAge
 	isComplete := p.request.isEnded || p.request.head.Framing == session.BodyNone || p.request.head.Framing == session.BodyUpgrade
 	acquire.Domain, acquire.Revision, acquire.IsPreview, acquire.RejectsSuperseded = p.domain, e.revision, e.isPreview, p.isPinnedPageLoad
 	acquire.MayDeferLeased = acquire.MayDeferLeased && isOptimistic && isComplete && !p.isAwaited

@@ -11,6 +11,8 @@ type streamHandler Exchange
 
 func (h *streamHandler) OnLeased(leased *session.Leased) { h.pending.handleLease(leased) }
 
+func (h *streamHandler) OnHold() { h.pending.scheduled.HandleHold() }
+
 func (h *streamHandler) OnRejected(rejection *session.Rejection) {
 	h.pending.handleRejection(rejection)
 }

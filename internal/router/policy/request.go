@@ -62,6 +62,7 @@ type Request struct {
 	// mayHoldSlot means that a silent host may still count an earlier Acquire against the cap.
 	mayHoldSlot bool
 	wasQueued   bool
+	isHeld      bool // see HandleHold
 }
 
 // Submit sends, queues or refuses a request for serviceKey that reached the router at arrivalTime.
@@ -134,6 +135,9 @@ func (r *Request) HandleLease(leased *session.Leased, isPreview bool) {
 	}
 	r.setState(stateLeased)
 }
+
+// HandleHold records that the host will not deliver the request before the router has confirmed its lease.
+func (r *Request) HandleHold() { r.isHeld = true }
 
 // HandleResponse ends the request at its final response head.
 func (r *Request) HandleResponse() {
@@ -220,7 +224,7 @@ func (r *Request) tryDispatch() bool {
 
 func (r *Request) sendAcquire(target *window, mayRejectFull bool) {
 	s, now := r.service, r.getTime()
-	r.window, r.sendTime, r.silenceTime = target, now, 0
+	r.window, r.sendTime, r.silenceTime, r.isHeld = target, now, 0, false
 	target.unansweredCount++
 	r.setState(stateSent)
 	acquire := session.Acquire{

@@ -12,8 +12,10 @@ import (
 const (
 	// resetGracePeriod is how long a host that answers again gets to read the resets that it has missed.
 	resetGracePeriod = 250 * time.Millisecond
-	// minHostLossTimeout is the shortest silence after which a sent request is abandoned, once its deadline has passed.
-	minHostLossTimeout = time.Second
+	// hostLossTimeout is the silence after which a sent request is abandoned, once its deadline has passed.
+	hostLossTimeout = time.Second
+	// rejectionGracePeriod is how long after the deadline a responsive host gets to reject a request with the cause.
+	rejectionGracePeriod = 250 * time.Millisecond
 )
 
 // HandleRejection retries or refuses a request whose stream has ended without delivering a byte.
@@ -114,9 +116,10 @@ func (r *Request) checkStream(now time.Duration) {
 		r.scheduleDeadlineTick()
 	}
 	switch {
+	case r.isHeld && now >= r.deadline && (isSilent || now >= r.deadline+rejectionGracePeriod):
+		r.handler.ResetStream()
+		r.refuse(r.service.selectTimeoutCode(r))
 	case isSent:
-		// A host that only pauses near the deadline can still prove that the request was not delivered.
-		hostLossTimeout := max(minHostLossTimeout, (r.deadline-r.arrivalTime)/2)
 		if isSilent && now >= max(r.deadline, r.silenceTime+hostLossTimeout) {
 			r.handler.ResetStream()
 			r.refuse(failure.HostLost)

@@ -10,18 +10,31 @@ import (
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
-func TestSentRequestOutlastsAShortSilenceAtItsDeadline(t *testing.T) {
-	for silenceStart, expectedEnd := range map[time.Duration]time.Duration{0: 10 * time.Second, 9 * time.Second: 14 * time.Second} {
-		f := newFixture()
-		request := f.submitRequests(1)[0]
-		request.isSent = true
-		request.HandleLease(&session.Leased{IsRestoring: true}, false)
-		f.advanceClock(silenceStart)
-		f.silentHosts[request.hostName] = true
-		f.scheduler.Tick()
-		f.advanceClock(expectedEnd - silenceStart - 1)
-		require.Zero(t, request.code)
-		f.advanceClock(2 * retryInterval)
-		require.Equal(t, failure.HostLost, request.code)
+func TestSentRequestEndsAtItsDeadline(t *testing.T) {
+	for name, test := range map[string]struct {
+		silenceStart, expectedEnd time.Duration
+		expectedCode              failure.Code
+	}{
+		"silent before the hold":   {0, DefaultWaitTimeout, failure.HostLost},
+		"silent after the hold":    {DefaultWaitTimeout - time.Second, DefaultWaitTimeout, failure.Unavailable},
+		"host's deadline is later": {time.Hour, DefaultWaitTimeout + rejectionGracePeriod, failure.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			request := f.submitRequests(1)[0]
+			request.isSent = true
+			request.HandleLease(&session.Leased{IsRestoring: true}, false)
+			if test.silenceStart > session.HoldAge {
+				request.HandleHold()
+			}
+			responsiveTime := min(test.silenceStart, test.expectedEnd-1)
+			f.advanceClock(responsiveTime)
+			f.silentHosts[request.hostName] = responsiveTime == test.silenceStart
+			f.scheduler.Tick()
+			f.advanceClock(test.expectedEnd - responsiveTime - 1)
+			require.Zero(t, request.code)
+			f.advanceClock(2 * retryInterval)
+			require.Equal(t, test.expectedCode, request.code)
+		})
 	}
 }

@@ -144,8 +144,15 @@ func (c *Client) handleFrame(received frame, target *stream) (ok bool) {
 	case received.kind == frameLeased && c.leased.decode(received.payload):
 		if !c.leased.IsPending() {
 			c.silence.unwatch(target)
+			if target.isHeld {
+				target.isHeld = false
+				target.writeFrame(frameConfirm, nil, nil)
+			}
 		}
 		handler.OnLeased(&c.leased)
+	case received.kind == frameHold && target.isAwaitingLease:
+		target.isHeld = true
+		handler.OnHold()
 	case received.kind == frameRejected && c.rejection.decode(received.payload):
 		target.finishStream()
 		handler.OnRejected(&c.rejection)

@@ -35,6 +35,8 @@ const (
 	frameLoad
 	frameEarlyEnd
 	frameCause
+	frameHold
+	frameConfirm
 )
 
 // ErrProtocol is wrapped by the error of a session whose peer sent an invalid frame.

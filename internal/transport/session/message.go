@@ -70,6 +70,10 @@ type LoadFlags struct {
 	UsesReplicas bool
 }
 
+// HoldAge is the time from a request's arrival at the router after which it needs the router's confirmation of its
+// lease. That costs a round trip, and lets the router refuse the request at its deadline even if the host is silent.
+const HoldAge = time.Second
+
 // Leased reports that the stream holds a lease. One with IsPending is followed
 // by another once the instance accepts the request, or by a Rejection.
 type Leased struct {
@@ -167,6 +171,8 @@ func (h *ResponseHead) IsInterim() bool {
 // OnRejected, OnEnd and OnReset is its last call, unless Reset came first.
 type ClientStreamHandler interface {
 	OnLeased(leased *Leased)
+	// OnHold reports that the host delivers no byte of the request unless the stream is still open at its final OnLeased.
+	OnHold()
 	OnRejected(rejection *Rejection)
 	OnHead(head *ResponseHead)
 	// OnEarlyEnd reports a complete response while the app may still read the
@@ -180,6 +186,8 @@ type ClientStreamHandler interface {
 // ServerStreamHandler receives a stream's events in the host.
 type ServerStreamHandler interface {
 	OnAcquire(acquire *Acquire)
+	// OnConfirm ends a ServerStream.Hold.
+	OnConfirm()
 	OnHead(head *RequestHead)
 	BodyHandler
 }

@@ -69,6 +69,9 @@ func (s *Server) handleFrame(received frame, target *stream) (ok bool) {
 	case received.kind == frameHead && target.acceptsHead && s.head.decode(received.payload):
 		target.acceptsHead, target.acceptsData = false, s.head.Framing != BodyNone
 		target.handler.(ServerStreamHandler).OnHead(&s.head)
+	case received.kind == frameConfirm && target.isHeld:
+		target.isHeld = false
+		target.handler.(ServerStreamHandler).OnConfirm()
 	case received.kind == frameEnd && target.acceptsData:
 		target.acceptsData = false
 		target.handler.OnEnd(received.payload)
@@ -101,6 +104,12 @@ type ServerStream stream
 // WriteLeased reports the lease. One without IsRestoring must precede WriteHead.
 func (s *ServerStream) WriteLeased(leased *Leased) {
 	(*stream)(s).writeFrame(frameLeased, leased.encode(s.link.scratch), nil)
+}
+
+// Hold promises that no byte reaches an instance before OnConfirm, which answers the final WriteLeased.
+func (s *ServerStream) Hold() {
+	s.isHeld = true
+	(*stream)(s).writeFrame(frameHold, nil, nil)
 }
 
 // WriteHead sends an informational or the final response head.

@@ -33,6 +33,8 @@ func (r recorder) OnDrain()                        { r("drain") }
 func (r recorder) OnClosed(err error)              { r(err) }
 func (r recorder) OnAcquire(acquire *Acquire)      { r(*acquire) }
 func (r recorder) OnLeased(leased *Leased)         { r(*leased) }
+func (r recorder) OnHold()                         { r("hold") }
+func (r recorder) OnConfirm()                      { r("confirm") }
 func (r recorder) OnRejected(rejection *Rejection) { r(*rejection) }
 func (r recorder) OnHead(head *ResponseHead)       { r(head.Status) }
 func (r recorder) OnData(data []byte)              { r(bytes.Clone(data)) }

@@ -26,6 +26,7 @@ type stream struct {
 	unreportedBytes int32 // consumed and not yet credited to the peer
 
 	isAwaitingLease bool // counted by the Client's silenceMonitor
+	isHeld          bool // between HOLD and CONFIRM
 	acceptsHead     bool // a Server awaits the request head
 	acceptsData     bool // between the head and the END that this side receives
 	isBlocked       bool // Write returned false, and OnWritable is due
