@@ -35,8 +35,6 @@ type build struct {
 	output         outputTail
 	plan           bootPlan
 	hazard         error // see reportHazard
-	// mayHoldLock keeps the trials from yielding to wakes, which may wait for the end of the booted app's connections.
-	mayHoldLock bool
 	// bootDuration is the time until the latest boot could have received a request.
 	bootDuration time.Duration
 	// isTrialUnavailable means that the tested instance answered defaultProbePath with status 503.
@@ -138,7 +136,6 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	defer upper.Close()
 	defer app.killAndWait()
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
-	b.mayHoldLock = app.HasOutboundConnection()
 	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
 		if err := b.checkRunningAppSleep(ctx, app, upper); err != nil {
 			return err

@@ -63,11 +63,6 @@ func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *
 		return nil // The user chose this mode, which turns automatic suspension off.
 	}
 	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, VerifyConnection: func(_, _ netip.AddrPort, _ []byte) error { return nil }}
-	if b.mayHoldLock {
-		awaited := make(chan struct{})
-		close(awaited)
-		suspension.Awaited = awaited
-	}
 	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
 	defer cancel()
 	var saveError error

@@ -145,7 +145,7 @@ func describeTrialExit(trial *instance) error {
 func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
 	return driver.RestoreSpec{
 		Project: b.spec.Project, SnapshotPath: snapshotPath, EncryptionKey: b.spec.EncryptionKey,
-		ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk, IsBackground: !b.mayHoldLock,
+		ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk, IsBackground: true,
 	}
 }
 
