@@ -90,7 +90,7 @@ func TestPeakFloodSparesLightServices(t *testing.T) {
 	start := time.Now()
 	stopFlood := cluster.StartTraffic(cluster.Routers, newTraffic(flooded.Name, 2500, workload.Distribution{}))
 	time.Sleep(floodDuration)
-	logLatency(t, flooded.Name, stopFlood(), start.Add(floodDuration/2), floodDuration/2)
+	requireGoodput(t, logLatency(t, flooded.Name, stopFlood(), start.Add(floodDuration/2), floodDuration/2), floodDuration/2, options.HostCPUs)
 	time.Sleep(loadPeriod)
 	records := stop()
 	for _, group := range options.Workload.Groups[1:] {

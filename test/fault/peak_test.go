@@ -112,7 +112,15 @@ func TestPeakSharedCPUsCutNoStream(t *testing.T) {
 	t.Run("tenfold", func(t *testing.T) { runSharedCPULoad(t, testbed.Options{HostCount: 12, RouterCount: 40}, 1, 5000, 4) })
 }
 
-// runSharedCPULoad confines all hosts to cpuCount CPUs, each of which serves about 550 requests/s.
+// requireGoodput takes the requests of a period, with a CPU_TIME of 1ms. It requires a quarter of the
+// capacity, because the CPUs also run all host processes, their refusals and the other services.
+func requireGoodput(t *testing.T, records []*history.Record, period time.Duration, cpus *unix.CPUSet) {
+	const capacityPerCPU = 550 // requests/s
+	servedCount := len(records) - len(selectRecords(records, (*history.Record).HasFailed))
+	require.Greater(t, float64(servedCount)/period.Seconds(), float64(capacityPerCPU*cpus.Count())/4, "goodput in requests/s")
+}
+
+// runSharedCPULoad confines all hosts to cpuCount CPUs.
 func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate float64, periodCount int) {
 	const period = 10 * time.Second
 	group := newGroup("hot", 4, "5000", "2s")
@@ -132,7 +140,8 @@ func runSharedCPULoad(t *testing.T, options testbed.Options, cpuCount int, rate 
 	time.Sleep(time.Duration(periodCount) * period)
 	records := stop()
 	for index := range time.Duration(periodCount) {
-		logLatency(t, fmt.Sprint("after ", index*period), records, start.Add(index*period), period)
+		periodRecords := logLatency(t, fmt.Sprint("after ", index*period), records, start.Add(index*period), period)
+		requireGoodput(t, periodRecords, period, options.HostCPUs)
 	}
 	requireNoCutStream(t, stopStreams())
 	for _, machine := range cluster.Machines {
