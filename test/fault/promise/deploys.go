@@ -75,15 +75,15 @@ func (c *checker) checkDeploys(service *service) {
 		} else if required.revision != 0 {
 			c.report.Counts[CountRequestsAfterDeploy]++
 		}
-		if pinned, isPinned := revisionsByConnection[r.Connection]; isPinned && pinned != r.Revision && !c.mayHaveRepinned(service, pinned, r.Record) {
+		if pinned, isPinned := revisionsByConnection[r.Connection]; isPinned && pinned != r.Revision && !c.mayHaveRepinned(service, acknowledgements, pinned, r.Record) {
 			c.report.addViolation(ChangedRevision, r.Record, "the connection also reached %s", pinned)
 		}
 		revisionsByConnection[r.Connection] = r.Revision
 	}
 }
 
-// mayHaveRepinned reports whether request reached a later revision after enough deploys to remove the revision pinned.
-func (c *checker) mayHaveRepinned(service *service, pinned string, request *history.Record) bool {
+// mayHaveRepinned reports whether request reached the current revision after enough deploys to remove the revision pinned.
+func (c *checker) mayHaveRepinned(service *service, acknowledgements []acknowledgement, pinned string, request *history.Record) bool {
 	pinnedRevision, _ := naming.ParseRevision(pinned) // checkDeploys reports a malformed one.
 	latestRevision := parseRevision(request)
 	for _, deploy := range service.deploys {
@@ -91,7 +91,8 @@ func (c *checker) mayHaveRepinned(service *service, pinned string, request *hist
 			latestRevision = max(latestRevision, parseRevision(deploy))
 		}
 	}
-	return parseRevision(request) > pinnedRevision && latestRevision >= pinnedRevision+retainedRevisionCount
+	requiredRevision := max(pinnedRevision+1, c.findAcknowledgement(acknowledgements, request.StartTime).revision)
+	return parseRevision(request) >= requiredRevision && latestRevision >= pinnedRevision+retainedRevisionCount
 }
 
 // checkBoots requires that no fault makes a service in boot mode run a clone.

@@ -137,7 +137,9 @@ func TestEachRule(t *testing.T) {
 			second := s.addResponse(4, 5, history.Complete)
 			second.Connection, second.Revision, second.AppVersion = "0", "r2", "new"
 		}, []Rule{ChangedRevision}},
-		{"connection leaves a removed revision", moveConnection("r12", 2, "r11"), nil},
+		{"connection leaves a removed revision", moveConnection("r12", 2, "r12"), nil},
+		{"connection leaves a revision during its removal", moveConnection("r12", 4, "r11"), nil},
+		{"connection leaves a removed revision for a superseded one", moveConnection("r12", 2, "r11"), []Rule{ChangedRevision}},
 		{"connection leaves a retained revision", moveConnection("r11", 2, "r11"), []Rule{ChangedRevision}},
 		{"connection leaves a revision before its removal", moveConnection("r12", 6, "r11"), []Rule{ChangedRevision}},
 		{"connection leaves a removed revision for an older one", moveConnection("r12", 2, "r1"), []Rule{ChangedRevision}},
