@@ -17,6 +17,9 @@ import (
 // minQuiescenceTimeout bounds the wait for the code that follows listen() in an app that is never quiescent.
 const minQuiescenceTimeout = 250 * time.Millisecond
 
+// A background boot yields to wakes during the first 1/yieldTimeoutDivisor of its timeout, which leaves most of it to the app.
+const yieldTimeoutDivisor = 8
+
 // startFromBootPlan returns a booted instance that is ready for requests.
 func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
 	plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
@@ -61,6 +64,9 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, restoreOptions{})
 	var bootError error
 	go booted.supervise(func() error {
+		if spec.IsBackground {
+			defer time.AfterFunc(plan.BootTimeout/yieldTimeoutDivisor, func() { booted.setBackground(false) }).Stop()
+		}
 		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {
 			bootError = booted.completeBoot(ctx, prepare)
 		}

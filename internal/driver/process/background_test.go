@@ -3,6 +3,7 @@
 package process
 
 import (
+	"context"
 	"crypto/rand"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -48,4 +50,17 @@ func TestBuildHoldsNoLockDuringItsSleepTrial(t *testing.T) {
 	close(built)
 	require.True(t, spec.Snapshot.GetStartDecision().FailsAfterSleep)
 	require.False(t, (<-states).IsLocked)
+}
+
+func TestSlowBackgroundBootStopsYieldingToWakes(t *testing.T) {
+	t.Parallel()
+	plan := &bootPlan{Command: []string{"sleep", "1000"}, BootTimeout: time.Second}
+	spec := driver.RestoreSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), IsBackground: true}
+	booted, upper, err := startDriver(t, Config{}).bootInstance(t.Context(), plan, spec, func(_ context.Context, app *instance) error {
+		assert.Eventually(t, func() bool { return app.stopYielding.Load() == nil }, testTimeout, pollInterval)
+		return nil
+	})
+	require.NoError(t, err)
+	upper.Close()
+	booted.killAndWait()
 }
