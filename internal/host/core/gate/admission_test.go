@@ -102,7 +102,8 @@ func TestRevisionChoice(t *testing.T) {
 			decision := f.Acquire(f.service, test.request, f.now)
 			require.Equal(t, test.revision, decision.Revision)
 			require.Equal(t, test.code, decision.Code)
-			require.Equal(t, test.isSuperseded, decision.Superseded || decision.Retry == session.RetryUnpinned)
+			require.Equal(t, test.isSuperseded && test.code == failure.None, decision.Superseded)
+			require.Equal(t, test.isSuperseded && test.code != failure.None, decision.Retry == session.RetryUnpinned)
 		})
 	}
 }
