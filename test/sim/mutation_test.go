@@ -88,7 +88,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "home refuses after one round without proof of saturation", expected: FalseRefusal, file: "host/core/escrow/round.go",
-		original: "demand > max(s.Record.Cap, rounds.startCap)", replacement: "demand+int(s.shard.escrow.gate.ProbeDemand(&s.Service, now).MinimumDemand) >= 0",
+		original: "demand > max(s.Record.Cap, rounds.startCap)", replacement: "demand+int(s.shard.escrow.gate.SampleDemand(&s.Service, now).MinimumDemand) >= 0",
 		script: "TestClientsThatMoveBetweenHostsAtTheCapAreNotRefused",
 	},
 	{

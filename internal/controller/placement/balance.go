@@ -36,7 +36,7 @@ func (p *planner) moveReplica(s *shard) bool {
 			continue
 		}
 		costGain, loadGain := s.computeCost(r.host, r.host)-cost, computeMoveGain(r.host, r.replicaCount, candidate, candidate.replicaCount)
-		// A host can shed load through its other shards without a takeover.
+		// A host can lose load through its other shards without a takeover.
 		if costGain == 0 && (r.host == s.duties[homeDuty] || loadGain <= 0) {
 			continue
 		}

@@ -30,7 +30,7 @@ const (
 
 	// An app is replaying ticks if it is not idle after maxCatchUpTime, and has by then
 	// used as much CPU time or blocked maxCatchUpSwitchCount times. Elapsed time
-	// alone would misjudge a garbage collection on a saturated host.
+	// alone would misjudge a garbage collection on an overloaded host.
 	maxCatchUpTime        = 2 * time.Second
 	maxCatchUpSwitchCount = 2000
 	sleepTrialTimeout     = 30 * time.Second

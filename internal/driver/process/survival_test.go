@@ -45,7 +45,7 @@ func startChildHost(t *testing.T, stateDirectory string) ([]int, io.Closer) {
 	line, _ := bufio.NewReader(stdout).ReadString('\n')
 	require.Equal(t, "ready\n", line)
 	processes := listDescendants(command.Process.Pid)
-	require.GreaterOrEqual(t, len(processes), 6, "watchdog, supervisor, keeper, init, app and its child")
+	require.GreaterOrEqual(t, len(processes), 6, "watchdog, supervisor, slot parent, init, app and its child")
 	return processes, stdin
 }
 

@@ -26,7 +26,7 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		program, s.oomKillCount = p.recycleProgram, s.countOOMKills()
 	}
 	s.isUsed = true // after a failure the slot is destroyed
-	channel, err := s.keeper.Fork(program)
+	channel, err := s.slotParent.Fork(program)
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (p *Pool) buildForkPrograms() {
 	}
 }
 
-// buildForkProgram returns the program of a keeper and its next sandbox.
+// buildForkProgram returns the program of a slot parent and its next sandbox.
 // addSlotSteps is nil except for a slot's first sandbox.
 func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *syscallvm.Program {
 	return syscallvm.NewForkProgram(unix.CLONE_NEWPID|unix.CLONE_NEWNS, addWaitForSandbox, func(program *syscallvm.Program) {
@@ -74,9 +74,9 @@ func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *sy
 }
 
 // addWaitForSandbox adds the reply that Sandbox.Wait receives.
-func addWaitForSandbox(keeper *syscallvm.Program) {
-	keeper.WaitForReaper()
-	keeper.Reply()
+func addWaitForSandbox(slotParent *syscallvm.Program) {
+	slotParent.WaitForReaper()
+	slotParent.Reply()
 }
 
 // addOpenHandles returns init's pidfd and the read end of its output.

@@ -123,14 +123,14 @@ func NewPool(config Config) (*Pool, error) {
 			return nil, err
 		}
 	}
-	if err := p.probeFeatures(); err != nil {
+	if err := p.detectFeatures(); err != nil {
 		p.Close()
 		return nil, addRemedy(err)
 	}
 	return p, nil
 }
 
-func (p *Pool) probeFeatures() error {
+func (p *Pool) detectFeatures() error {
 	if _, err := openHostNetwork(); err != nil {
 		return fmt.Errorf("open the host's network namespace: %w", err)
 	}

@@ -164,7 +164,7 @@ func TestAcquireSkipsSandboxKilledWhileIdle(t *testing.T) {
 	pool := startPool(t)
 	killed, err := pool.takeSandbox(t.Context())
 	require.NoError(t, err)
-	initPID, err := readProcField(killed.slot.formatProcPath(fmt.Sprintf("task/%d/children", killed.slot.keeperPID)), "")
+	initPID, err := readProcField(killed.slot.formatProcPath(fmt.Sprintf("task/%d/children", killed.slot.slotParentPID)), "")
 	require.NoError(t, err)
 	require.NoError(t, unix.Kill(initPID, unix.SIGKILL))
 	require.ErrorContains(t, killed.Wait(), "SIGKILL")

@@ -164,16 +164,16 @@ func (p *Pool) createForReserve() (*Sandbox, error) {
 
 // hasSpareDescriptors stops the reserve's growth before descriptors become scarce.
 func (p *Pool) hasSpareDescriptors() bool {
-	const probeCount = 32 // more than the low numbers that temporary descriptors keep free
-	var probes []int
-	defer func() { closeDescriptors(probes) }()
-	for range probeCount {
-		probe, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 0)
+	const duplicateCount = 32 // more than the low numbers that temporary descriptors keep free
+	var duplicates []int
+	defer func() { closeDescriptors(duplicates) }()
+	for range duplicateCount {
+		duplicate, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, 0)
 		if err != nil {
 			return false
 		}
-		probes = append(probes, probe)
-		if probe >= p.config.DescriptorLimit*8/10 {
+		duplicates = append(duplicates, duplicate)
+		if duplicate >= p.config.DescriptorLimit*8/10 {
 			return false
 		}
 	}

@@ -238,7 +238,7 @@ func (s *Sandbox) ReadInitPID() (int, error) {
 func (s *Sandbox) Wait() error { return s.explainFailure(s.waitForExit()) }
 
 func (s *Sandbox) waitForExit() error {
-	_, err := s.slot.keeper.Wait(context.Background())
+	_, err := s.slot.slotParent.Wait(context.Background())
 	if err != nil {
 		s.process.killAndWait()
 	}
@@ -249,7 +249,7 @@ func (s *Sandbox) waitForExit() error {
 		return errors.New("the app was killed with its sandbox")
 	}
 
-	status := syscallvm.DecodeReaperStatus(s.slot.keeper.Output())
+	status := syscallvm.DecodeReaperStatus(s.slot.slotParent.Output())
 	// A shell exits with 128 plus the number of the signal that killed its command.
 	isKilled := status.Signal() == unix.SIGKILL || status.ExitStatus() == 128+int(unix.SIGKILL)
 	switch {

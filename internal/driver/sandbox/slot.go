@@ -25,31 +25,31 @@ const (
 	maxOpenFiles = 65536
 	// socketDrainTimeout bounds the wait for the sockets of an ended sandbox.
 	socketDrainTimeout = time.Second
-	// keeperExitTimeout applies only if a killed keeper's pid has been reused.
-	keeperExitTimeout = 10 * time.Second
+	// slotParentExitTimeout applies only if a killed slot parent's pid has been reused.
+	slotParentExitTimeout = 10 * time.Second
 )
 
-// slot is the reusable part of a sandbox. Its keeper process stays inside the
+// slot is the reusable part of a sandbox. Its parent process stays inside the
 // slot's namespaces, cgroup and seccomp filter, so a fork inherits them all.
 type slot struct {
-	keeper       *syscallvm.Channel
-	keeperPID    int              // in the host's namespace; a pidfd would cost a descriptor
-	group        *cgroup.Group    // nil if the host cannot use cgroups
-	endpoint     *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
-	isUsed       bool             // a sandbox has been created in it; only the first may boot an app
-	guard        *guard.Guard
-	oomKillCount int64 // before the current sandbox
+	slotParent    *syscallvm.Channel
+	slotParentPID int              // in the host's namespace; a pidfd would cost a descriptor
+	group         *cgroup.Group    // nil if the host cannot use cgroups
+	endpoint      *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
+	isUsed        bool             // a sandbox has been created in it; only the first may boot an app
+	guard         *guard.Guard
+	oomKillCount  int64 // before the current sandbox
 
 	isEgressDisabled bool
 }
 
 func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
-	keeper, err := p.supervisor.forkKeeper()
+	slotParent, err := p.supervisor.forkSlotParent()
 	if err != nil {
 		return nil, err
 	}
-	s := &slot{keeper: keeper}
-	for _, step := range []func(context.Context, *Config) error{s.createOuterUserNamespace, s.createNamespaces, s.joinCgroup, s.restrictKeeper} {
+	s := &slot{slotParent: slotParent}
+	for _, step := range []func(context.Context, *Config) error{s.createOuterUserNamespace, s.createNamespaces, s.joinCgroup, s.restrictSlotParent} {
 		if err := step(ctx, &p.config); err != nil {
 			return nil, errors.Join(err, s.destroy())
 		}
@@ -58,7 +58,7 @@ func (p *Pool) createSlot(ctx context.Context) (*slot, error) {
 }
 
 func (s *slot) formatProcPath(name string) string {
-	return "/proc/" + strconv.Itoa(s.keeperPID) + "/" + name
+	return "/proc/" + strconv.Itoa(s.slotParentPID) + "/" + name
 }
 
 func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
@@ -73,13 +73,13 @@ func (s *slot) createNamespaces(ctx context.Context, config *Config) error {
 		addTransfer(program, addSocket(unix.AF_NETLINK, unix.SOCK_RAW, unix.NETLINK_NETFILTER),
 			addSocket(unix.AF_INET, unix.SOCK_STREAM, 0), addSocket(unix.AF_INET, unix.SOCK_DGRAM, 0), addSocket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_TCP))
 	}
-	descriptors, err := s.keeper.Run(ctx, program)
+	descriptors, err := s.slotParent.Run(ctx, program)
 	if err != nil {
 		return err
 	}
 	var files []*os.File
 	for _, descriptor := range descriptors {
-		file := os.NewFile(uintptr(descriptor), "keeper descriptor")
+		file := os.NewFile(uintptr(descriptor), "slot parent descriptor")
 		defer file.Close()
 		files = append(files, file)
 	}
@@ -112,13 +112,13 @@ func (s *slot) joinCgroup(ctx context.Context, config *Config) (err error) {
 		program.Call("write "+path, unix.SYS_WRITE, syscallvm.Received(index), "0", 1)
 		addClose(program, syscallvm.Received(index))
 	}
-	_, err = s.keeper.Run(ctx, program, files...)
+	_, err = s.slotParent.Run(ctx, program, files...)
 	return err
 }
 
-// restrictKeeper applies the restrictions that every sandbox inherits. The
-// keeper retains its capabilities, which a sandbox drops before the app runs.
-func (s *slot) restrictKeeper(ctx context.Context, _ *Config) error {
+// restrictSlotParent applies the restrictions that every sandbox inherits. The
+// slot parent retains its capabilities, which a sandbox drops before the app runs.
+func (s *slot) restrictSlotParent(ctx context.Context, _ *Config) error {
 	program := syscallvm.NewProgram()
 	program.Call("create a cgroup namespace", unix.SYS_UNSHARE, unix.CLONE_NEWCGROUP)
 	// The app keeps its CPU share, but does not preempt the event loop that wakes it (journal 160).
@@ -126,11 +126,11 @@ func (s *slot) restrictKeeper(ctx context.Context, _ *Config) error {
 	if err := errors.Join(addResourceLimits(program), addPrivilegeRestrictions(program)); err != nil {
 		return err
 	}
-	if _, err := s.keeper.Run(ctx, program); err != nil {
+	if _, err := s.slotParent.Run(ctx, program); err != nil {
 		return err
 	}
 	var err error
-	s.guard, err = restore.Initialize(ctx, s.keeper, s.keeperPID)
+	s.guard, err = restore.Initialize(ctx, s.slotParent, s.slotParentPID)
 	return err
 }
 
@@ -216,12 +216,12 @@ func (s *slot) countOOMKills() int64 {
 // destroy frees a slot that has no sandbox. Sockets that the host still holds
 // keep the network namespace, and their unread data, until they are closed.
 func (s *slot) destroy() error {
-	// The keeper exits when its channel closes, and must be gone before its cgroup.
-	keeper, err := unix.PidfdOpen(s.keeperPID, 0)
-	s.keeper.Close()
+	// The slot parent exits when its channel closes, and must be gone before its cgroup.
+	slotParent, err := unix.PidfdOpen(s.slotParentPID, 0)
+	s.slotParent.Close()
 	if err == nil {
-		pidfd(keeper).waitForExit(keeperExitTimeout)
-		unix.Close(keeper)
+		pidfd(slotParent).waitForExit(slotParentExitTimeout)
+		unix.Close(slotParent)
 	}
 	if s.guard != nil {
 		s.guard.Close()

@@ -120,7 +120,7 @@ func buildSupervisorProgram(isPrivileged bool, rootDirectory string, bindPaths [
 	program.Call("exit with the watchdog", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, unix.SIGKILL)
 	addSetName(program, "cirrus-super")
 	const signalIgnore = 1 // SIG_IGN
-	program.Call("let the kernel reap the keepers", unix.SYS_RT_SIGACTION, unix.SIGCHLD, program.Words(signalIgnore, 0, 0, 0), 0, 8)
+	program.Call("let the kernel reap the slot parents", unix.SYS_RT_SIGACTION, unix.SIGCHLD, program.Words(signalIgnore, 0, 0, 0), 0, 8)
 	program.Call("set the umask", unix.SYS_UMASK, 0o022)
 	program.Call("set the host name", unix.SYS_SETHOSTNAME, rootfs.Hostname, len(rootfs.Hostname))
 	if isPrivileged {
@@ -165,14 +165,14 @@ func (s *supervisor) hasExited() bool {
 	}
 }
 
-func (s *supervisor) forkKeeper() (*syscallvm.Channel, error) {
+func (s *supervisor) forkSlotParent() (*syscallvm.Channel, error) {
 	s.channelMutex.Lock()
 	defer s.channelMutex.Unlock()
-	keeper, err := s.channel.Fork(syscallvm.NewForkProgram(0, nil, nil))
+	slotParent, err := s.channel.Fork(syscallvm.NewForkProgram(0, nil, nil))
 	if errors.Is(err, syscallvm.ErrClosed) {
 		s.killWatchdog() // the supervisor was killed, which hasExited must report
 	}
-	return keeper, err
+	return slotParent, err
 }
 
 func (s *supervisor) setDeadline(bootTime time.Duration) error {

@@ -65,7 +65,7 @@ func (s *Sandbox) setIdle(isIdle bool) error {
 }
 
 // LowerCPUWeight lets other sandboxes run before this one's shutdown. The default
-// weight returns after duration, so that a saturated host cannot starve the app.
+// weight returns after duration, so that an overloaded host cannot starve the app.
 func (s *Sandbox) LowerCPUWeight(duration time.Duration) {
 	if s.SetCPUWeight(shutdownWeightFactor) == nil {
 		time.AfterFunc(duration, s.resetCPUWeight)

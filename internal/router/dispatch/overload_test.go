@@ -45,7 +45,7 @@ func TestServiceUsesTheSpreadOfItsShardRecord(t *testing.T) {
 	require.Equal(t, "host-0", fetchHostName("app"))
 }
 
-func TestRequestsQueuedForASaturatedHomeGoToANewHost(t *testing.T) {
+func TestRequestsQueuedForAnOverloadedHomeGoToANewHost(t *testing.T) {
 	t.Parallel()
 	const requestCount = 50
 	f := routertest.Start(t, routertest.WriteOK)

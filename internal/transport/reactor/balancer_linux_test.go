@@ -31,12 +31,12 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 		peerPercent     int
 		expected        int
 	}{
-		"saturated":                 {0.99, time.Millisecond, 0, 0, 32},
+		"overloaded":                {0.99, time.Millisecond, 0, 0, 32},
 		"busy with small batches":   {0.99, 20 * time.Microsecond, 0, 0, 1},
 		"efficient with spare time": {0.75, 200 * time.Microsecond, 0, 0, 4},
 		"rare long iterations":      {0.1, time.Millisecond, 0, 0, 1},
 		"many quiet streams":        {0.01, 20 * time.Microsecond, 2 * connectionsPerLoop, 0, 3},
-		"saturated peer":            {0.1, 20 * time.Microsecond, 0, 95, 32},
+		"overloaded peer":           {0.1, 20 * time.Microsecond, 0, 95, 32},
 		"busy peer":                 {0.1, 20 * time.Microsecond, 0, 70, 4},
 	} {
 		var b balancer
@@ -94,7 +94,7 @@ func TestActivatingALoopMovesOnlyItsShareOfKeys(t *testing.T) {
 	require.InDelta(t, 2500, movedCount, 200)
 }
 
-func TestLoopWithASaturatedPeerTakesNoKeysUntilThatRecovers(t *testing.T) {
+func TestLoopWithAnOverloadedPeerTakesNoKeysUntilThatRecovers(t *testing.T) {
 	group, random := &Group{}, rand.New(rand.NewPCG(1, 2))
 	group.loops = []*Loop{{group: group}, {group: group, index: 1}}
 	group.activeCount.Store(2)

@@ -11,10 +11,10 @@ import (
 
 const (
 	// maxThreadTicks is the CPU time, in ticks of 10 ms, after which a busy thread is no longer
-	// awaited. Unlike a bound on elapsed time, it holds on a saturated machine.
+	// awaited. Unlike a bound on elapsed time, it holds on an overloaded machine.
 	maxThreadTicks = 10
 	// An app that is never idle is released after both stageTimeout and minScanCount scans. A scan
-	// follows progress of the app, so a slow disk or a saturated CPU does not release it early.
+	// follows progress of the app, so a slow disk or an overloaded CPU does not release it early.
 	stageTimeout = 2 * time.Second
 	minScanCount = 100
 	// stalledStageTimeout bounds a stage in which a thread makes no progress.

@@ -15,8 +15,8 @@ type account struct {
 	report         reportState
 	reportSequence uint64
 	// share is the number of slots that the holder should have.
-	share int
-	probe probePhase
+	share       int
+	samplePhase samplePhase
 	// isSaturationProven is the IsSaturated of the next grant.
 	isSaturationProven bool
 }
@@ -59,8 +59,8 @@ func (s *service) acceptReport(account *account, report Report, sequence uint64,
 		return
 	}
 	account.report, account.reportSequence = report.reportState, sequence
-	if account.probe == probeSent {
-		account.probe = probeAnswered
+	if account.samplePhase == sampleSent {
+		account.samplePhase = sampleAnswered
 	}
 	if report.Load != (Load{}) {
 		s.recordLoad(account.link.host, report.Load, now)
@@ -90,17 +90,17 @@ func (s *service) sendGrant(account *account, freeSlots int, signals gate.Signal
 	// A report that precedes the first grant may be a delayed one, of an account that was deleted since.
 	isReportCurrent := account.grant.Sequence != 0 && (account.report.LacksRecord || account.report.CapVersion == s.Record.CapVersion)
 	hasSlots := slots == account.report.Slots && (slots == 0 || isReportCurrent)
-	if hasSlots && signals == account.grant.Signals && account.probe != probeRequested && !account.isSaturationProven {
+	if hasSlots && signals == account.grant.Signals && account.samplePhase != sampleRequested && !account.isSaturationProven {
 		return 0
 	}
 	escrow.lastSequence++
 	account.grant = grantState{
 		Sequence: escrow.lastSequence, CapVersion: s.Record.CapVersion, Slots: slots,
-		IsSaturated: account.isSaturationProven, IsProbe: account.probe == probeRequested, Signals: signals,
+		IsSaturated: account.isSaturationProven, RequestsSample: account.samplePhase == sampleRequested, Signals: signals,
 	}
 	account.isSaturationProven = false
-	if account.grant.IsProbe {
-		account.probe = probeSent
+	if account.grant.RequestsSample {
+		account.samplePhase = sampleSent
 	}
 	link.retransmitInterval = roundInterval
 	link.queueGrant(Grant{key, account.grant})

@@ -74,8 +74,8 @@ func (s *service) applyGrant(grant Grant, lacksShardRecord bool, now time.Durati
 	if grant.IsSaturated {
 		hostGate.ConfirmSaturation(&s.Service, now)
 	}
-	if grant.IsProbe {
-		s.probe = hostGate.ProbeDemand(&s.Service, now)
+	if grant.RequestsSample {
+		s.demandSample = hostGate.SampleDemand(&s.Service, now)
 	}
 }
 
@@ -91,7 +91,7 @@ func (s *service) buildReport(now time.Duration) Report {
 	report := Report{Service: s.Record.Key, HasDeclined: s.hasDeclined, reportState: reportState{
 		GrantSequence: s.appliedSequence, CapVersion: s.Record.CapVersion,
 		Slots: s.GetGrant().Slots, OpenCount: usage.OpenCount, QueueLength: usage.QueueLength,
-		NeedsSaturationProof: usage.NeedsSaturationProof, Probe: s.probe,
+		NeedsSaturationProof: usage.NeedsSaturationProof, DemandSample: s.demandSample,
 	}}
 	if s.GetGrant().IsSpread {
 		report.Load = s.readLoad(now)

@@ -160,7 +160,7 @@ func (s *service) balanceLedger(now time.Duration) {
 		// The rotation keeps the same holders from always being the last to get free slots.
 		account := ledger.accounts[(ledger.countRounds()+offset)%len(ledger.accounts)]
 		isStarved := account.report.Slots <= account.getDemand() && account.report.Slots < account.share && freeSlots > 0
-		if needsShares || isStarved || account.probe == probeRequested || account.isSaturationProven {
+		if needsShares || isStarved || account.samplePhase == sampleRequested || account.isSaturationProven {
 			freeSlots -= s.sendGrant(account, freeSlots, signals, now)
 		}
 		if !account.isQuiescent() {
@@ -173,6 +173,6 @@ func (s *service) balanceLedger(now time.Duration) {
 	shard.escrow.gate.SetGrant(&s.Service, grant, now)
 
 	ledger.accounts = slices.DeleteFunc(ledger.accounts, func(account *account) bool {
-		return account.isQuiescent() && account.share+account.report.Slots == 0 && account.probe == probeNone && !account.grant.HasSignal()
+		return account.isQuiescent() && account.share+account.report.Slots == 0 && account.samplePhase == sampleNone && !account.grant.HasSignal()
 	})
 }

@@ -78,9 +78,9 @@ type grantState struct {
 	Sequence   uint64 `json:"sequence"`
 	CapVersion uint64 `json:"cap_version,omitempty"`
 	Slots      int    `json:"slots,omitempty"`
-	// IsSaturated is the result of the previous probe, and IsProbe requests the next.
-	IsSaturated bool `json:"saturated,omitempty"`
-	IsProbe     bool `json:"probe,omitempty"`
+	// IsSaturated is the result of the previous sample, and RequestsSample requests the next.
+	IsSaturated    bool `json:"saturated,omitempty"`
+	RequestsSample bool `json:"requests_sample,omitempty"`
 	gate.Signals
 }
 
@@ -122,8 +122,8 @@ type reportState struct {
 	NeedsSaturationProof bool `json:"needs_proof,omitempty"`
 	// LacksRecord means that the holder accepts no further slots until its next record.
 	LacksRecord bool `json:"lacks_record,omitempty"`
-	// Probe is the result of the last probe.
-	gate.Probe
+	// DemandSample is the result of the last sample.
+	gate.DemandSample
 }
 
 type messageBatch struct {

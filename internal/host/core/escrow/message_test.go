@@ -16,7 +16,7 @@ func TestMessagesSurviveEncoding(t *testing.T) {
 			}}},
 		}},
 		{Kind: KindReport, ReportSequence: 6, Reports: []Report{{
-			"app", reportState{1, 2, 3, 4, 5, true, true, gate.Probe{MinimumDemand: 6, DeliveredCount: 4}}, true, Load{7, 8, true, 2, gate.Counters{ArrivalCount: 9, AdmittedCount: 10, QueuedTime: 11, BusyTime: 12}},
+			"app", reportState{1, 2, 3, 4, 5, true, true, gate.DemandSample{MinimumDemand: 6, DeliveredCount: 4}}, true, Load{7, 8, true, 2, gate.Counters{ArrivalCount: 9, AdmittedCount: 10, QueuedTime: 11, BusyTime: 12}},
 		}}},
 	}
 	data, err := MarshalMessages(messages)

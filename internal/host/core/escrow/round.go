@@ -31,14 +31,14 @@ const (
 	maxUndeliveredRoundCount = 44
 )
 
-// probePhase is the part that an account has in the current round.
-type probePhase uint8
+// samplePhase is the part that an account has in the current round.
+type samplePhase uint8
 
 const (
-	probeNone probePhase = iota
-	probeRequested
-	probeSent
-	probeAnswered
+	sampleNone samplePhase = iota
+	sampleRequested
+	sampleSent
+	sampleAnswered
 )
 
 // rounds is the home's state for a service that is busy, is spread or uses much of its cap.
@@ -143,23 +143,23 @@ func (s *service) advanceRounds(budget int, isStalled bool, now time.Duration) (
 	return true
 }
 
-// startRound probes the members of the spread, and all other holders too if requests wait for slots.
+// startRound samples the members of the spread, and all other holders too if requests wait for slots.
 func (s *service) startRound(hasWaiters bool, now time.Duration) {
 	rounds := s.ledger.rounds
 	rounds.count++
 	rounds.startedAt, rounds.startCap, rounds.isOpen, rounds.isUrgent = now, s.Record.Cap, true, false
 	rounds.isWatched = hasWaiters && s.Record.QueueTimeout > 0
-	s.probe = s.shard.escrow.gate.ProbeDemand(&s.Service, now)
+	s.demandSample = s.shard.escrow.gate.SampleDemand(&s.Service, now)
 	for _, link := range s.shard.links {
 		if s.findMember(link.host) != nil && link.canReceiveSlots(s.Record.Key, now) {
 			s.ledger.getOrCreateAccount(link)
 		}
 	}
 	for _, account := range s.ledger.accounts {
-		// A probe that is still in flight may be applied after this instant, which the next interval would then omit.
-		isProbeInFlight := account.grant.IsProbe && !account.isAcknowledged()
-		if !isProbeInFlight && (hasWaiters || s.findMember(account.link.host) != nil) {
-			account.probe = probeRequested
+		// A sample that is still in flight may be applied after this instant, which the next interval would then omit.
+		isSampleInFlight := account.grant.RequestsSample && !account.isAcknowledged()
+		if !isSampleInFlight && (hasWaiters || s.findMember(account.link.host) != nil) {
+			account.samplePhase = sampleRequested
 		}
 	}
 	s.MarkDirty() // The next call of advanceRounds sets the timer.
@@ -169,16 +169,16 @@ func (s *service) startRound(hasWaiters bool, now time.Duration) {
 // has failed is assumed to use all of its slots.
 func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	rounds := s.ledger.rounds
-	demand, deliveredCount := int(s.probe.MinimumDemand), int(s.probe.DeliveredCount)
+	demand, deliveredCount := int(s.demandSample.MinimumDemand), int(s.demandSample.DeliveredCount)
 	usedSlots, isCapKnown := s.GetUsage().OpenCount, true
 	for _, account := range s.ledger.accounts {
 		isCapKnown = isCapKnown && account.report.CapVersion <= s.Record.CapVersion
 		switch {
-		case account.probe == probeAnswered:
+		case account.samplePhase == sampleAnswered:
 			demand += int(account.report.MinimumDemand)
 			deliveredCount += int(account.report.DeliveredCount)
 			usedSlots += account.countUsedSlots()
-		case account.probe != probeNone && !account.link.isSilent(now) && now < rounds.startedAt+silenceTimeout:
+		case account.samplePhase != sampleNone && !account.link.isSilent(now) && now < rounds.startedAt+silenceTimeout:
 			return false
 		case account.link.isSilent(now) && account.link.hasFailed(now):
 			charge := account.computeCharge(s.Record.Key)
@@ -194,10 +194,10 @@ func (s *service) finishRound(slotCount int, now time.Duration) bool {
 		rounds.undeliveredRoundCount = 0
 	}
 	for _, account := range s.ledger.accounts {
-		if isSaturated && account.probe == probeAnswered && account.report.NeedsSaturationProof {
+		if isSaturated && account.samplePhase == sampleAnswered && account.report.NeedsSaturationProof {
 			account.isSaturationProven = true
 		}
-		account.probe = probeNone
+		account.samplePhase = sampleNone
 	}
 	if isSaturated {
 		s.shard.escrow.gate.ConfirmSaturation(&s.Service, now)

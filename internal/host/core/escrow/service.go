@@ -18,9 +18,9 @@ type service struct {
 	ledger  *ledger  // nil unless this host is the home
 	monitor *monitor // nil unless this host is a holder that expects grants
 
-	// appliedSequence and probe are the holder's results of the last grant and the last probe.
+	// appliedSequence and demandSample are the holder's results of the last grant and the last sample.
 	appliedSequence uint64
-	probe           gate.Probe
+	demandSample    gate.DemandSample
 	hasDeclined     bool
 	isDirty         bool
 	// lacksRecord means that a grant has arrived before a record that it depends on.

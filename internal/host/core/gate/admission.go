@@ -177,7 +177,7 @@ func (g *Gate) detachLease(lease *lease) {
 		}
 	}
 	demand := activity.openCount + activity.slotQueue.length
-	activity.probe.MinimumDemand = min(activity.probe.MinimumDemand, int32(demand))
+	activity.sampling.MinimumDemand = min(activity.sampling.MinimumDemand, int32(demand))
 	if service.grant.IsWatched || lease.pool != nil && activity.openCount >= service.grant.Slots {
 		service.Observer.MarkDirty()
 	}
@@ -190,7 +190,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 		g.rejectAll(&activity.slotQueue, failure.Unavailable, now)
 	}
 	if service.isKnownSaturated() {
-		activity.probe.confirmedSequenceNumber = g.lastSequenceNumber
+		activity.sampling.confirmedSequenceNumber = g.lastSequenceNumber
 	}
 	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
 		revision := lease.chooseRevision()
@@ -219,7 +219,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 // computeQueueDeadline returns when, and with which code, a request that waits for a slot is refused.
 func (g *Gate) computeQueueDeadline(lease *lease) (time.Duration, failure.Code) {
 	queueTimeout := lease.service.Record.QueueTimeout
-	if lease.sequenceNumber <= lease.service.activity.probe.confirmedSequenceNumber {
+	if lease.sequenceNumber <= lease.service.activity.sampling.confirmedSequenceNumber {
 		return lease.acquiredAt + queueTimeout, failure.ConcurrencyLimit
 	}
 	if lease.service.grant.IsStalled {

@@ -123,13 +123,13 @@ func TestDeleteRejectsWaitersAndKeepsStreams(t *testing.T) {
 	f.requireDormant()
 }
 
-func TestVerdictRefusesOnlyRequestsThatWaitedAcrossTwoProbes(t *testing.T) {
+func TestSaturationProofRefusesOnlyRequestsThatWaitedAcrossTwoSamples(t *testing.T) {
 	f := newFixture(t, 10, 10)
 	f.SetGrant(f.service, Grant{}, f.now)
 	f.queueRequests(2)
-	require.Zero(t, f.ProbeDemand(f.service, f.now))
+	require.Zero(t, f.SampleDemand(f.service, f.now))
 	f.queueRequests(3)
-	require.Equal(t, Probe{MinimumDemand: 2}, f.ProbeDemand(f.service, f.now))
+	require.Equal(t, DemandSample{MinimumDemand: 2}, f.SampleDemand(f.service, f.now))
 	f.ConfirmSaturation(f.service, f.now)
 	f.requireRejections(2, failure.ConcurrencyLimit)
 	f.advanceClock(f.config.SlotTimeout)
@@ -148,9 +148,9 @@ func TestProbeAfterAStallOmitsEndedRequests(t *testing.T) {
 	for interval, expectedCount := range map[time.Duration]int32{time.Millisecond: 1, 500 * time.Millisecond: 0} {
 		f := newFixture(t, 1, 1)
 		ended := f.acquireLease(Request{})
-		f.ProbeDemand(f.service, f.now)
+		f.SampleDemand(f.service, f.now)
 		f.Release(ended.Lease, Completed, f.now)
 		f.advanceClock(interval)
-		require.Equal(t, expectedCount, f.ProbeDemand(f.service, f.now).DeliveredCount)
+		require.Equal(t, expectedCount, f.SampleDemand(f.service, f.now).DeliveredCount)
 	}
 }

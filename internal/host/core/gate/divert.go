@@ -20,7 +20,7 @@ func (g *Gate) DivertWaiters(id InstanceID, now time.Duration) (divertedCount in
 	pool := instance.pool
 	for waiter := pool.waiters.head; waiter != nil; {
 		next := waiter.next
-		if now-waiter.arrivedAt < maxDivertedAge && waiter.admittedAt > pool.service.activity.probe.confirmedAt {
+		if now-waiter.arrivedAt < maxDivertedAge && waiter.admittedAt > pool.service.activity.sampling.confirmedAt {
 			g.rejectWaiter(waiter, failure.Unavailable, now)
 			divertedCount++
 		}

@@ -62,8 +62,8 @@ type Counters struct {
 	CPUTime time.Duration
 }
 
-// Probe is one host's part of the proof that a service was at its cap. It covers the time since the previous probe.
-type Probe struct {
+// DemandSample is one host's part of the proof that a service was at its cap. It covers the time since the previous sample.
+type DemandSample struct {
 	// MinimumDemand is the lowest number of requests that held or awaited a slot. If the intervals
 	// of several hosts overlap, the sum of their values is a lower bound on the demand at one instant.
 	MinimumDemand int32 `json:"minimum_demand,omitempty"`
@@ -71,10 +71,10 @@ type Probe struct {
 	DeliveredCount int32 `json:"delivered,omitempty"`
 }
 
-type probeState struct {
-	Probe
+type demandSampling struct {
+	DemandSample
 	startedAt time.Duration
-	// The last sequence numbers issued before the latest probe and before the one that preceded it.
+	// The last sequence numbers issued before the latest sample and before the one that preceded it.
 	latestSequenceNumber, previousSequenceNumber uint64
 	// Requests up to confirmedSequenceNumber are known to have found the service at its cap.
 	confirmedSequenceNumber uint64
@@ -91,7 +91,7 @@ func (s *Service) GetUsage() Usage {
 	if activity := s.activity; activity != nil {
 		usage.OpenCount = activity.openCount
 		usage.QueueLength = activity.slotQueue.length
-		usage.NeedsSaturationProof = usage.QueueLength > 0 && activity.slotQueue.tail.sequenceNumber > activity.probe.confirmedSequenceNumber
+		usage.NeedsSaturationProof = usage.QueueLength > 0 && activity.slotQueue.tail.sequenceNumber > activity.sampling.confirmedSequenceNumber
 	}
 	return usage
 }
@@ -135,8 +135,8 @@ func (g *Gate) MarkDelivered(id LeaseID, now time.Duration) {
 		service := lease.service
 		lease.isDelivered = true
 		lease.pool.deliveredCount++
-		probe := &service.activity.probe
-		probe.DeliveredCount = min(probe.DeliveredCount+1, int32(service.Record.Cap))
+		sampling := &service.activity.sampling
+		sampling.DeliveredCount = min(sampling.DeliveredCount+1, int32(service.Record.Cap))
 		if service.activity.slotQueue.length > 0 && service.isKnownSaturated() {
 			g.updateService(service, now)
 		}
@@ -157,29 +157,29 @@ func (s *Service) isKnownSaturated() bool {
 	return s.grant.IsWholeCap && s.countDelivered() >= s.grant.Slots
 }
 
-// ProbeDemand ends the interval of a Probe, and starts the next.
-func (g *Gate) ProbeDemand(service *Service, now time.Duration) Probe {
+// SampleDemand ends the interval of a DemandSample, and starts the next.
+func (g *Gate) SampleDemand(service *Service, now time.Duration) DemandSample {
 	activity := service.activity
 	if activity == nil {
-		return Probe{}
+		return DemandSample{}
 	}
-	probe := &activity.probe
-	result := probe.Probe
-	probe.Probe = Probe{MinimumDemand: int32(activity.openCount + activity.slotQueue.length), DeliveredCount: int32(service.countDelivered())}
-	if now-probe.startedAt > limiter.TargetDelay { // Those that have ended may precede the waiters of other hosts.
-		result.DeliveredCount = probe.DeliveredCount
+	sampling := &activity.sampling
+	result := sampling.DemandSample
+	sampling.DemandSample = DemandSample{MinimumDemand: int32(activity.openCount + activity.slotQueue.length), DeliveredCount: int32(service.countDelivered())}
+	if now-sampling.startedAt > limiter.TargetDelay { // Those that have ended may precede the waiters of other hosts.
+		result.DeliveredCount = sampling.DeliveredCount
 	}
-	probe.startedAt = now
-	probe.previousSequenceNumber, probe.latestSequenceNumber = probe.latestSequenceNumber, g.lastSequenceNumber
+	sampling.startedAt = now
+	sampling.previousSequenceNumber, sampling.latestSequenceNumber = sampling.latestSequenceNumber, g.lastSequenceNumber
 	return result
 }
 
 // ConfirmSaturation records that demand exceeded the cap between the last two
-// probes. Requests that waited throughout are refused at their queue timeout.
+// samples. Requests that waited throughout are refused at their queue timeout.
 func (g *Gate) ConfirmSaturation(service *Service, now time.Duration) {
 	if activity := service.activity; activity != nil {
-		activity.probe.confirmedSequenceNumber = max(activity.probe.confirmedSequenceNumber, activity.probe.previousSequenceNumber)
-		activity.probe.confirmedAt = now
+		activity.sampling.confirmedSequenceNumber = max(activity.sampling.confirmedSequenceNumber, activity.sampling.previousSequenceNumber)
+		activity.sampling.confirmedAt = now
 		g.updateService(service, now)
 	}
 }

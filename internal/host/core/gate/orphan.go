@@ -6,7 +6,7 @@ func (p *pool) isOrphaned() bool { return p.revision.Number < p.service.Record.F
 
 // releaseOrphanedSlots must follow each change of Record.FirstRevision while the service is active.
 func (s *Service) releaseOrphanedSlots() {
-	s.activity.openCount, s.activity.probe.Probe = 0, Probe{}
+	s.activity.openCount, s.activity.sampling.DemandSample = 0, DemandSample{}
 	for _, pool := range s.activity.pools {
 		if !pool.isOrphaned() {
 			s.activity.openCount += pool.openCount

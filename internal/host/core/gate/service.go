@@ -44,7 +44,7 @@ type activity struct {
 	openCount int
 	// slotQueue is empty unless openCount has reached the grant.
 	slotQueue leaseList
-	probe     probeState
+	sampling  demandSampling
 	ramp      ramp
 }
 

@@ -20,7 +20,7 @@ const (
 	maxGrowthFactor   = 16
 	// maxHostCount bounds the home's messages and the size of the shard record.
 	maxHostCount = 256
-	// minOverloadCPUTime is the CPU time per host that a saturated service must have used without emptying its
+	// minOverloadCPUTime is the CPU time per host that a CPU-bound service must have used without emptying its
 	// queue. It is no wall-clock time, because other work can stall a cheap service for any duration.
 	minOverloadCPUTime = 2 * limiter.TargetDelay
 )
@@ -53,7 +53,7 @@ type Limits struct {
 // Target is the range for the number of hosts. Both bounds are at least 1.
 type Target struct {
 	MinCount, MaxCount int
-	// IsOverloaded means that the hosts are saturated and no further one accepts.
+	// IsOverloaded means that the hosts have no spare CPU and no further one accepts.
 	IsOverloaded bool
 }
 
@@ -76,9 +76,9 @@ type Scaler struct {
 	backlogSum, admissionRateSum float64
 	// minRequestCost is the lowest ratio of busyHostsSum to admissionRateSum so far, in host-seconds.
 	busyHostsSum, minRequestCost float64
-	// saturatedCPUTime is compared with minOverloadCPUTime.
-	saturatedCPUTime time.Duration
-	overloadedUntil  time.Duration
+	// backloggedCPUTime is compared with minOverloadCPUTime.
+	backloggedCPUTime time.Duration
+	overloadedUntil   time.Duration
 }
 
 // RetainHosts keeps Target.MaxCount at hostCount or above for ShrinkDelay.
@@ -123,15 +123,15 @@ func (s *Scaler) AddSample(sample Sample, limits Limits, now time.Duration) Targ
 
 func (s *Scaler) detectOverload(sample Sample, desiredCount int, now time.Duration) {
 	if sample.Backlog < 1 {
-		s.saturatedCPUTime = 0
+		s.backloggedCPUTime = 0
 	}
 	sample.Backlog = 0 // The backlog of a burst that has ended is served late, and not refused.
 	if sample.AcceptedCount >= desiredCount || min(slices.Min(s.needs[:]), sample.computeNeed()) < BusyUtilization*float64(sample.AcceptedCount) {
 		return
 	}
-	s.saturatedCPUTime += sample.CPUTime / time.Duration(max(1, sample.ReadyCount))
+	s.backloggedCPUTime += sample.CPUTime / time.Duration(max(1, sample.ReadyCount))
 	// Refusals keep the queue short, so it only decides the start of an overload.
-	isLasting := s.saturatedCPUTime >= minOverloadCPUTime && s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
+	isLasting := s.backloggedCPUTime >= minOverloadCPUTime && s.backlogSum > limiter.MaxBurstDelay.Seconds()*s.admissionRateSum
 	if (isLasting || now < s.overloadedUntil) && (!sample.CanGrow || sample.AcceptedCount >= maxHostCount) {
 		s.overloadedUntil = now + limiter.OverloadDuration
 	}

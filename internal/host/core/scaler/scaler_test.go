@@ -58,7 +58,7 @@ func TestGrowsAfterThreeSamplesAndShrinksAfterTheDelay(t *testing.T) {
 	require.True(t, f.IsIdle())
 }
 
-func TestOverloadNeedsSaturationDelayAndNoFurtherHost(t *testing.T) {
+func TestOverloadNeedsBusyCPUsDelayAndNoFurtherHost(t *testing.T) {
 	closedLoop := Sample{ReadyCount: 2, BusyHosts: 2, ArrivalRate: 1000, AdmissionRate: 1000, Backlog: 300, Demand: 50}
 	flood, shedFlood := closedLoop, closedLoop
 	flood.ArrivalRate, flood.Backlog, flood.CanGrow = 3000, 2000, true
