@@ -1,6 +1,6 @@
 # 480: CPU per warm request
 
-Journal 227 saw a rise from 58 to 73 µs. It is partly explained here, and **not recovered**.
+Journal 227 saw a rise from 58 to 73 µs. It is partly explained here, and **not recovered**. [483](483-net-utilization.md) finds the causes.
 All runs are `cirrus-bench compare bench/workloads/hot.json --client-tls --targets cirrus --cirrus BINARY`.
 
 | Alternately, on a 32-core VM whose CPUs were often stolen | CPU, µs | p99, ms |
