@@ -2,10 +2,14 @@ package load
 
 import (
 	"bufio"
+	"crypto/tls"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/bench/workload"
 )
@@ -23,6 +27,23 @@ type connection struct {
 	idleSince   time.Time
 }
 
+// isClosedByServer reports whether a FIN or a reset has arrived, as after a router's eviction of idle connections.
+func (c *connection) isClosedByServer() (isClosed bool) {
+	socket := c.Conn
+	if secured, isTLS := socket.(*tls.Conn); isTLS {
+		socket = secured.NetConn()
+	}
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return true
+	}
+	err = raw.Control(func(descriptor uintptr) {
+		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		isClosed = count > 0
+	})
+	return isClosed || err != nil
+}
+
 type poolKey struct {
 	service  string
 	endpoint workload.Endpoint
@@ -35,7 +56,18 @@ type connectionPool struct {
 	lastSweep time.Time
 }
 
+// take returns an idle connection, or nil. Like other clients, it discards those that the server has closed.
 func (p *connectionPool) take(key poolKey) *connection {
+	for {
+		idle := p.removeNewest(key)
+		if idle == nil || !idle.isClosedByServer() {
+			return idle
+		}
+		idle.Close()
+	}
+}
+
+func (p *connectionPool) removeNewest(key poolKey) *connection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	stack := p.idle[key]
