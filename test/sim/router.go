@@ -94,8 +94,11 @@ func (r *router) ScheduleTick(delay time.Duration) {
 }
 
 func (r *router) CheckHost(host *routing.Host) policy.HostState {
-	if found := r.getSession(host); found == nil || found.isSilent {
+	switch found := r.getSession(host); {
+	case found == nil:
 		return policy.HostUnusable
+	case found.isSilent:
+		return policy.HostSilent
 	}
 	return policy.HostReady
 }

@@ -106,7 +106,7 @@ func (s *session) watchSilence() {
 			s.sendFrame(hostEnd, func() { s.sendFrame(routerEnd, func() {}) })
 		default:
 			s.isSilent = true
-			s.router.scheduler.Tick()
+			s.router.scheduler.HandleSilenceStart(s.router.table.GetHost(s.host.name))
 		}
 		s.watchSilence()
 	})

@@ -24,8 +24,10 @@ func (e *environment) CheckHost(host *routing.Host) policy.HostState {
 		return policy.HostUnusable
 	}
 	switch open := d.ensureSession(host); {
-	case state.redialTime != 0 || open.client.IsSilent():
+	case state.redialTime != 0:
 		return policy.HostUnusable
+	case open.client.IsSilent():
+		return policy.HostSilent
 	case !open.client.IsConnected() || open.isDraining:
 		return policy.HostDegraded
 	}

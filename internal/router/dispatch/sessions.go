@@ -133,7 +133,7 @@ func (s *hostSession) OnConnected(session.Hello) {
 
 func (s *hostSession) OnSilent() {
 	s.dispatcher.counters.silences++
-	s.dispatcher.scheduler.Tick()
+	s.dispatcher.scheduler.HandleSilenceStart(s.host)
 }
 
 func (s *hostSession) OnResponsive() { s.dispatcher.scheduler.HandleSilenceEnd(s.host) }

@@ -50,7 +50,7 @@ func (s *service) chooseHost(avoided *routing.Host, now time.Duration) choice {
 }
 
 func (s *service) isUsable(host *routing.Host) bool {
-	return s.scheduler.environment.CheckHost(host) != HostUnusable
+	return s.checkHost(host) != HostUnusable
 }
 
 func (s *service) countUsable(hosts []*routing.Host) (usableCount int) {
@@ -95,7 +95,7 @@ func (s *service) chooseBestOfSample(hosts []*routing.Host, avoided *routing.Hos
 		if candidate == nil {
 			continue
 		}
-		switch state := s.scheduler.environment.CheckHost(candidate.host); {
+		switch state := s.checkHost(candidate.host); {
 		case state == HostUnusable:
 		case state == HostDegraded || candidate.host == avoided:
 			if fallback == nil || fallback.host == avoided {

@@ -56,7 +56,7 @@ func (f *fixture) ScheduleTick(delay time.Duration) { f.tickTime = f.now + delay
 
 func (f *fixture) CheckHost(host *routing.Host) HostState {
 	if f.silentHosts[host.Name] {
-		return HostUnusable
+		return HostSilent
 	}
 	return HostReady
 }

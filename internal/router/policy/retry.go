@@ -129,7 +129,7 @@ func (r *Request) checkStream(now time.Duration) {
 		r.refuse(r.service.selectTimeoutCode(r))
 	// The wait grows with each failover, so that one of several slow hosts gets the time to answer.
 	case isSilent && now-r.sendTime >= time.Duration(r.failoverCount*r.failoverCount)*retryInterval &&
-		r.service.chooseHost(nil, now).usableCount > 0:
+		!r.service.isStallTolerated(r.window.host) && r.service.chooseHost(nil, now).usableCount > 0:
 		r.failoverCount++
 		r.mayHoldSlot = true
 		r.handler.ResetStream()

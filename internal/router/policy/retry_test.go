@@ -38,3 +38,33 @@ func TestSentRequestEndsAtItsDeadline(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestsStayOnASilentHomeOnlyWhileAllReplicasStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		stalledHosts           []string
+		stallAge, expectedStay time.Duration
+	}{
+		"all replicas":      {[]string{"h0", "h1", "h2"}, time.Second, maxStallDuration},
+		"all but the home":  {[]string{"h1", "h2"}, time.Second, 0},
+		"all but a replica": {[]string{"h0", "h1"}, time.Second, 0},
+		"long ago":          {[]string{"h0", "h1", "h2"}, historyDuration, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			for _, hostName := range test.stalledHosts {
+				f.scheduler.HandleSilenceEnd(f.table.GetHost(hostName))
+			}
+			f.advanceClock(test.stallAge)
+			earlier := f.submitRequests(1)[0]
+			f.silentHosts["h0"] = true
+			f.scheduler.HandleSilenceStart(f.table.GetHost("h0"))
+			later := f.submitRequests(1)[0]
+			if test.expectedStay > 0 {
+				f.advanceClock(test.expectedStay - 1)
+				require.Equal(t, []string{"h0", "h0"}, []string{earlier.hostName, later.hostName})
+				f.advanceClock(retryInterval)
+			}
+			require.Equal(t, []string{"h1", "h1"}, []string{earlier.hostName, later.hostName})
+		})
+	}
+}

@@ -33,8 +33,10 @@ type HostState uint8
 
 // The values of HostState.
 const (
-	// HostUnusable is fenced, unreachable or silent.
+	// HostUnusable is fenced or unreachable.
 	HostUnusable HostState = iota
+	// HostSilent is between Scheduler.HandleSilenceStart and HandleSilenceEnd.
+	HostSilent
 	// HostDegraded is still connecting, or drains. It takes requests that no other host can.
 	HostDegraded
 	HostReady
@@ -75,6 +77,7 @@ type Scheduler struct {
 	attempts requestList
 	// lossyZones has the time until which each zone is avoided.
 	lossyZones map[string]time.Duration
+	silences   map[*routing.Host]silenceHistory
 	// tickTime is zero if no Tick is scheduled.
 	tickTime       time.Duration
 	sequenceNumber uint64
@@ -84,7 +87,7 @@ type Scheduler struct {
 func NewScheduler(environment Environment, table *routing.Table, random *rand.Rand, waitTimeout time.Duration) *Scheduler {
 	return &Scheduler{
 		environment: environment, table: table, random: random, waitTimeout: waitTimeout,
-		services: map[string]*service{}, lossyZones: map[string]time.Duration{},
+		services: map[string]*service{}, lossyZones: map[string]time.Duration{}, silences: map[*routing.Host]silenceHistory{},
 	}
 }
 
@@ -96,7 +99,6 @@ func (s *Scheduler) scheduleTick(delay time.Duration) {
 }
 
 // Tick applies deadlines, ends pauses, and moves requests away from silent hosts.
-// The caller also calls it when a host becomes silent.
 func (s *Scheduler) Tick() {
 	s.tickTime = 0
 	// A Handler may remove any request, so the length is checked in each iteration.
@@ -115,16 +117,11 @@ func (s *Scheduler) Tick() {
 	}
 }
 
-// HandleSilenceEnd avoids the zone of host. A silence that ends indicates packet
-// loss, which affects a whole zone and is too rare to show in a mean latency.
-func (s *Scheduler) HandleSilenceEnd(host *routing.Host) {
-	s.lossyZones[host.GetRecord().GetZone()] = s.environment.Now() + historyDuration
-}
-
 // RemoveIdleState forgets unused services and windows, so that a dormant service costs nothing.
 func (s *Scheduler) RemoveIdleState() {
 	now := s.environment.Now()
 	maps.DeleteFunc(s.lossyZones, func(_ string, endTime time.Duration) bool { return now >= endTime })
+	maps.DeleteFunc(s.silences, func(_ *routing.Host, h silenceHistory) bool { return now >= h.expiryTime })
 	maps.DeleteFunc(s.services, func(_ string, candidate *service) bool {
 		maps.DeleteFunc(candidate.otherWindows, func(_ *routing.Host, w *window) bool {
 			return w.unansweredCount == 0 && now-w.latencyTime > historyDuration
