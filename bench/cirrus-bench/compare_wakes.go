@@ -29,20 +29,21 @@ type wakeComparison struct {
 }
 
 func newCompareWakesCommand() *cobra.Command {
-	c := &wakeComparison{mix: realmix.Mix{Apps: realapps.MixApps, UsesWarmup: true, IdleTimeout: time.Second}}
+	c := &wakeComparison{mix: realmix.Mix{Apps: realapps.MixApps, UsesWarmup: true}}
 	command := &cobra.Command{Use: "compare-wakes", Short: "Compare wakes of real apps with CRIU's restores and cold execs", Args: cobra.NoArgs}
 	flags := command.Flags()
 	flags.IntVar(&c.serviceCount, "services", 42, "number of services, each with its own image")
 	flags.IntVar(&c.roundCount, "rounds", 3, "wakes of each service by each system in each case")
 	flags.IntVar(&c.earlierWakeCount, "earlier-wakes", 3, "wakes of each service by Cirrus before the first round")
 	flags.IntVar(&c.burstSize, "burst", 7, "number of simultaneous wakes in the burst cases")
+	flags.DurationVar(&c.mix.IdleTimeout, "idle-timeout", 7*time.Second, "idle timeout; if a pass takes longer, Cirrus stops instances during it")
 	flags.IntVar(&c.hostCPUs.Count, "host-cpus", 4, "number of CPUs for the host, CRIU and the apps")
 	flags.IntVar(&c.hostCPUs.First, "first-host-cpu", 0, "index of the first of those CPUs")
 	flags.StringVar(&c.mix.AppsDirectory, "apps-directory", "bin/realapps", "directory that keeps the built apps")
 	flags.StringVar(&c.dataDirectory, "data-directory", "", "new directory for the images, on the filesystem of --apps-directory, which is kept (default: a temporary one)")
 	flags.StringVar(&c.criuExecutable, "criu", "criu", "CRIU executable")
 	flags.BoolVar(&c.includesExec, "exec", true, "also measure a cold exec")
-	configTexts := flags.StringSlice("criu-configs", []string{"eager", "lazy"}, "configurations of CRIU: eager, lazy, lz4, direct or prefetch, or several joined by +")
+	configTexts := flags.StringSlice("criu-configs", []string{"eager", "lazy+prefetch", "lz4+prefetch"}, "configurations of CRIU: eager, lazy, lz4, direct or prefetch, or several joined by +")
 	wakeLogPath := flags.String("wake-log", os.DevNull, "file that gets a line of JSON for each wake")
 	return c.wrap(command, func(ctx context.Context, _ []string) error {
 		if min(c.serviceCount, c.roundCount) < 1 || c.burstSize < 2 {

@@ -73,10 +73,11 @@ func (m *Mix) runBatch(system System, batch []*Service, pass Pass, seeds *rand.R
 			wakeMillis, err := system.timeWake(service, route, random, start)
 			wakes.Done()
 			wakes.Wait()
-			// These requests show the work that a lazy restore has deferred.
-			followUpMillis := make([]float64, len(service.App.Routes))
+			// The first request to each route shows the work that a lazy restore has deferred. The second is its baseline.
+			routes := service.App.Routes
+			followUpMillis := make([]float64, 2*len(routes))
 			for index := 0; index < len(followUpMillis) && err == nil; index++ {
-				followUpMillis[index], err = system.timeAwakeRequest(service, service.App.Routes[index], random)
+				followUpMillis[index], err = system.timeAwakeRequest(service, routes[index%len(routes)], random)
 			}
 			if err != nil {
 				m.addFailure(fmt.Errorf("%s: %s: %w", label, service.Name, err))
