@@ -13,6 +13,8 @@ const instanceCoreLimit = 2
 // cpuScheduler models a kernel that shares its cores among cgroups by weighted max-min fairness.
 // Work is in nanoseconds on a core of speed 1.
 type cpuScheduler struct {
+	// otherWeight is that of always runnable cgroups outside the simulation.
+	otherWeight      float64
 	events           *scheduler
 	coreCount, speed float64
 	runnableGroups   []*cpuGroup
@@ -99,7 +101,7 @@ func (s *cpuScheduler) allocateCores() {
 	slices.SortStableFunc(s.runnableGroups, func(a, b *cpuGroup) int {
 		return cmp.Compare(a.computeDemand()/a.weight, b.computeDemand()/b.weight)
 	})
-	freeCores, totalWeight := s.coreCount, 0.0
+	freeCores, totalWeight := s.coreCount, s.otherWeight
 	for _, group := range s.runnableGroups {
 		totalWeight += group.weight
 	}

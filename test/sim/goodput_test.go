@@ -113,6 +113,25 @@ func TestGoodputOfTheClusterAtThreeTimesCapacity(t *testing.T) {
 	}
 }
 
+// A host gives a starved instance no sibling, so the service is never runnable on more than one of its cores.
+func TestOverloadOnLargeHostsThatOtherServicesFill(t *testing.T) {
+	t.Parallel()
+	for _, coreCount := range []int{1, 8, 64} {
+		s := startCPUScript(t, overloadedHostCount, coreCount, 2000)
+		for _, h := range s.hosts {
+			h.cpu.otherWeight = float64(5*coreCount - 1) // leaves an instance a fifth of a core
+		}
+		clients := s.newTraffic(s.service, requestProfile{cpuTime: 2 * time.Millisecond}, time.Minute)
+		capacity := overloadedHostCount / 5.0 / clients.cpuTime.Seconds()
+		clients.startPoisson(3*capacity, overloadDuration)
+		summary := clients.summarizePeriod(s.finishOverload())
+		t.Logf("%d cores: %.0f%% of capacity: %v", coreCount, 100*summary.goodput/capacity, summary)
+		assert.GreaterOrEqual(t, summary.goodput, 0.9*capacity, "%d cores", coreCount)
+		assert.LessOrEqual(t, summary.responseP99, time.Second, "%d cores", coreCount)
+		assert.LessOrEqual(t, summary.refusalP99, 200*time.Millisecond, "%d cores", coreCount)
+	}
+}
+
 func TestGoodputOfCostlyServicesWithShortTimeouts(t *testing.T) {
 	t.Parallel()
 	const hostCount, cpuTime = 21, 70 * time.Millisecond

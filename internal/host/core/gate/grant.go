@@ -57,6 +57,7 @@ type Counters struct {
 	// QueuedTime is the sum of Request.QueuedTime.
 	QueuedTime time.Duration
 	// BusyTime is the runnable time of the ready instances, summed over cores, plus the host process's time for the service.
+	// While requests are returned, a starved instance counts for all cores.
 	BusyTime time.Duration
 	// CPUTime is BusyTime without the waits for a CPU or a page.
 	CPUTime time.Duration

@@ -23,6 +23,8 @@ type pool struct {
 	balancedCount int
 	// Until overloadEndTime, which each returned request extends, the instances have OverloadedCPUWeight.
 	overloadEndTime time.Duration
+	// returningUntil is limiter.OverloadDuration after a request was last returned for lack of CPU.
+	returningUntil time.Duration
 
 	isQueued bool // in Gate.restoreQueue
 	queuedAt time.Duration

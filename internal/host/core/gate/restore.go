@@ -133,7 +133,7 @@ func (c *instanceCounts) addReady(instance *instance) {
 	}
 	if instance.isLimited() {
 		c.limited++
-		if instance.limiter.IsBusy() && instance.limiter.GetUtilization() >= limiter.TargetUtilization {
+		if instance.limiter.IsBusy() && !instance.isStarved() {
 			c.selfLimited++
 		}
 	}

@@ -65,7 +65,12 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 	instance.cpuTime += time.Duration(interval.UsedCores * float64(interval.Duration))
 	if instance.state != Restoring {
 		duration := float64(min(interval.Duration, streamSampleInterval))
-		service.counters.BusyTime += time.Duration(interval.RunnableCores * duration)
+		busyCores := interval.RunnableCores
+		if instance.isStarved() && now < pool.returningUntil {
+			// The pool gets no further instance, so it already has all that this host can give it.
+			busyCores *= float64(g.config.CPUCount)
+		}
+		service.counters.BusyTime += time.Duration(busyCores * duration)
 		service.counters.CPUTime += time.Duration(interval.UsedCores * duration)
 		if instance.limiter.IsBusy() && instance.leases.length > 1 {
 			service.Observer.StartLoadMeasurement(now)
@@ -114,6 +119,11 @@ func (g *Gate) schedulePeriodicSample(instance *instance, interval, now time.Dur
 // isLimited reports whether only its limiter keeps the instance from taking a lease.
 func (i *instance) isLimited() bool { return i.hasFreeSlot() && !i.limiter.HasRoom() }
 
+// isStarved reports whether the machine is the bottleneck of a busy instance, and not its threads or its quota.
+func (i *instance) isStarved() bool {
+	return i.limiter.IsBusy() && i.limiter.GetUtilization() < limiter.TargetUtilization
+}
+
 func (i *instance) hasFreeSlot() bool {
 	return i.state == Ready && i.leases.length < i.pool.getConcurrency()
 }
@@ -140,6 +150,7 @@ func (g *Gate) returnExpiredWaiters(pool *pool, now time.Duration) {
 	}
 	for pool.waiters.head != nil && g.isDue(pool.service, max(pool.waiters.head.admittedAt, firstReadyAt)+limiter.TargetDelay, now) {
 		g.shedWaiter(pool.waiters.head, session.RetryLater, now)
+		pool.returningUntil = now + limiter.OverloadDuration
 		if usesCPU || now < pool.overloadEndTime { // If the instances have only waited for a CPU, a lower weight would prolong that.
 			pool.overloadEndTime = now + limiter.OverloadDuration
 		}
