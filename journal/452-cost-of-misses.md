@@ -36,6 +36,6 @@ With 64, Django's next three requests loaded 3 MB instead of 9 after a resume an
 
 | Option | Result |
 | --- | --- |
-| Two FUSE readers instead of up to 17, in a patched copy of go-fuse | 10 to 40% less host CPU time on an unseen route, and the same latency, in two noisy pairs of runs. One reader was slower. It needs a server loop of our own, which must add readers when a read blocks. Still open |
+| Two FUSE readers instead of up to 17, in a patched copy of go-fuse | 10 to 40% less host CPU time on an unseen route, and the same latency, in two noisy pairs of runs. One reader was slower. It needs a server loop of our own, which must add readers when a read blocks: see [454](454-fuse-readers.md) |
 | Prefetching with `FUSE_NOTIFY_STORE` | Not built: it can block unkillably once the app runs ([361](361-pager-failures.md)) |
 | Reading the region only after the reply | No difference |
