@@ -41,6 +41,9 @@ type Fault struct {
 	LacksControllers bool `json:"lacks_controllers"`
 	// AffectsControllers is set if a controller was dead, paused or cut off from any node. It can delay the death of hosts.
 	AffectsControllers bool `json:"affects_controllers"`
+	// IsOverload declares that the load exceeded the hosts' capacity on purpose from Start to End.
+	// That explains only no_capacity. It requires End, and excludes the fields that describe nodes.
+	IsOverload bool `json:"is_overload"`
 }
 
 // overlaps reports whether fault, extended by recoveryTime, overlaps the period from start to end.

@@ -74,11 +74,15 @@ type checker struct {
 	// hosts and routers hold those that delivered a response.
 	hosts, routers map[string]bool
 	outages        map[outageKey]*outage
+	overloads      []Fault
 }
 
 // Check returns an error if the evidence is malformed, and otherwise its verdict.
 func Check(evidence Evidence) (*Report, error) {
 	c := &checker{Evidence: evidence, report: newReport(), hosts: map[string]bool{}, routers: map[string]bool{}, outages: map[outageKey]*outage{}}
+	if err := c.separateOverloads(); err != nil {
+		return nil, err
+	}
 	services, err := c.groupByService()
 	if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (c *checker) checkRefusals(service *service) {
 		}
 		if errorStatuses[r.ErrorCode] == http.StatusTooManyRequests {
 			c.checkCapRefusal(service, r, e, possiblyOpen.countOverlaps(r.StartTime, r.EndTime))
-		} else if !c.isUnavailabilityExplained(r, e) {
+		} else if !c.isExplainedByOverload(r) && !c.isUnavailabilityExplained(r, e) {
 			c.report.addViolation(UnexplainedError, r.Record, "%s", r.ErrorCode)
 		}
 	}
