@@ -12,7 +12,7 @@ Each host process is often silent for 100 ms there. Every silence moved the wait
 | Before | 0 of 4 | 3, 24 and 43 in the first three |
 | Without [`HOLD`](473-holding-a-request.md), which I had suspected | 0 of 4 | 1 to 387 |
 | Every silence timeout is 2 s | 3 of 4 | 2 |
-| **2 s only if the host and all replicas of the service have ended a silence in the last 10 s** | 9 of 10; also 2 of 2 outside a cgroup | None; see below |
+| **2 s only if the host and all replicas of the service have ended a silence in the last 10 s** | 10 of 11; also 2 of 2 outside a cgroup | None; see below |
 
 A fixed timeout of 2 s would delay every failover. A timeout that adapts for each session was not built: it would keep requests in a lossy zone beside healthy ones.
 The cost of the chosen rule: a host that dies while all replicas stall is left after 2 s. Loss in all zones at once also triggers it, which was not measured.

@@ -13,3 +13,4 @@ A model that had written none of these changes compared each with the promises.
 | Three images for a suspended instance | Follows from [442](442-intermediate-bases.md). The bound on bytes is unchanged |
 | A successor need not wait for `cirrus-egress` | That process is no instance, and must still end |
 | 429 waits for a delivery, in the gate's tests and the simulator | Follows from promise 4. The simulator's checker is unchanged, and the removed test of diversion has a replacement there |
+| `is_overload` explains `no_capacity` | The exception that the design states. No scenario of the suite declares it |
