@@ -30,9 +30,9 @@ A request can create a reader, so the check also precedes each suspension. Elaps
 | --- | --- |
 | Node, which needs no search of memory | 0.3 to 0.5 ms |
 | Python that imports psutil | 9 to 72 ms |
-| JVM, with a search for that class | 22 to 67 ms. So only the deploy searches a JVM |
+| JVM, with a search for that class | 22 to 67 ms. ebbf164 therefore searched only at the deploy. That gave a resumed JVM wrong results to save time, and was reverted |
 
 ## Not detected
 
-- A JVM that uses `ProcessHandle.current()` before a restore, does not call `info` during boot, and calls it or `isAlive` afterwards.
+- A JVM that uses `ProcessHandle.current()` before a restore, does not call `info` before it, and calls it or `isAlive` afterwards.
 - Code that keeps only the numbers, other libraries such as gopsutil, and psutil in free-threaded Python.

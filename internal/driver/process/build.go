@@ -229,7 +229,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 
 // findPatches records the hazards in the app's memory, and returns the patches of its clones.
 func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
-	statHazard, err := procstat.FindBootHazard(ctx, processes)
+	statHazard, err := procstat.FindHazard(ctx, processes)
 	if err != nil {
 		return nil, err
 	}

@@ -34,7 +34,7 @@ func TestAppThatComparesProcessTimesIsNotRestored(t *testing.T) {
 		"python3 app.py never":                   {},
 		"python3 app.py never 7</proc/self/stat": {"keeps /proc/2/stat open", "keeps /proc/2/stat open"},
 		"java Server child":                      {"a child process", "a child process"},
-		"java Server info":                       {"ProcessHandle.info", ""},
+		"java Server info":                       {"ProcessHandle.info", "ProcessHandle.info"},
 		"java Server pid":                        {},
 	} {
 		t.Run(command, func(t *testing.T) {

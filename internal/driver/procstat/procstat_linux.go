@@ -23,20 +23,9 @@ var statPath = regexp.MustCompile(`/proc/\d+(/task/\d+)?/stat$`)
 // FindHazard returns why a restore of processes would mislead a reader of /proc/PID/stat, or nil.
 // In a restored process it searches only the pages written since the restore, whose image has passed the same check.
 func FindHazard(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
-	return finder{}.findHazard(ctx, processes)
-}
-
-// FindBootHazard is FindHazard, but also searches the memory of JVMs, which is too slow for every suspension.
-func FindBootHazard(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
-	return finder{searchesJVMs: true}.findHazard(ctx, processes)
-}
-
-type finder struct{ searchesJVMs bool }
-
-func (f finder) findHazard(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
 	for _, process := range processes {
 		hasChild := slices.ContainsFunc(processes, func(other checkpoint.StoppedProcess) bool { return other.ParentPID == process.PID })
-		reader, err := f.findReader(ctx, process.HostPID, hasChild)
+		reader, err := findReader(ctx, process.HostPID, hasChild)
 		if err != nil {
 			return nil, fmt.Errorf("search process %d for readers of /proc/PID/stat: %w", process.PID, err)
 		}
@@ -48,7 +37,7 @@ func (f finder) findHazard(ctx context.Context, processes []checkpoint.StoppedPr
 }
 
 // findReader returns a description of the reader, or "".
-func (f finder) findReader(ctx context.Context, pid int, hasChild bool) (string, error) {
+func findReader(ctx context.Context, pid int, hasChild bool) (string, error) {
 	descriptors, err := procfs.ListNumbers(pid, "fd")
 	if err != nil {
 		return "", err
@@ -64,7 +53,7 @@ func (f finder) findReader(ctx context.Context, pid int, hasChild bool) (string,
 	switch isJVM := strings.Contains(mappings, "/libjvm.so"); {
 	case isJVM && hasChild: // Process.destroy does nothing if the child's start time has changed.
 		return "is a JVM with a child process", nil
-	case isJVM && f.searchesJVMs:
+	case isJVM:
 		return searchMemory(ctx, pid, hasProcessInfoClass, "uses ProcessHandle.info")
 	case strings.Contains(mappings, "/_psutil_linux."):
 		return searchMemory(ctx, pid, hasPsutilProcess, "holds a psutil.Process")
