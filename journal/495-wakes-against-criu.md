@@ -7,7 +7,7 @@ of a prototype and synthetic apps, with cached images, no router and CRIU's defa
 
 ## Result
 
-**The goal is met at the median for single wakes (2.0x to 2.5x in two runs), and missed in three of four measurements of bursts (1.4x to 2.1x).**
+**The goal is met at the median for single wakes (2.0x to 2.5x in two runs), and missed in three of four measurements of bursts (1.5x to 2.1x).**
 A client that goes on to request every route finishes sooner with CRIU. A cold exec of the Go app beats Cirrus in three of four cases.
 
 ## Method
@@ -59,7 +59,7 @@ The factor in each case is the median of CRIU's best configuration divided by th
 
 ### Second run, at 32d69b0
 
-That commit makes misses cheaper. CRIU's single restores were also about a tenth faster in this run, so the runs do not measure that change.
+That commit makes misses cheaper. CRIU's single restores were also up to a tenth faster in this run, so the runs do not measure that change.
 
 | Case | System | p50 (range of rounds) | p99 | Express | Next.js | FastAPI | Django | Java | Go |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
