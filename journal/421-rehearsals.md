@@ -1,6 +1,6 @@
 # 421: Three rehearsals for 2,000 hosts
 
-The budget allowed one full run ([422](422-full-load.md)), so each rehearsal kept one of its dimensions. Every figure is from one run.
+There was to be one full run ([422](422-full-load.md)), so each rehearsal kept one of its dimensions. Every figure is from one run.
 
 ## The script, on ten small machines
 

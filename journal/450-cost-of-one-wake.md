@@ -2,7 +2,7 @@
 
 ## Method
 
-`TestLab` and all rejected switches are in the branches `alt-pager-switches-1` to `-4` (5f1e03f, 299fda2, 017d59f, 2c44da4). It uses the real driver without a router,
+`TestLab` and all rejected switches are in the commits 5f1e03f, 299fda2, 017d59f and 2c44da4. It uses the real driver without a router,
 on four cores of an eight-core VM whose other four ran another such test. Apps are those of `bench/realapps`, with a secret and no database. Each variant has one image. Images
 and the app's larger files are evicted, and runtimes are cached. Variants alternate wake by wake, after 12 earlier wakes. Overhead is the first byte, minus the fastest of
 three more requests. Two builds of one app differ by 1 to 3 ms, and the VM's speed varied by a quarter from minute to minute.

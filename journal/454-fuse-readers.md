@@ -8,7 +8,7 @@ It already replies on the thread that read the request. No option sets the count
 
 ## Method
 
-`TestLab` and all switches are in the branch `alt-pager-misses` (9264105). It uses the real driver on four cores of an eight-core VM, or on one, while other cores ran
+`TestLab` and all switches are in the commit 9264105. It uses the real driver on four cores of an eight-core VM, or on one, while other cores ran
 another such test. Express, FastAPI, Django, Java and Next.js each have one evicted image; their files and runtimes are cached. Variants share the image and alternate.
 Each wake requests a route for the first time: a clone's warm-up omitted it, and a resume had served another twice. A burst wakes all five apps, and its latency is their mean.
 Cells are medians of **the first byte / the host's CPU time until then**, in ms. Equal variants differ by up to 16%, and the VM's speed varied twofold between runs.

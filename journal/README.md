@@ -32,6 +32,10 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 273 [Seeing the crash of a worker that is reaped at once](273-crashes-of-forked-workers.md)
 - 331 [When a router is ready](331-router-readiness.md)
 - 332 [Uploads over a long round trip](332-upload-windows.md)
+- 480 [CPU per warm request](480-cpu-per-warm-request.md)
+- 481 [Reuse for busy apps with a keep-alive of 5 s](481-reuse-with-a-short-keep-alive.md)
+- 483 [A second event loop, and four instances](483-net-utilization.md)
+- 484 [A host had lost half of its peak throughput](484-admission-mutex.md)
 
 ## The cap and load control
 
@@ -64,6 +68,13 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 343 [Apps with a thread that never sleeps](343-background-threads.md)
 - 344 [Cluster-wide overload](344-cluster-wide-overload.md)
 - 345 [Fair wakes, readiness by hosts, and bounded bursts](345-wakes-readiness-and-bursts.md)
+- 410 [Refusals behind foreign work](410-stalls-are-no-overload.md)
+- 411 [A refusal at the cap waits for a delivery](411-refusals-wait-for-delivery.md)
+- 412 [Long polls beside a thread that never sleeps](412-long-polls-beside-a-background-thread.md)
+- 413 [Goodput of a cluster-wide overload](413-cluster-goodput.md)
+- 414 [What each load control rule gains](414-ablation.md)
+- 415 [A request that causes refusals and then loses its slot](415-slots-of-undelivered-requests.md)
+- 416 [Load control has more code and fewer constants than the released one](416-size-of-load-control.md)
 
 ## Snapshots and wakes
 
@@ -93,6 +104,14 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 375 [A JVM that looks idle in the middle of a timer task](375-safepoints-and-the-hold.md)
 - 376 [Where a Java wake goes](376-where-a-java-wake-goes.md)
 - 377 [Costly first requests that did not select suspension](377-costly-first-requests.md)
+- 450 [The cost of one wake](450-cost-of-one-wake.md)
+- 451 [An exact record of the pages that a resume accesses](451-tracking-accesses.md)
+- 452 [What misses cost](452-cost-of-misses.md)
+- 453 [The timer task in each Java wake](453-java-timer-task.md)
+- 454 [Fewer FUSE readers, and less prefetching without idle CPUs](454-fuse-readers.md)
+- 460 [What the slowest wakes wait for](460-slowest-wakes.md)
+- 461 [The priority of wakes](461-priority-of-wakes.md)
+- 462 [Each wake target, measured](462-wake-targets.md)
 
 ## Start modes, cloning and suspension
 
@@ -114,6 +133,16 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 384 [Wakes that boot, and resumes of Bun and Rust](384-share-of-boots.md)
 - 390 [Trying start modes and limits with real apps](390-acceptance-with-real-apps.md)
 - 395 [A controller that could not find the leader](395-finding-the-leader.md)
+- 430 [A sleep trial that sees the wall clock and later timers](430-complete-sleep-trial.md)
+- 431 [Boots whose end the deploy cannot see](431-boots-that-the-deploy-cannot-see.md)
+- 432 [Rust extensions, and CPU time in /proc](432-rust-extensions.md)
+- 433 [Readers of /proc/PID/stat](433-readers-of-proc-stat.md)
+- 434 [Three gaps in the trial of a long sleep](434-trial-gaps.md)
+- 435 [Restores and suspension with apps that nothing was tuned to](435-independent-check.md)
+- 440 [The locks of a partitioned or paused home](440-locks-in-a-partition.md)
+- 441 [What made a suspended app boot without a fault](441-causes-of-boots.md)
+- 442 [Keeping unchanged pages where they are](442-intermediate-bases.md)
+- 443 [Clone, boot or resume, and the targets of suspension](443-when-to-suspend.md)
 
 ## Sandboxes
 
@@ -152,6 +181,8 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 241 [Verifying extracted files and credentials](241-extracted-files-and-credentials.md)
 - 242 [Artifact copies and unhealthy nodes](242-artifact-copies-and-node-health.md)
 - 352 [The store with ten revisions for each service](352-store-size.md)
+- 316 [A controller exited on the disk of a replaced member](316-disk-of-a-replaced-member.md)
+- 420 [Deploy throughput, blob reads and the controller's restart](420-deploy-throughput.md)
 
 ## Deploys, the API and tenancy
 
@@ -181,6 +212,14 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 310 [Real clients and storage faults in the fault suite](310-fault-suite-clients-and-disks.md)
 - 313 [Suspension and the pager in the fault suite](313-fault-suite-suspension.md)
 - 314 [A cloned controller lost two acknowledged deploys](314-clone-with-initial-cluster.md)
+- 317 [Violations under CPU starvation](317-violations-under-cpu-starvation.md)
+- 470 [The suite on two cores, without root, and under contention](470-the-suite-on-two-cores.md)
+- 471 [Races in finding a forked worker](471-races-in-finding-a-worker.md)
+- 472 [A deploy held its app's lock](472-locks-of-a-build.md)
+- 473 [One deadline, and no 502 for a short pause](473-holding-a-request.md)
+- 474 [A slow restore must not cost an answer](474-slow-restores.md)
+- 475 [Failovers between starved hosts](475-failover-between-starved-hosts.md)
+- 476 [A review of changed tests](476-review-of-changed-tests.md)
 
 ## Benchmarks and past runs
 
@@ -199,7 +238,15 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 225 [Measuring wakes of real apps](225-real-mix.md)
 - 227 [The real mix after the pager and suspension](227-real-mix-results.md)
 - 228 [Concurrent deploys share one verification](228-shared-artifact-verification.md)
+- 421 [Three rehearsals for 2,000 hosts](421-rehearsals.md)
+- 422 [The full load on 2,016 hosts](422-full-load.md)
+- 423 [Starved instances on hosts with many cores](423-starved-instances-on-large-hosts.md)
+- 495 [Wakes of real apps against CRIU and a cold exec](495-wakes-against-criu.md)
+- 496 [The two-hour soak with the pager and the new load control](496-soak.md)
 
 ## Code and tests
 
 - 226 [One directory per role](226-package-layout.md)
+- 482 [Splitting the forwarder](482-forwarder-packages.md)
+- 485 [The router's shared code, and three terms](485-router-packages-and-terms.md)
+- 490 [A shorter manual](490-shorter-manual.md)
