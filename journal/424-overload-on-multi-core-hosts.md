@@ -30,7 +30,7 @@ I guessed the capacities too high, so most runs had 3.9 times capacity, not 3. I
 The refusals' target is missed in every row, and the other two with the light workload. There the apps got 4.5 of a machine's 8 cores, and the host process 1.5.
 
 A service is flagged only after it has used `minOverloadCPUTime` (100 ms) per host without emptying its queue. One of 140 gets about 0.03 cores, so that takes about 3 s.
-With a minimum of zero (`f8f31d6`, branch `alt-scale-overload`), the third row became 78 and 78%, with refusals at 452 and 491 ms. That is **not on main**, because the minimum prevents the
+With a minimum of zero (`f8f31d6`), the third row became 78 and 78%, with refusals at 452 and 491 ms. That is **not on main**, because the minimum prevents the
 false refusals of [410](410-stalls-are-no-overload.md), whose test I did not run on the branch. A replacement must tell a stall from lasting contention among instances, perhaps by the CPU time of all the host's instances.
 
 ## The large run starved its own hosts

@@ -243,6 +243,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 423 [Starved instances on hosts with many cores](423-starved-instances-on-large-hosts.md)
 - 495 [Wakes of real apps against CRIU and a cold exec](495-wakes-against-criu.md)
 - 496 [The two-hour soak with the pager and the new load control](496-soak.md)
+- 424 [Overload on multi-core hosts](424-overload-on-multi-core-hosts.md)
 
 ## Code and tests
 
