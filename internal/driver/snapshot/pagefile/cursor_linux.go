@@ -1,6 +1,10 @@
 package pagefile
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/lab"
+)
 
 // cursor reads single pages. Consecutive pages alternate between tiers, so it keeps the last chunk that
 // it decoded from each tier of a file and of its bases. The zero value is ready for use.
@@ -56,6 +60,7 @@ func (d *decodedChunk) load(chunk chunkAddress) (err error) {
 	d.plain, err = r.decodeChunk(chunk.tier, chunk.number, sealed, d.space.output)
 	if err == nil {
 		d.address = chunk
+		lab.DecodedPageCount.Add(int64(len(d.plain) / PageSize))
 	}
 	return err
 }

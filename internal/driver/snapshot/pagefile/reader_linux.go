@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"cirrus.example/cirrus/internal/lab"
 	"github.com/pierrec/lz4/v4"
 	"golang.org/x/sys/unix"
 )
@@ -223,6 +224,18 @@ func (r *Reader) decryptChunk(tier Tier, chunkNumber uint32, sealed []byte) ([]b
 
 // ReadAt implements io.ReaderAt for the logical file, which continues with zeros after Size.
 func (r *Reader) ReadAt(buffer []byte, offset int64) (done int, err error) {
+	for page := range uint32(len(buffer) / PageSize) {
+		if _, _, isStored := r.index.findPage(uint32(offset/PageSize) + page); !isStored {
+			lab.ZeroPageCount.Add(1)
+		}
+	}
+	for isCached := lab.Has("cache"); isCached && done < len(buffer); {
+		size, err := r.copyPage(buffer[done:], offset+int64(done))
+		if err != nil {
+			return done, err
+		}
+		done += size
+	}
 	var position cursor
 	defer position.release()
 	for done < len(buffer) {

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -63,7 +64,7 @@ func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err err
 		err = f.duplicateDevice()
 		go func() {
 			defer close(served)
-			f.server.Serve()
+			f.serveRequests()
 		}()
 	}
 	if err == nil {
@@ -175,6 +176,8 @@ func (f *filesystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte
 	if !isOpen {
 		return nil, fuse.EIO
 	}
+	lab.RequestCount.Add(1)
+	lab.ServedPageCount.Add(int64(request.Size / pagefile.PageSize))
 	f.waitWhileDelayed(found.(*session))
 	regions, err := found.(*session).serveRead(buffer[:request.Size], int64(request.Offset))
 	if err != nil {

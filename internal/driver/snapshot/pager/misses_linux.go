@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 	"cirrus.example/cirrus/internal/util/background"
 )
 
@@ -50,7 +51,7 @@ func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64
 		reader.StartReadahead(firstPage&^(regionPageCount-1), regionPageCount)
 	}
 	_, err = reader.ReadAt(buffer, offset)
-	if decision.readsFile {
+	if decision.readsFile && !lab.Has("nofile") {
 		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
 	}
 	if isMiss {

@@ -1,6 +1,9 @@
 package pager
 
-import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+import (
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
+)
 
 const (
 	regionPageCount = 32 // the kernel's largest read request
@@ -64,6 +67,10 @@ func (p *prefetcher) selectWindow(isWaking bool, scanMissCount int) (threshold i
 	switch {
 	case isSparing && p.wakeMissCount < slowWakeMissCount:
 		return exactWakeMissCount, 1
+	case isWaking && lab.Has("nogrow"):
+		return 1, 1
+	case isWaking && lab.Has("pf3"):
+		return 3, 1
 	case isSparing, !isWaking && scanMissCount < 0:
 		return prefetchMissCount, 1
 	}
