@@ -2,7 +2,6 @@ package pager
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,8 +30,8 @@ const (
 // filesystem is a read-only FUSE file system with one file for each session. Node
 // IDs are never reused, so no page of one image can appear in another.
 type filesystem struct {
-	fuse.RawFileSystem
-	server          *fuse.Server
+	server          *fuse.Server // negotiates the protocol and sends invalidations, but serves no request
+	logger          *slog.Logger
 	sentinel        *sentinel
 	device, root    int
 	lastNodeID      atomic.Uint64
@@ -40,20 +39,26 @@ type filesystem struct {
 	delayedMemories sync.Map // a set of *Memory
 	firstLookup     sync.Once
 
+	maxIdleCount    int32
+	isFixed         bool
+	readers         sync.WaitGroup
+	idleReaderCount atomic.Int32 // those that wait for a request, or are about to
+
 	// storeFile is a duplicate of device, which the server closes when the connection ends.
 	storeFile   *os.File
 	storeDevice syscall.RawConn // of storeFile
 }
 
 func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err error) {
-	f = &filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem()}
+	f = &filesystem{logger: logger}
 	f.lastNodeID.Store(fuse.FUSE_ROOT_ID)
 	if f.sentinel, f.device, f.root, err = mountFilesystem(config.IsPrivileged, config.WatchedPID); err != nil {
 		return nil, err
 	}
-	f.server, err = fuse.NewServer(f, fmt.Sprintf("/dev/fd/%d", f.device), &fuse.MountOptions{
+	f.server, err = fuse.NewServer(legacyFilesystem{fuse.NewDefaultRawFileSystem(), f}, fmt.Sprintf("/dev/fd/%d", f.device), &fuse.MountOptions{
 		// With one page of readahead a fault requests exactly its page, and waits for it killably.
 		MaxReadAhead:             pagefile.PageSize,
+		MaxWrite:                 maxReadSize, // also limits reads
 		MaxBackground:            4096,
 		ExplicitDataCacheControl: true,
 		DisableSplice:            true,
@@ -68,7 +73,7 @@ func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err err
 		}()
 	}
 	if err == nil {
-		// The replies to this open and close make the kernel omit both requests from now on.
+		// ENOSYS in the replies to this open and close makes the kernel omit both requests from now on.
 		var descriptor int
 		if descriptor, err = f.openNode(f.lastNodeID.Add(1)); err == nil {
 			err = unix.Close(descriptor)
@@ -126,7 +131,7 @@ func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) (er
 			fuse.OutHeader{Length: uint32(int(headerSize) + len(content)), Status: -fuse.NOTIFY_STORE_CACHE},
 			fuse.NotifyStoreOut{Nodeid: nodeID, Offset: uint64(offset), Size: uint32(len(content))},
 		}
-		_, err = unix.Writev(int(descriptor), [][]byte{(*[headerSize]byte)(unsafe.Pointer(&header))[:], content})
+		_, err = unix.Writev(int(descriptor), [][]byte{viewAsBytes(&header), content})
 	})
 	if err = cmp.Or(controlError, err); err != nil {
 		return fmt.Errorf("store pages at offset %d in the page cache: %w", offset, err)
@@ -145,53 +150,39 @@ func (f *filesystem) removeNode(nodeID uint64) {
 // ID of a request in progress. A thread that waits for a page is then always in state D, so
 // that restore.Target does not take it for idle.
 func (f *filesystem) disableInterrupts(requestID uint64) {
-	const headerSize, interruptBit = 16, 1
-	reply, _ := binary.Append(nil, binary.NativeEndian, fuse.OutHeader{Length: headerSize, Status: -int32(unix.ENOSYS), Unique: requestID | interruptBit})
-	_, _ = unix.Write(f.device, reply) // fails only if the connection was aborted
+	const interruptBit = 1
+	f.sendReply(requestID|interruptBit, unix.ENOSYS, nil)
 }
 
-// Lookup implements fuse.RawFileSystem.
-func (f *filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, entry *fuse.EntryOut) fuse.Status {
-	f.firstLookup.Do(func() { f.disableInterrupts(header.Unique) })
+func (f *filesystem) answerLookup(requestID uint64, name string) {
+	f.firstLookup.Do(func() { f.disableInterrupts(requestID) })
 	nodeID, err := strconv.ParseUint(name, 10, 64)
 	if err != nil {
-		return fuse.ENOENT
+		f.sendReply(requestID, unix.ENOENT, nil)
+		return
 	}
-	*entry = fuse.EntryOut{
+	f.sendReply(requestID, 0, viewAsBytes(&fuse.EntryOut{
 		NodeId: nodeID, EntryValid: attributeTimeout, AttrValid: attributeTimeout,
 		Attr: fuse.Attr{Ino: nodeID, Size: nodeSize, Mode: unix.S_IFREG | 0o500, Nlink: 1},
-	}
-	return fuse.OK
+	}))
 }
 
-// Open implements fuse.RawFileSystem.
-func (*filesystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
-
-// Flush implements fuse.RawFileSystem.
-func (*filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
-
-// Read implements fuse.RawFileSystem. A short reply would read as zeros, so it is complete or an error.
-func (f *filesystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+// answerRead replies with all of content or with an error, because a short reply would read as zeros.
+func (f *filesystem) answerRead(request *fuse.ReadIn, content []byte) {
 	found, isOpen := f.sessions.Load(request.NodeId)
 	if !isOpen {
-		return nil, fuse.EIO
+		f.sendReply(request.Unique, unix.EIO, nil)
+		return
 	}
+	s := found.(*session)
 	lab.RequestCount.Add(1)
 	lab.ServedPageCount.Add(int64(request.Size / pagefile.PageSize))
-	f.waitWhileDelayed(found.(*session))
-	regions, err := found.(*session).serveRead(buffer[:request.Size], int64(request.Offset))
+	f.waitWhileDelayed(s)
+	regions, err := s.serveRead(content, int64(request.Offset))
 	if err != nil {
-		return nil, fuse.EIO
+		f.sendReply(request.Unique, unix.EIO, nil)
+		return
 	}
-	return &readResult{fuse.ReadResultData(buffer[:request.Size]), found.(*session), regions}, fuse.OK
+	f.sendReply(request.Unique, 0, content)
+	s.prefetchRegions(regions) // after the reply, so that the app does not wait for it
 }
-
-// readResult prefetches after the reply, so that the app does not wait for that.
-type readResult struct {
-	fuse.ReadResult
-	session *session
-	regions []uint32
-}
-
-// Done implements fuse.ReadResult.
-func (r *readResult) Done() { r.session.prefetchRegions(r.regions) }

@@ -71,6 +71,8 @@ func (p *prefetcher) selectWindow(isWaking bool, scanMissCount int) (threshold i
 		return 1, 1
 	case isWaking && lab.Has("pf3"):
 		return 3, 1
+	case isWaking && lab.Has("pf2"):
+		return 2, 1
 	case isSparing, !isWaking && scanMissCount < 0:
 		return prefetchMissCount, 1
 	}
