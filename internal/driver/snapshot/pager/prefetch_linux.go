@@ -67,6 +67,8 @@ func (p *prefetcher) selectWindow(isWaking bool, scanMissCount int) (threshold i
 	switch {
 	case isSparing && p.wakeMissCount < slowWakeMissCount:
 		return exactWakeMissCount, 1
+	case isWaking && lab.Has("late"):
+		scanMissCount = p.wakeMissCount - lateScanMissCount
 	case isWaking && lab.Has("nogrow"):
 		return 1, 1
 	case isWaking && lab.Has("pf3"):
