@@ -3,6 +3,8 @@ package pager
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -53,6 +55,7 @@ func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64
 	_, err = reader.ReadAt(buffer, offset)
 	if decision.readsFile && !lab.Has("nofile") {
 		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
+		s.setCPULimited(s.pager.countWakes() >= runtime.NumCPU())
 	}
 	if isMiss {
 		s.mutex.Lock()
@@ -66,7 +69,7 @@ func (s *session) recordRead(firstPage, pageCount uint32) (decision prefetchDeci
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
-	isWaking := !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration
+	isWaking := s.isWakingLocked()
 	isPrefetch := s.prefetcher.hasPrefetched(firstPage)
 	for index := uint32(0); isWaking && index < pageCount; index++ {
 		if isPrefetch {
@@ -110,6 +113,30 @@ func (s *session) readFileAhead(pageCount uint32) {
 			return nil
 		})
 	}
+}
+
+func (s *session) isWakingLocked() bool {
+	return !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration
+}
+
+func (p *Pager) countWakes() (wakeCount int) {
+	p.mutex.Lock()
+	sessions := slices.Collect(maps.Values(p.sessions))
+	p.mutex.Unlock()
+	for _, s := range sessions {
+		s.mutex.Lock()
+		if s.isWakingLocked() {
+			wakeCount++
+		}
+		s.mutex.Unlock()
+	}
+	return wakeCount
+}
+
+func (s *session) setCPULimited(isCPULimited bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.prefetcher.isCPULimited = isCPULimited
 }
 
 func (s *session) isAfterWake() bool {

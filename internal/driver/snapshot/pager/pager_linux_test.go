@@ -261,6 +261,28 @@ func TestPrefetchWindowGrowsOnlyAfterManyMisses(t *testing.T) {
 	}
 }
 
+func TestPrefetchWindowOfACPULimitedWakeGrowsLater(t *testing.T) {
+	policy := prefetcher{policy: PrefetchEagerly, isCPULimited: true}
+	for count := 1; count <= lateScanMissCount+doublingMissCount; count++ {
+		decision := policy.recordMiss(uint32(count)*regionPageCount<<maxWindowShift, true)
+		require.Equal(t, count == wakeScanMissCount, decision.readsFile)
+		require.Len(t, decision.regions, 1+count/(lateScanMissCount+doublingMissCount))
+	}
+}
+
+func TestOnlyUnfinishedWakesAreCounted(t *testing.T) {
+	p := &Pager{sessions: map[Source]*session{}}
+	for _, path := range []string{"waking", "ended", "expired"} {
+		s := newSession(p, Source{Path: path})
+		s.statistics.LoadTime = testTimeout // extends the wake
+		p.sessions[s.source] = s
+	}
+	require.Equal(t, 3, p.countWakes())
+	p.sessions[Source{Path: "ended"}].endWake()
+	p.sessions[Source{Path: "expired"}].startTime = time.Now().Add(-testTimeout - maxWakeDuration)
+	require.Equal(t, 1, p.countWakes())
+}
+
 func countCachedPages(t *testing.T, descriptor int) uint64 {
 	var status unix.Cachestat_t
 	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{}, &status, 0)

@@ -38,6 +38,9 @@ type prefetcher struct {
 	wakeMissCount, lateMissCount int // during and after the wake
 	missCountByRegion            map[uint32]int
 	prefetchedRegions            pagefile.PageSet
+	// isCPULimited delays the growth of the wake's window until lateScanMissCount. Earlier growth
+	// shortens a wake only if idle CPUs decode the added regions: see journal/454-fuse-readers.md.
+	isCPULimited bool
 }
 
 type prefetchDecision struct {
@@ -77,6 +80,8 @@ func (p *prefetcher) selectWindow(isWaking bool, scanMissCount int) (threshold i
 		return 2, 1
 	case isSparing, !isWaking && scanMissCount < 0:
 		return prefetchMissCount, 1
+	case isWaking && p.isCPULimited:
+		scanMissCount = p.wakeMissCount - lateScanMissCount
 	}
 	return 1, 1 << min(max(scanMissCount, 0)/doublingMissCount, maxWindowShift)
 }
