@@ -55,7 +55,7 @@ func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64
 	_, err = reader.ReadAt(buffer, offset)
 	if decision.readsFile && !lab.Has("nofile") {
 		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
-		s.setCPULimited(s.pager.countWakes() >= runtime.NumCPU())
+		s.setCPULimited(lab.Has("auto") && s.pager.countWakes() >= runtime.NumCPU())
 	}
 	if isMiss {
 		s.mutex.Lock()
