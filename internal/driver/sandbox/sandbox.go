@@ -22,6 +22,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/restore"
+	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
@@ -42,6 +43,8 @@ type Sandbox struct {
 	output  *os.File
 	scratch int // descriptor of the root of the scratch filesystem
 	view    resourceview.View
+
+	sampleAccessesOnce func() workingset.Accesses // set by StartRestore
 
 	// A restore holds its permit until the app both runs and has a connection.
 	// So a burst of restores cannot outrun the event loop that serves them,
@@ -88,6 +91,8 @@ func (s *Sandbox) activate(limits cgroup.Limits) error {
 func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []string) error {
 	s.releasePermit = s.pool.permits.acquire()
 	s.scheduleCPUWeightReset()
+	imageSize := snapshot.ProgramSection().Start
+	s.sampleAccessesOnce = sync.OnceValue(func() workingset.Accesses { return s.readAccesses(imageSize) })
 	var err error
 	s.memory, err = restore.OpenMemory(s.pool.pager, snapshot, mode, func() { s.SendSignal(unix.SIGKILL) })
 	if err != nil {
@@ -272,6 +277,7 @@ func (s *Sandbox) close() {
 	s.releaseEndpoint()
 	s.channel.Close()
 	if s.memory != nil {
+		s.target.StopTracking()
 		s.memory.Close()
 	}
 	if s.process != noProcess {

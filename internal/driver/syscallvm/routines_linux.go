@@ -9,14 +9,18 @@ import (
 // Return sends descriptors to the host, where Channel.Run returns them. They
 // stay open in the stub.
 func (p *Program) Return(descriptors ...any) {
+	p.Call("return descriptors", unix.SYS_SENDMSG, Control(), p.BuildDescriptorMessage(descriptors...), 0)
+}
+
+// BuildDescriptorMessage returns the address of a struct msghdr that passes descriptors.
+func (p *Program) BuildDescriptorMessage(descriptors ...any) Value {
 	size := cmsgHeaderSize + 4*len(descriptors)
 	rights := p.Words(size, unix.SOL_SOCKET|unix.SCM_RIGHTS<<32)
 	numbers := p.Bytes(make([]byte, 4*len(descriptors))) // adjacent to the cmsghdr
 	for index, descriptor := range descriptors {
 		p.Store(numbers.Add(4*index), descriptor)
 	}
-	header := p.Words(0, 0, p.Words([]byte{messageDescriptors}, 1), 1, rights, size, 0)
-	p.Call("return descriptors", unix.SYS_SENDMSG, Control(), header, 0)
+	return p.Words(0, 0, p.Words([]byte{messageDescriptors}, 1), 1, rights, size, 0)
 }
 
 // Reply completes the host's Channel.Wait. Channel.Run appends it by itself.

@@ -58,6 +58,9 @@ func (c *compiler) restoreMemory(process *image.Process) {
 			c.Call("install guard pages", unix.SYS_MADVISE, pages.Start, pages.Size(), image.AdviceGuardInstall)
 		}
 	}
+	if c.mode == Mapped {
+		c.startTracking(process)
+	}
 	c.Call("wait for the pager to load the working set", unix.SYS_READ, c.descriptors.Gate, c.Buffer(8), 8)
 	c.applyPatches(process.PID)
 }

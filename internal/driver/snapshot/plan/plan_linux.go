@@ -55,12 +55,15 @@ const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
-type Descriptors struct{ Control, ReleasePipe, Image, Gate, Listener int }
+type Descriptors struct{ Control, ReleasePipe, Image, Gate, TrackingDevice, TrackingSocket, Listener int }
 
 // AssignDescriptors returns the descriptor numbers for the program of an image.
 func AssignDescriptors(summary *image.Summary) Descriptors {
 	first := max(summary.DescriptorLimit, 2*image.InheritedDescriptorLimit)
-	return Descriptors{Control: first, ReleasePipe: first + 1, Image: first + 2, Gate: first + 3, Listener: first + 4}
+	return Descriptors{
+		Control: first, ReleasePipe: first + 1, Image: first + 2, Gate: first + 3,
+		TrackingDevice: first + 4, TrackingSocket: first + 5, Listener: first + 6,
+	}
 }
 
 // ErrnoChangedFile is the errno with which a program fails when a system file

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/pager"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // Options configures one restore.
@@ -42,6 +43,7 @@ type Target struct {
 	stages      image.Stages
 	hasPrologue bool
 	isGuardBusy func() bool
+	tracker     accessTracker
 
 	settled, resumed chan struct{}
 }
@@ -103,6 +105,13 @@ func (t *Target) sendCommand(options Options) error {
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
 	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
+	if lab.Has("track") {
+		if device, socket, isStarted := t.tracker.start(); isStarted {
+			defer unix.Close(device)
+			defer unix.Close(socket)
+			plan.AddTracking(command, numbers, attach(device), attach(socket))
+		}
+	}
 	if t.mode != plan.Mapped {
 		compiled, size, err := t.compileToMemory()
 		if err != nil {
