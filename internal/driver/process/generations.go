@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/util/fileversion"
 )
@@ -52,8 +53,6 @@ type imageChain struct {
 	rewrittenPageCount int
 	// isFirstGeneration means that latest was saved from a booted instance, and so has no recorded working set.
 	isFirstGeneration bool
-	// unconfirmedPages is checkpoint.Suspension.UnconfirmedPages of latest.
-	unconfirmedPages pagefile.PageSet
 }
 
 func (c *imageChain) release() {
@@ -81,8 +80,12 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 	}
 	previous, base, memory := source.origin.images, source.origin.images.latest, source.sandbox.Memory()
 	parent := &checkpoint.Parent{
-		Reader: reader, Descriptor: descriptor, WorkingSet: memory.GetWorkingSet(), PrefetchedPages: memory.GetPrefetchedPages(),
-		UnconfirmedPages: previous.unconfirmedPages, IsFirstGeneration: previous.isFirstGeneration,
+		Reader: reader, Descriptor: descriptor, PreloadedPages: memory.GetPreloadedPages(), MissedPages: memory.GetMissedPages(),
+		Accesses: source.sandbox.SampleAccesses(), IsFirstGeneration: previous.isFirstGeneration,
+	}
+	if parent.PageHistories, err = image.ReadPageHistories(reader); err != nil {
+		closeParent(parent)
+		return nil, err
 	}
 	if reader.HasBase() {
 		base = previous.base

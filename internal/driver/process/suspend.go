@@ -134,7 +134,7 @@ func (s *suspension) saveInstance() (err error) {
 	if err != nil {
 		return err
 	}
-	s.result.images.isFirstGeneration, s.result.images.unconfirmedPages = parent == nil, options.UnconfirmedPages
+	s.result.images.isFirstGeneration = parent == nil
 	if parent != nil {
 		s.result.images.rewrittenPageCount += parent.UnsharedPageCount
 	}

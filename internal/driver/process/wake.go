@@ -15,6 +15,8 @@ import (
 const (
 	// maxWakeDuration ends the wake of a running instance that has not responded.
 	maxWakeDuration = time.Second
+	// accessSampleDelay lets the first response leave the host before the instance's page tables are read.
+	accessSampleDelay = 2 * time.Millisecond
 	// The pages of system files that instances use are sampled once per residencySampleInterval,
 	// and residencySampleDelay after a wake, so that the sample does not delay its response.
 	residencySampleInterval = 500 * time.Millisecond
@@ -50,6 +52,10 @@ func (d *Driver) finishWake(woken *instance, releaseMemory func()) {
 	case <-time.After(maxWakeDuration):
 	}
 	releaseMemory()
+	if woken.sandbox.Memory() != nil {
+		time.Sleep(accessSampleDelay)
+		woken.sandbox.SampleAccesses()
+	}
 	time.Sleep(residencySampleDelay)
 	if !isClosed(woken.exited) && d.isSamplingResidency.CompareAndSwap(false, true) {
 		d.addResidentPages(woken)

@@ -14,5 +14,6 @@ func (s *Sandbox) readAccesses(imageSize uint64) (accesses workingset.Accesses) 
 		accesses.Mapped = workingset.FindMappedPages(initPID, imageSize)
 	}
 	accesses.IsExact = s.target.StopTracking()
+	s.memory.ForgetUnusedPrefetches(accesses.Mapped)
 	return accesses
 }

@@ -212,6 +212,7 @@ func (s *saver) finishImage() error {
 	for _, process := range s.processes {
 		s.state.Processes = append(s.state.Processes, process.Process)
 	}
+	s.writer.WritePageHistories(s.pageHistories)
 	return plan.FinishImage(s.writer, &s.state)
 }
 

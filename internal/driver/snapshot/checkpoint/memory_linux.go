@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // maxSegmentGap is the longest run of zero pages that is stored in order
@@ -126,6 +127,10 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 		switch {
 		case !deleted && strings.HasPrefix(path, "/"):
 			inode = s.internMappedPath(path)
+			if lab.Has("embed") && inode == p.Executable && !area.Shared && s.shouldEmbedExecutable(p) {
+				err = s.writeSegments(p, &mapping, []image.Range{p.trimToReadable(area.Range)})
+				return mapping, err
+			}
 		case area.Shared:
 			if inode, err = s.saveSharedMemory(p, area); err != nil {
 				return mapping, err

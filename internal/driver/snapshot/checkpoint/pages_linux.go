@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sort"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
 )
 
 const (
@@ -26,12 +26,12 @@ type Parent struct {
 	Reader *pagefile.Reader
 	// Descriptor is the plain file that the instance maps.
 	Descriptor int
-	// WorkingSet holds the pages that the instance's wake loaded.
-	WorkingSet pagefile.PageSet
-	// PrefetchedPages is the part of WorkingSet that was loaded because a neighboring page was missed.
-	PrefetchedPages pagefile.PageSet
-	// UnconfirmedPages is the Suspension.UnconfirmedPages of this image.
-	UnconfirmedPages pagefile.PageSet
+	// PreloadedPages were loaded before the instance ran, and MissedPages on demand.
+	PreloadedPages, MissedPages pagefile.PageSet
+	// Accesses are those of the instance's wake.
+	Accesses workingset.Accesses
+	// PageHistories is the result of image.ReadPageHistories.
+	PageHistories []byte
 	// IsFirstGeneration means that the image was saved from a booted instance, so its Hot tier is the whole app.
 	IsFirstGeneration bool
 	// IsCopied makes the new image independent. Otherwise it refers to unchanged pages: see pagefile.Writer.ShareFrom.
@@ -96,11 +96,6 @@ func (s *saver) recordFilePages(p *process, mapping *image.Mapping) error {
 	return err
 }
 
-func containsAddress(ranges []image.Range, address uint64) bool {
-	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > address })
-	return index < len(ranges) && ranges[index].Start <= address
-}
-
 // imageArea is memory that maps a Parent.
 type imageArea struct {
 	*procfs.Area
@@ -145,15 +140,19 @@ func (s *saver) saveImageArea(p *process, area *procfs.Area, mapping *image.Mapp
 func (s *saver) copyWrittenPages(p *process, source *imageArea, addresses image.Range) error {
 	var previous [image.PageSize]byte
 	return s.copyPages(p, addresses, func(address uint64, page []byte) pagefile.Tier {
-		if !source.containsPage(source.WorkingSet, address) {
-			return pagefile.Cold
+		history := s.updateHistory(source, address, true)
+		tier := s.recordHistory(history)
+		// A page that only one wake has written is likely to hold temporary objects.
+		isLikelyAccessed := source.containsPage(source.Accesses.Mapped, address) && (history.CountAccesses() > 1 || source.IsFirstGeneration)
+		if !isLikelyAccessed || source.Protection&unix.PROT_WRITE == 0 || p.writeSetSize >= image.MaxWorkingSetSize {
+			return tier
 		}
-		_, err := unix.Pread(source.Descriptor, previous[:], int64(source.getOffset(address)))
-		if err == nil && !bytes.Equal(page, previous[:]) && source.Protection&unix.PROT_WRITE != 0 && p.writeSetSize < image.MaxWorkingSetSize {
-			p.WriteSet = image.AppendRange(p.WriteSet, image.Range{Start: address, End: address + image.PageSize}, 0)
-			p.writeSetSize += image.PageSize
+		if _, err := unix.Pread(source.Descriptor, previous[:], int64(source.getOffset(address))); err != nil || bytes.Equal(page, previous[:]) {
+			return tier
 		}
-		return s.markNextPageHot(source.isUnconfirmed(address))
+		p.WriteSet = image.AppendRange(p.WriteSet, image.Range{Start: address, End: address + image.PageSize}, 0)
+		p.writeSetSize += image.PageSize
+		return pagefile.Written
 	})
 }
 
@@ -168,7 +167,7 @@ func (s *saver) shareUnchangedPages(source *imageArea, addresses image.Range) er
 		appendPages = s.writer.CopyFrom
 	}
 	for address := addresses.Start; address < addresses.End; address += image.PageSize {
-		s.writer.SetTier(s.selectUnwrittenPageTier(source, address))
+		s.writer.SetTier(s.recordHistory(s.updateHistory(source, address, false)))
 		if err := appendPages(source.Reader, source.getOffset(address), image.PageSize); err != nil {
 			return err
 		}

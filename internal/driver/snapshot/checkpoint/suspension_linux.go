@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
-	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
@@ -31,14 +30,12 @@ type Suspension struct {
 	VerifyConnection func(source, destination netip.AddrPort) error
 	// Commit is called when the image is complete. If it returns nil, the app never runs again.
 	Commit func() error
-
-	// UnconfirmedPages is set by Save to the Hot pages of the image that no wake has missed.
-	UnconfirmedPages pagefile.PageSet
 }
 
 type suspensionState struct {
 	isCommitted     bool
 	newHotPageCount int
+	pageHistories   []byte // a workingset.PageHistory for each page of the image
 	readSetSize     uint64
 	pageBuffer      []byte
 	// isPythonProcess describes the process that is being saved.

@@ -11,31 +11,27 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
 )
 
-// This file selects the working set of a suspended instance. Fault-around maps the cached
-// neighbors of a page that is read, so the page table proves only that a page was not read. A page
-// that entered the set without a miss is therefore unconfirmed, and is evicted sooner or later.
-// If the app needs it, it returns through a miss and then stays. See journal/364-resume-working-sets.md.
+// This file selects the working set of a suspended instance.
 
 const (
 	// maxNewHotPageCount bounds the pages that enter a working set only because they are new.
 	maxNewHotPageCount = 3 << 20 / image.PageSize
-
-	// These apply in each generation to a page that the instance did not write.
-	unconfirmedUnusedEvictionProbability = 1.0 / 4
-	// This bounds the set of a long-lived instance, for about ten misses in each wake.
-	unconfirmedMappedEvictionProbability = 1.0 / 128
-	// Another route may need the page, and a miss costs about as much as 32 loads.
-	confirmedUnusedEvictionProbability = 1.0 / 32
+	// inexactAgingProbability is how often a page counts as not accessed although it is in a
+	// sample that is not exact. If the app needs the page, it returns through a miss.
+	inexactAgingProbability = 1.0 / 64
 )
 
-// markNextPageHot returns the tier for the page that is written next.
-func (s *saver) markNextPageHot(isUnconfirmed bool) pagefile.Tier {
-	if isUnconfirmed {
-		s.Suspension.UnconfirmedPages.Add(uint32(s.writer.Offset() / image.PageSize))
+// recordHistory returns the tier for the page that is written next.
+func (s *saver) recordHistory(history workingset.PageHistory) pagefile.Tier {
+	page := int(s.writer.Offset() / image.PageSize)
+	s.pageHistories = append(append(s.pageHistories, make([]byte, page-len(s.pageHistories))...), byte(history))
+	if history.IsInWorkingSet() {
+		return pagefile.Hot
 	}
-	return pagefile.Hot
+	return pagefile.Cold
 }
 
 // isFirstWorker reports whether p is neither a supervisor nor a later child of one.
@@ -58,7 +54,7 @@ func (s *saver) selectNewPageTier(p *process, mapping *image.Mapping) pagefile.T
 	default:
 		return pagefile.Cold
 	}
-	return s.markNextPageHot(true)
+	return s.recordHistory(workingset.NewPageHistory)
 }
 
 // isPythonRuntime recognizes the code of CPython. It writes the reference count of each object that it
@@ -71,28 +67,28 @@ func (a *imageArea) containsPage(pages pagefile.PageSet, address uint64) bool {
 	return a.Offset != gapOffset && pages.Contains(uint32(a.getOffset(address)/image.PageSize))
 }
 
-func (a *imageArea) isUnconfirmed(address uint64) bool {
-	return a.containsPage(a.PrefetchedPages, address) || a.containsPage(a.UnconfirmedPages, address)
+// getHistory returns the history of the page at address before the last wake.
+func (a *imageArea) getHistory(address uint64) workingset.PageHistory {
+	if page := a.getOffset(address) / image.PageSize; a.Offset != gapOffset && page < uint64(len(a.PageHistories)) {
+		return workingset.PageHistory(a.PageHistories[page])
+	}
+	if len(a.PageHistories) == 0 && a.containsPage(a.PreloadedPages, address) {
+		return workingset.NewPageHistory.AddWake(true) // Another clone of the deploy's snapshot has accessed it.
+	}
+	return 0
 }
 
-func (s *saver) selectUnwrittenPageTier(source *imageArea, address uint64) pagefile.Tier {
-	if !source.containsPage(source.WorkingSet, address) {
-		return pagefile.Cold
+// updateHistory adds the last wake to the history of the page at address.
+func (s *saver) updateHistory(source *imageArea, address uint64, isWritten bool) workingset.PageHistory {
+	history, wasAccessed := source.getHistory(address), source.containsPage(source.Accesses.Mapped, address)
+	if !wasAccessed || source.Accesses.IsExact || isWritten || source.containsPage(source.MissedPages, address) {
+		return history.AddWake(wasAccessed)
 	}
-	isMapped, isUnconfirmed := containsAddress(source.pages.File, address), source.isUnconfirmed(address)
-	var evictionProbability float64
 	switch {
-	case isUnconfirmed && source.IsFirstGeneration && (!isMapped || s.isPythonProcess), !isMapped && source.containsPage(source.PrefetchedPages, address):
-		evictionProbability = 1
-	case isUnconfirmed && !isMapped:
-		evictionProbability = unconfirmedUnusedEvictionProbability
-	case isUnconfirmed:
-		evictionProbability = unconfirmedMappedEvictionProbability
-	case !isMapped:
-		evictionProbability = confirmedUnusedEvictionProbability
+	case !history.IsInWorkingSet(): // It was prefetched.
+		return history | workingset.NewPageHistory
+	case source.IsFirstGeneration && s.isPythonProcess, rand.Float64() < inexactAgingProbability:
+		return history.AddWake(false)
 	}
-	if rand.Float64() < evictionProbability {
-		return pagefile.Cold
-	}
-	return s.markNextPageHot(isUnconfirmed)
+	return history
 }

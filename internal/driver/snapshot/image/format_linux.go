@@ -18,7 +18,7 @@ import (
 // Version identifies the file format together with the stub's instruction set
 // and the conventions between a restore and the stored program. A change to any
 // of them needs a new version.
-const Version = 4
+const Version = 5
 
 var magic = [8]byte{'C', 'I', 'R', 'R', 'U', 'S', 'I', 'M'}
 
@@ -33,7 +33,7 @@ type header struct {
 	Version uint64
 	Class   [32]byte
 
-	Attachment, Program, State, Summary Range
+	Attachment, PageHistories, Program, State, Summary Range
 }
 
 // Summary is the part of the state that the host needs to start a restore.

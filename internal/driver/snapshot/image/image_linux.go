@@ -111,6 +111,18 @@ func (i *Image) ReadState() (*State, error) {
 	return state, nil
 }
 
+// ReadPageHistories returns a workingset.PageHistory for each page of memory in the image
+// of a suspended instance. The result is empty for any other image.
+func ReadPageHistories(file *pagefile.Reader) ([]byte, error) {
+	fields, err := decodeHeader(file)
+	if err != nil {
+		return nil, err
+	}
+	histories := make([]byte, fields.PageHistories.Size())
+	_, err = file.ReadAt(histories, int64(fields.PageHistories.Start))
+	return histories, err
+}
+
 // Attachment reads what Writer.WriteAttachment stored.
 type Attachment struct {
 	*io.SectionReader

@@ -3,6 +3,7 @@ package image
 import (
 	"cmp"
 	"slices"
+	"sort"
 )
 
 // Range is the half-open interval [Start, End) of addresses or file positions.
@@ -32,6 +33,12 @@ func AppendRange(ranges []Range, next Range, maxGap uint64) []Range {
 		return ranges
 	}
 	return append(ranges, next)
+}
+
+// ContainsAddress reports whether address is in one of the sorted, disjoint ranges.
+func ContainsAddress(ranges []Range, address uint64) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > address })
+	return index < len(ranges) && ranges[index].Start <= address
 }
 
 // Segment is a range of memory, or of a file, whose content is in the image.

@@ -31,6 +31,14 @@ func (w *Writer) WriteAttachment(write func(io.Writer) error) error {
 	return w.writeSection(&w.header.Attachment, write)
 }
 
+// WritePageHistories stores the result of ReadPageHistories. Finish returns its error.
+func (w *Writer) WritePageHistories(histories []byte) {
+	w.header.PageHistories.Start = w.AlignToPage()
+	w.SetTier(pagefile.Cold)
+	_, _ = w.Write(histories)
+	w.header.PageHistories.End = w.Offset()
+}
+
 func (w *Writer) writeSection(section *Range, write func(io.Writer) error) error {
 	section.Start = w.Offset()
 	err := write(w)

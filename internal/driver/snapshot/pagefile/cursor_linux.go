@@ -81,6 +81,7 @@ func (d *decodedChunk) load(chunk chunkAddress) (err error) {
 	}
 	d.address = chunkAddress{}
 	r := chunk.reader
+	r.hasUsedCache.Store(true)
 	sealed := d.space.input[:r.index.chunkSizes[chunk.tier][chunk.number]]
 	if err := r.readAtLeast(r.cached, sealed, r.chunkOffsets[chunk.tier][chunk.number], len(sealed)); err != nil {
 		return err
@@ -118,6 +119,7 @@ func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
 		if first < end {
 			offsets := file.chunkOffsets[source.tier]
 			end = min(end, first+pageCount) // Neighboring pages may refer to distant parts of the base.
+			file.hasUsedCache.Store(true)
 			_ = unix.Fadvise(file.cached, offsets[first], offsets[end]-offsets[first], unix.FADV_WILLNEED)
 		}
 	}

@@ -4,7 +4,7 @@
 // Each page belongs to a Tier. The pages of one tier are packed, in logical order,
 // into chunks of LZ4 and AES-256-GCM. The stored file is
 //
-//	Cold chunks | Hot chunks | Startup chunks | index | footer
+//	Cold chunks | Hot chunks | Written chunks | Startup chunks | index | footer
 //
 // The index maps logical pages to tiers, or to the pages of a base file. Pages of
 // zeros are not stored. The cipher's key is derived from the caller's Key and the
@@ -41,6 +41,9 @@ const (
 	Cold Tier = iota
 	// Hot pages are the working set, which is loaded before the app runs.
 	Hot
+	// Written pages are the part of the working set that a restore copies to private memory.
+	// They are loaded first, so that the copying overlaps the rest of the load.
+	Written
 	// Startup pages are loaded before the restore program runs.
 	Startup
 
@@ -59,7 +62,7 @@ const (
 	// A miss decodes a whole chunk, so Cold chunks are small. The others fill LZ4's window.
 	coldChunkPageCount, hotChunkPageCount = 4, 16
 
-	// MaxHotPageCount and maxStartupPageCount bound what delays a restore. Further pages go to the next lower tier.
+	// MaxHotPageCount and maxStartupPageCount bound what delays a restore. Further pages go to a lower tier.
 	MaxHotPageCount     = 96 << 20 / PageSize
 	maxStartupPageCount = 4 << 20 / PageSize
 
@@ -74,7 +77,7 @@ func (t Tier) getChunkPageCount() uint32 {
 }
 
 // magic includes the format version.
-var magic = [8]byte{'C', 'R', 'P', 'A', 'G', 'E', 0, 1}
+var magic = [8]byte{'C', 'R', 'P', 'A', 'G', 'E', 0, 2}
 
 // footer is the only part of a file that is not encrypted.
 type footer struct {

@@ -3,6 +3,8 @@ package pagefile
 import (
 	"cmp"
 	"runtime"
+	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -15,129 +17,129 @@ import (
 // More than one for each CPU would only compete with the event loops.
 var decoderSlots = make(chan struct{}, runtime.NumCPU())
 
-// chunkRange is the chunks [first, end) of one tier.
-type chunkRange struct{ first, end uint32 }
+// StoreFunc receives the content of consecutive logical pages. It is called concurrently.
+type StoreFunc func(offset int64, content []byte) error
 
-// listReads divides a tier into reads of at most maxReadSize.
-func (r *Reader) listReads(tier Tier) (reads []chunkRange) {
-	const maxPageCount = 128 // keeps the work of a read bounded if its pages compress well
-	offsets := r.chunkOffsets[tier]
-	for first, count := uint32(0), r.index.countChunks(tier); first < count; {
-		end := first + 1
-		for end < count && offsets[end+1]-offsets[first] <= maxReadSize && (end-first)*tier.getChunkPageCount() < maxPageCount {
-			end++
-		}
-		reads = append(reads, chunkRange{first, end})
-		first = end
-	}
-	return reads
+// readJob is one read of a stored file.
+type readJob struct {
+	file *Reader
+	tier Tier
+	// extents are sorted by their slots in file, and each is within one chunk.
+	extents []extent
 }
 
-// visitChunks reads a tier on workerCount goroutines, of which the caller's is one. Each holds one of slots during visit.
-// diskTime is the mean time for which they waited for reads.
-func (r *Reader) visitChunks(tier Tier, workerCount int, slots chan struct{}, visit func(chunkNumber uint32, sealed, output []byte) error) (diskTime time.Duration, err error) {
-	reads := r.listReads(tier)
+func (x extent) getChunkNumber() uint32 { return x.firstSlot / x.tier.getChunkPageCount() }
+
+// listJobs returns the reads, of at most maxReadSize, for the extents of a tier, which may be hotInBase.
+func (r *Reader) listJobs(tier Tier) (jobs []readJob) {
+	const maxPageCount = 128 // keeps the work of a read bounded if its pages compress well
+	file := r
+	var parts []extent
+	for _, run := range r.index.extents {
+		if run.tier != tier {
+			continue
+		}
+		if tier == hotInBase {
+			file = r.base
+			run.tier, run.firstSlot, _ = file.index.findPage(run.firstSlot)
+		}
+		for chunkSize := run.tier.getChunkPageCount(); run.pageCount > 0; {
+			count := min(run.pageCount, chunkSize-run.firstSlot%chunkSize)
+			parts = append(parts, extent{run.firstPage, count, run.tier, run.firstSlot})
+			run = extent{run.firstPage + count, run.pageCount - count, run.tier, run.firstSlot + count}
+		}
+	}
+	slices.SortFunc(parts, func(first, second extent) int { return cmp.Compare(first.firstSlot, second.firstSlot) })
+	for len(parts) > 0 {
+		storedTier, firstChunk := parts[0].tier, parts[0].getChunkNumber()
+		offsets := file.chunkOffsets[storedTier]
+		count := sort.Search(len(parts), func(index int) bool {
+			end := parts[index].getChunkNumber() + 1
+			return offsets[end]-offsets[firstChunk] > maxReadSize || (end-firstChunk)*storedTier.getChunkPageCount() > maxPageCount
+		})
+		jobs, parts = append(jobs, readJob{file, storedTier, parts[:count]}), parts[count:]
+	}
+	return jobs
+}
+
+// readChunks returns a function that returns the sealed content of each chunk of the job.
+func (j *readJob) readChunks(buffer []byte) (getChunk func(number uint32) []byte, err error) {
+	offsets := j.file.chunkOffsets[j.tier]
+	start := offsets[j.extents[0].getChunkNumber()]
+	sealed, err := j.file.readAligned(buffer, start, offsets[j.extents[len(j.extents)-1].getChunkNumber()+1])
+	return func(number uint32) []byte { return sealed[offsets[number]-start : offsets[number+1]-start] }, err
+}
+
+func (j *readJob) startsChunk(index int) bool {
+	return index == 0 || j.extents[index].getChunkNumber() != j.extents[index-1].getChunkNumber()
+}
+
+func (j *readJob) loadPages(space *workspace, store StoreFunc) (diskTime time.Duration, err error) {
+	startTime := time.Now()
+	getChunk, err := j.readChunks(space.input)
+	diskTime = time.Since(startTime)
+	decoderSlots <- struct{}{}
+	defer func() { <-decoderSlots }()
+	var plain []byte
+	for index, run := range j.extents {
+		if err == nil && j.startsChunk(index) {
+			plain, err = j.file.decodeChunk(j.tier, run.getChunkNumber(), getChunk(run.getChunkNumber()), space.output)
+		}
+		if err != nil {
+			break
+		}
+		err = store(int64(run.firstPage)*PageSize, plain[run.firstSlot%j.tier.getChunkPageCount()*PageSize:][:run.pageCount*PageSize])
+	}
+	return diskTime, err
+}
+
+// runJobs starts jobs in order, on workerCount goroutines, of which the caller's is one.
+func runJobs(jobs []readJob, workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
 	var startedCount, totalDiskTime atomic.Int64
+	var remainingCounts [tierCount]atomic.Int64
+	for _, job := range jobs {
+		remainingCounts[job.tier].Add(1)
+	}
 	runWorker := func() error {
 		space := acquireWorkspace()
 		defer space.release()
-		for index := startedCount.Add(1) - 1; index < int64(len(reads)); index = startedCount.Add(1) - 1 {
-			read, startTime := reads[index], time.Now()
-			sealed, err := r.readAligned(space.input, r.chunkOffsets[tier][read.first], r.chunkOffsets[tier][read.end])
-			totalDiskTime.Add(int64(time.Since(startTime)))
-			slots <- struct{}{}
-			for number := read.first; number < read.end && err == nil; number++ {
-				size := r.index.chunkSizes[tier][number]
-				err = visit(number, sealed[:size], space.output)
-				sealed = sealed[size:]
-			}
-			<-slots
+		for index := startedCount.Add(1) - 1; index < int64(len(jobs)); index = startedCount.Add(1) - 1 {
+			job := &jobs[index]
+			jobDiskTime, err := job.loadPages(space, store)
 			if err != nil {
 				return err
+			}
+			totalDiskTime.Add(int64(jobDiskTime))
+			if remainingCounts[job.tier].Add(-1) == 0 {
+				onTierLoaded(job.tier)
 			}
 		}
 		return nil
 	}
-	workerCount = max(min(workerCount, len(reads)), 1)
+	workerCount = max(min(workerCount, len(jobs)), 1)
 	var workers errgroup.Group
 	for range workerCount - 1 {
 		workers.Go(runWorker)
 	}
 	err = runWorker()
-	if workerError := workers.Wait(); workerError != nil {
-		err = workerError
-	}
+	err = cmp.Or(workers.Wait(), err)
 	return time.Duration(totalDiskTime.Load() / int64(workerCount)), err
 }
 
-// LoadTier decodes every page of a tier on up to workerCount goroutines, which call store for
-// each run of consecutive pages. diskTime is the mean time for which they waited for reads.
-func (r *Reader) LoadTier(tier Tier, workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
-	if tier != Hot || r.base == nil {
-		return r.loadOwnPages(tier, workerCount, store)
-	}
-	var baseLoad errgroup.Group
-	var baseDiskTime time.Duration
-	baseLoad.Go(func() (err error) {
-		baseDiskTime, err = r.loadHotBasePages(workerCount, store)
-		return err
-	})
-	diskTime, err = r.loadOwnPages(tier, (workerCount+1)/2, store)
-	err = cmp.Or(err, baseLoad.Wait())
-	return max(diskTime, baseDiskTime), err
+func (r *Reader) listWorkingSetJobs() []readJob {
+	return slices.Concat(r.listJobs(Startup), r.listJobs(Written), r.listJobs(Hot), r.listJobs(hotInBase))
 }
 
-// loadHotBasePages stores each Hot page of the base at every position that refers to it.
-func (r *Reader) loadHotBasePages(workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
-	const bucketPageCount = 64
-	extentsByBucket := map[uint32][]extent{}
-	for _, run := range r.index.extents {
-		for bucket := run.firstSlot / bucketPageCount; run.tier == hotInBase && bucket*bucketPageCount < run.firstSlot+run.pageCount; bucket++ {
-			extentsByBucket[bucket] = append(extentsByBucket[bucket], run)
-		}
-	}
-	if len(extentsByBucket) == 0 {
-		return 0, nil
-	}
-	return r.base.loadOwnPages(Hot, workerCount, func(offset int64, content []byte) (err error) {
-		firstPage, endPage := uint32(offset/PageSize), uint32((offset+int64(len(content)))/PageSize)
-		for bucket := firstPage / bucketPageCount; bucket*bucketPageCount < endPage; bucket++ {
-			for _, run := range extentsByBucket[bucket] {
-				start := max(firstPage, run.firstSlot, bucket*bucketPageCount)
-				end := min(endPage, run.firstSlot+run.pageCount, (bucket+1)*bucketPageCount)
-				if start < end && err == nil {
-					err = store(int64(run.firstPage+start-run.firstSlot)*PageSize, content[(start-firstPage)*PageSize:(end-firstPage)*PageSize])
-				}
-			}
-		}
-		return err
-	})
+// LoadWorkingSet decodes all but the Cold pages on up to workerCount goroutines, and calls onTierLoaded
+// after the last page of each tier that has any. diskTime is the mean time for which they waited for reads.
+func (r *Reader) LoadWorkingSet(workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
+	return runJobs(r.listWorkingSetJobs(), workerCount, store, onTierLoaded)
 }
 
-func (r *Reader) loadOwnPages(tier Tier, workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
-	pageBySlot := r.listExtentPages(tier)
-	return r.visitChunks(tier, workerCount, decoderSlots, func(chunkNumber uint32, sealed, output []byte) error {
-		plain, err := r.decodeChunk(tier, chunkNumber, sealed, output)
-		pages := pageBySlot[chunkNumber*tier.getChunkPageCount():][:len(plain)/PageSize]
-		for len(pages) > 0 && err == nil {
-			count := 1
-			for count < len(pages) && pages[count] == pages[count-1]+1 {
-				count++
-			}
-			err = store(int64(pages[0])*PageSize, plain[:count*PageSize])
-			pages, plain = pages[count:], plain[count*PageSize:]
-		}
-		return err
-	})
-}
-
-// LoadAll is LoadTier for all tiers and for the pages that are in the base.
-func (r *Reader) LoadAll(workerCount int, store func(offset int64, content []byte) error) (diskTime time.Duration, err error) {
-	for tier := range tierCount {
-		tierDiskTime, err := r.LoadTier(tier, workerCount, store)
-		if diskTime += tierDiskTime; err != nil {
-			return diskTime, err
-		}
+// LoadAll is LoadWorkingSet for all pages, including those in the base.
+func (r *Reader) LoadAll(workerCount int, store StoreFunc) (diskTime time.Duration, err error) {
+	if diskTime, err = runJobs(append(r.listWorkingSetJobs(), r.listJobs(Cold)...), workerCount, store, func(Tier) {}); err != nil {
+		return diskTime, err
 	}
 	const stepPageCount = 64
 	var workers errgroup.Group
@@ -160,13 +162,20 @@ func (r *Reader) LoadAll(workerCount int, store func(offset int64, content []byt
 
 // Verify authenticates every chunk of the file and of its base, and bypasses the page cache.
 func (r *Reader) Verify() error {
+	space := acquireWorkspace()
+	defer space.release()
 	for tier := range tierCount {
-		if _, err := r.visitChunks(tier, 1, make(chan struct{}, 1), func(chunkNumber uint32, sealed, _ []byte) error {
-			background.Yield()
-			_, err := r.decryptChunk(tier, chunkNumber, sealed)
-			return err
-		}); err != nil {
-			return err
+		for _, job := range r.listJobs(tier) {
+			getChunk, err := job.readChunks(space.input)
+			for index, run := range job.extents {
+				if err == nil && job.startsChunk(index) {
+					background.Yield()
+					_, err = r.decryptChunk(tier, run.getChunkNumber(), getChunk(run.getChunkNumber()))
+				}
+			}
+			if err != nil {
+				return err
+			}
 		}
 	}
 	if r.base != nil {

@@ -23,6 +23,14 @@ func (s *PageSet) AddAll(other PageSet) {
 	}
 }
 
+// Intersect removes the pages that are not in other.
+func (s *PageSet) Intersect(other PageSet) {
+	*s = (*s)[:min(len(*s), len(other))]
+	for index := range *s {
+		(*s)[index] &= other[index]
+	}
+}
+
 // Contains reports whether page is in the set.
 func (s PageSet) Contains(page uint32) bool {
 	return int(page/64) < len(s) && s[page/64]&(1<<(page%64)) != 0

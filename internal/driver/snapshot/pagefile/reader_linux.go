@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/pierrec/lz4/v4"
@@ -23,6 +24,7 @@ type Reader struct {
 	// direct has O_DIRECT if the file system supports it. It reads what is decoded once, without
 	// the cost of allocating page cache. cached reads Cold chunks, whose neighbors may follow.
 	direct, cached int
+	hasUsedCache   atomic.Bool
 	footer         footer
 	aead           cipher.AEAD
 	index          index
@@ -211,6 +213,18 @@ func (r *Reader) Size() uint64 { return r.index.Size }
 // Metadata returns the argument of Writer.Finish.
 func (r *Reader) Metadata() []byte { return r.index.metadata }
 
+// GetTier returns the tier of a logical page. Pages of zeros are Cold.
+func (r *Reader) GetTier(page uint32) Tier {
+	switch tier, _, isStored := r.index.findPage(page); {
+	case !isStored || tier == inBase:
+		return Cold
+	case tier == hotInBase:
+		return Hot
+	default:
+		return tier
+	}
+}
+
 // ListPages returns the logical pages of a tier, in ascending order.
 func (r *Reader) ListPages(tier Tier) []uint32 {
 	if tier == Hot {
@@ -234,7 +248,9 @@ func (r *Reader) Close() error {
 	if r.base != nil {
 		r.base.Close()
 	}
-	_ = unix.Fadvise(r.cached, 0, 0, unix.FADV_DONTNEED)
+	if r.hasUsedCache.Load() { // The call waits for every CPU.
+		_ = unix.Fadvise(r.cached, 0, 0, unix.FADV_DONTNEED)
+	}
 	err := errors.Join(unix.Close(r.direct), unix.Close(r.cached))
 	r.direct, r.cached = -1, -1
 	return err

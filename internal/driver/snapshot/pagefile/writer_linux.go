@@ -177,7 +177,7 @@ func (w *Writer) selectTier() Tier {
 	if tier == Startup && w.index.SlotCounts[Startup] == maxStartupPageCount {
 		tier = Hot
 	}
-	if tier == Hot && w.index.SlotCounts[Hot] == MaxHotPageCount {
+	if (tier == Hot || tier == Written) && w.index.SlotCounts[Hot]+w.index.SlotCounts[Written] == MaxHotPageCount {
 		tier = Cold
 	}
 	return tier

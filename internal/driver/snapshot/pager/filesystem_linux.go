@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -92,6 +93,16 @@ func (f *filesystem) openNode(nodeID uint64) (int, error) {
 // storePages inserts content into the page cache. It blocks, unkillably, on a page for
 // which a read request is pending, so it is used only before the app runs.
 func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) error {
+	if lab.Raw.Load() {
+		var header [40]byte
+		binary.NativeEndian.PutUint32(header[:], uint32(40+len(content)))
+		binary.NativeEndian.PutUint32(header[4:], 4)
+		binary.NativeEndian.PutUint64(header[16:], nodeID)
+		binary.NativeEndian.PutUint64(header[24:], uint64(offset))
+		binary.NativeEndian.PutUint32(header[32:], uint32(len(content)))
+		_, err := unix.Writev(f.device, [][]byte{header[:], content})
+		return err
+	}
 	if status := f.server.InodeNotifyStoreCache(nodeID, offset, content); !status.Ok() {
 		return fmt.Errorf("store pages at offset %d in the page cache: %w", offset, unix.Errno(status))
 	}
@@ -137,8 +148,22 @@ func (*filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fu
 // Read implements fuse.RawFileSystem. A short reply would read as zeros, so it is complete or an error.
 func (f *filesystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	found, isOpen := f.sessions.Load(request.NodeId)
-	if !isOpen || found.(*session).serveRead(buffer[:request.Size], int64(request.Offset)) != nil {
+	if !isOpen {
 		return nil, fuse.EIO
 	}
-	return fuse.ReadResultData(buffer[:request.Size]), fuse.OK
+	decision, err := found.(*session).serveRead(buffer[:request.Size], int64(request.Offset))
+	if err != nil {
+		return nil, fuse.EIO
+	}
+	return &readResult{fuse.ReadResultData(buffer[:request.Size]), found.(*session), decision}, fuse.OK
 }
+
+// readResult prefetches after the reply, so that the app does not wait for that.
+type readResult struct {
+	fuse.ReadResult
+	session  *session
+	decision prefetchDecision
+}
+
+// Done implements fuse.ReadResult.
+func (r *readResult) Done() { r.session.prefetch(r.decision) }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 )
@@ -51,7 +50,7 @@ func (s *session) loadLearnedSet(endStartup func()) bool {
 func (s *session) shouldLearn() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	newPageCount := s.wakePages.Len()
+	newPageCount := s.missedPages.Len() + s.prefetchedPages.Len()
 	shouldExtend := newPageCount >= int(s.generation+1)*learningStepPageCount && s.preloaded.Len()+newPageCount <= pagefile.MaxHotPageCount
 	return s.source.WorkingSetPath != "" && s.err == nil && (s.needsRepair || shouldExtend)
 }
@@ -80,13 +79,9 @@ func (s *session) writeLearnedSet(source *pagefile.Reader, path string) error {
 		return err
 	}
 	defer writer.Close()
-	startupPages := source.ListPages(pagefile.Startup)
 	for page := range s.getWorkingSet().All() {
 		writer.SkipToPage(page)
-		writer.SetTier(pagefile.Hot)
-		if _, isStartup := slices.BinarySearch(startupPages, page); isStartup {
-			writer.SetTier(pagefile.Startup)
-		}
+		writer.SetTier(max(source.GetTier(page), pagefile.Hot))
 		if err := writer.CopyFrom(source, writer.Offset(), pagefile.PageSize); err != nil {
 			return err
 		}

@@ -18,10 +18,13 @@ const (
 	maxWakeDuration = time.Second
 )
 
-// serveRead answers a read request of the kernel. An app could handle the SIGBUS or EFAULT of
-// a failed read and continue, so the error is returned only after the instances were killed.
-func (s *session) serveRead(buffer []byte, offset int64) error {
-	err := s.runWhileOpen(func(reader *pagefile.Reader) error { return s.readPages(reader, buffer, offset) })
+// serveRead answers a read request of the kernel. The caller passes the result to prefetch after its reply. An app could
+// handle the SIGBUS or EFAULT of a failed read and continue, so the error is returned only after the instances were killed.
+func (s *session) serveRead(buffer []byte, offset int64) (decision prefetchDecision, err error) {
+	err = s.runWhileOpen(func(reader *pagefile.Reader) (err error) {
+		decision, err = s.readPages(reader, buffer, offset)
+		return err
+	})
 	if err != nil && !errors.Is(err, errClosed) {
 		s.fail(err)
 		select {
@@ -29,58 +32,58 @@ func (s *session) serveRead(buffer []byte, offset int64) error {
 		case <-time.After(killTimeout):
 		}
 	}
-	return err
+	return decision, err
 }
 
-func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64) error {
+func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64) (decision prefetchDecision, err error) {
 	// Readahead may pass the end. Only an app that evades the guard gets further, and could occupy the pager with zeros.
 	if uint64(offset) > reader.Size()+regionPageCount*pagefile.PageSize {
-		return fmt.Errorf("the app accessed offset %d of its image, which has %d bytes", offset, reader.Size())
+		return decision, fmt.Errorf("the app accessed offset %d of its image, which has %d bytes", offset, reader.Size())
 	}
-	startTime := time.Now()
-	if _, err := reader.ReadAt(buffer, offset); err != nil || uint64(offset) >= reader.Size() {
-		return err
+	firstPage, startTime, isMiss := uint32(offset/pagefile.PageSize), time.Now(), false
+	if uint64(offset) < reader.Size() {
+		decision, isMiss = s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize))
 	}
-	firstPage := uint32(offset / pagefile.PageSize)
-	decision := s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize), time.Since(startTime))
 	if decision.readsRegion {
 		reader.StartReadahead(firstPage&^(regionPageCount-1), regionPageCount)
 	}
-	if decision.readsFile {
-		go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
+	_, err = reader.ReadAt(buffer, offset)
+	if isMiss {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.statistics.DiskTime += time.Since(startTime)
 	}
-	if len(decision.regions) > 0 {
-		s.prefetchRegions(reader, decision.regions[:1])
-	}
-	if len(decision.regions) > 1 {
-		go func() {
-			_ = s.runWhileOpen(func(*pagefile.Reader) error {
-				s.prefetchRegions(reader, decision.regions[1:])
-				return nil
-			})
-		}()
-	}
-	return nil
+	return decision, err
 }
 
-func (s *session) recordRead(firstPage, pageCount uint32, duration time.Duration) prefetchDecision {
+func (s *session) prefetch(decision prefetchDecision) {
+	_ = s.runWhileOpen(func(reader *pagefile.Reader) error {
+		if decision.readsFile {
+			go s.readFileAhead(uint32(reader.Size() / pagefile.PageSize))
+		}
+		s.prefetchRegions(reader, decision.regions)
+		return nil
+	})
+}
+
+func (s *session) recordRead(firstPage, pageCount uint32) (decision prefetchDecision, isMiss bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.statistics.LoadedBytes += int64(pageCount) * pagefile.PageSize
 	isWaking := !s.hasWakeEnded && time.Since(s.startTime) < s.statistics.LoadTime+maxWakeDuration
 	isPrefetch := s.prefetcher.hasPrefetched(firstPage)
 	for index := uint32(0); isWaking && index < pageCount; index++ {
-		s.wakePages.Add(firstPage + index)
 		if isPrefetch {
 			s.prefetchedPages.Add(firstPage + index)
+		} else {
+			s.missedPages.Add(firstPage + index)
 		}
 	}
 	if isPrefetch {
-		return prefetchDecision{}
+		return decision, false
 	}
 	s.statistics.MissCount++
-	s.statistics.DiskTime += duration
-	return s.prefetcher.recordMiss(firstPage, isWaking)
+	return s.prefetcher.recordMiss(firstPage, isWaking), true
 }
 
 // prefetchRegions makes the kernel queue read requests for the absent pages. Unlike storePages, it never waits for one.
@@ -116,6 +119,7 @@ func (s *session) getWorkingSet() pagefile.PageSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	pages := slices.Clone(s.preloaded)
-	pages.AddAll(s.wakePages)
+	pages.AddAll(s.missedPages)
+	pages.AddAll(s.prefetchedPages)
 	return pages
 }

@@ -44,8 +44,7 @@ type Source struct {
 	ID   pagefile.ID
 	// WorkingSetPath, if set, is where the pager keeps the working set that it learns from wakes.
 	WorkingSetPath string
-	// DisablesPrefetch keeps every page out of the cache that is not in the working set and was not accessed.
-	DisablesPrefetch bool
+	Prefetch       PrefetchPolicy
 }
 
 // Pager is safe for concurrent use.
@@ -132,9 +131,11 @@ func (m *Memory) WaitForStartup() error {
 // must not map it: a fault can hold the process's mmap lock, which the pager needs to reply.
 func (m *Memory) Descriptor() int { return m.session.file }
 
-// GateDescriptor returns an eventfd, valid until Close. A read of it blocks until the
-// working set is loaded. Before that, only Startup pages should be accessed.
-func (m *Memory) GateDescriptor() int { return m.session.gate }
+// GetGateDescriptors returns two eventfds, valid until Close. Reads of them block until the tier pagefile.Written
+// and the whole working set are loaded. A page of the working set should not be accessed before it is loaded.
+func (m *Memory) GetGateDescriptors() (written, workingSet int) {
+	return m.session.writtenGate, m.session.gate
+}
 
 // Err returns why the pager has called kill, or nil. It wraps pagefile.ErrCorrupt if the image is damaged.
 func (m *Memory) Err() error {
@@ -162,14 +163,25 @@ func (m *Memory) ReadStatistics() Statistics {
 	return m.session.statistics
 }
 
-// GetWorkingSet returns the pages that were loaded in advance or during the wake.
-func (m *Memory) GetWorkingSet() pagefile.PageSet { return m.session.getWorkingSet() }
-
-// GetPrefetchedPages returns the part of GetWorkingSet that was loaded only because a neighboring page was missed.
-func (m *Memory) GetPrefetchedPages() pagefile.PageSet {
+// GetPreloadedPages returns the pages that were loaded in advance.
+func (m *Memory) GetPreloadedPages() pagefile.PageSet {
 	m.session.mutex.Lock()
 	defer m.session.mutex.Unlock()
-	return slices.Clone(m.session.prefetchedPages)
+	return slices.Clone(m.session.preloaded)
+}
+
+// GetMissedPages returns the pages for which the wake had to wait.
+func (m *Memory) GetMissedPages() pagefile.PageSet {
+	m.session.mutex.Lock()
+	defer m.session.mutex.Unlock()
+	return slices.Clone(m.session.missedPages)
+}
+
+// ForgetUnusedPrefetches keeps the pages that the wake prefetched out of the learned working set, unless they are in used.
+func (m *Memory) ForgetUnusedPrefetches(used pagefile.PageSet) {
+	m.session.mutex.Lock()
+	defer m.session.mutex.Unlock()
+	m.session.prefetchedPages.Intersect(used)
 }
 
 // EndWake reports that the app has started its first response. The pages that it

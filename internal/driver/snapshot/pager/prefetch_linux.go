@@ -1,6 +1,9 @@
 package pager
 
-import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+import (
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
+)
 
 const (
 	regionPageCount = 32 // the kernel's largest read request
@@ -16,11 +19,22 @@ const (
 	doublingMissCount, maxWindowShift = 16, 3
 )
 
+// PrefetchPolicy selects how readily a wake's misses load their neighbors.
+type PrefetchPolicy uint8
+
+const (
+	// PrefetchSparingly is for a wake whose prefetched pages enter the working set whether it uses them or not.
+	PrefetchSparingly PrefetchPolicy = iota
+	// PrefetchEagerly is for a wake whose accesses are tracked.
+	PrefetchEagerly
+	// PrefetchNever keeps every page out of the cache that is not in the working set and was not accessed.
+	PrefetchNever
+)
+
 // prefetcher decides what to load after a miss, by the ski-rental rule: a range is loaded once its
 // misses have cost about as much as loading it. A miss costs as much as decoding a region.
 type prefetcher struct {
-	// isDisabled leaves only the disk reads, which decode no page.
-	isDisabled               bool
+	policy                   PrefetchPolicy
 	missCount, lateMissCount int // all misses, and those after the wake
 	missCountByRegion        map[uint32]int
 	prefetchedRegions        pagefile.PageSet
@@ -49,7 +63,16 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	}
 	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == regionReadMissCount, readsFile: p.missCount == fileReadMissCount}
 	threshold, windowSize := prefetchMissCount, uint32(1)
+	if lab.Has("nofile") {
+		decision.readsFile = false
+	} // LAB
+	if lab.Has("rr1") {
+		decision.readsRegion = p.missCountByRegion[region] == 1
+	} // LAB
 	switch {
+	case isWaking && lab.Has("pf1"): // LAB
+		threshold = 1 // LAB
+	case isWaking && lab.Has("pf2"): // LAB
 	case isWaking && p.missCount < slowWakeMissCount:
 		threshold = exactWakeMissCount
 	case isWaking:
@@ -57,7 +80,7 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	case p.lateMissCount >= doublingMissCount:
 		threshold, windowSize = 1, 1<<min(p.lateMissCount/doublingMissCount-1, maxWindowShift)
 	}
-	if p.isDisabled || p.missCountByRegion[region] < threshold {
+	if p.policy == PrefetchNever || p.missCountByRegion[region] < threshold {
 		return decision
 	}
 	for index := range windowSize {

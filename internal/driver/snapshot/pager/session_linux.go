@@ -4,15 +4,14 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // session serves one image, from the start of its first instance until the end of its last.
@@ -21,10 +20,10 @@ type session struct {
 	source Source
 	users  map[*Memory]struct{} // guarded by Pager.mutex
 
-	// startOnce sets the next three fields, and starts loadImage.
-	startOnce  func() error
-	nodeID     uint64 // zero without FUSE
-	file, gate int
+	// startOnce sets the next four fields, and starts loadImage.
+	startOnce               func() error
+	nodeID                  uint64 // zero without FUSE
+	file, writtenGate, gate int
 
 	startTime time.Time
 	// The three channels are closed in this order, also after a failure.
@@ -42,20 +41,18 @@ type session struct {
 	preloaded   pagefile.PageSet
 	generation  uint32 // of the learned working set; zero for the image's own
 	needsRepair bool   // the learned working set has an intact index, but did not load
-	// wakePages were read on demand or prefetched during the wake.
-	wakePages pagefile.PageSet
-	// prefetchedPages are the wakePages that no miss requested.
-	prefetchedPages pagefile.PageSet
-	hasWakeEnded    bool
-	prefetcher      prefetcher
+	// missedPages were read on demand during the wake, and prefetchedPages because a neighbor was.
+	missedPages, prefetchedPages pagefile.PageSet
+	hasWakeEnded                 bool
+	prefetcher                   prefetcher
 }
 
 func newSession(p *Pager, source Source) *session {
 	s := &session{
-		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, gate: -1, startTime: time.Now(),
+		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, writtenGate: -1, gate: -1, startTime: time.Now(),
 		fileOpened: make(chan struct{}), startupLoaded: make(chan struct{}), loaded: make(chan struct{}), closed: make(chan struct{}),
 	}
-	s.prefetcher.isDisabled = source.DisablesPrefetch
+	s.prefetcher.policy = source.Prefetch
 	s.startOnce = sync.OnceValue(s.start)
 	s.openReader = sync.OnceValues(func() (*pagefile.Reader, error) { return pagefile.OpenWithID(source.Path, source.Key, source.ID) })
 	return s
@@ -73,8 +70,10 @@ func (s *session) start() error {
 }
 
 func (s *session) openDescriptors() (err error) {
-	if s.gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
-		return err
+	for _, gate := range []*int{&s.writtenGate, &s.gate} {
+		if *gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
+			return err
+		}
 	}
 	f := s.pager.filesystem
 	if f == nil {
@@ -87,7 +86,7 @@ func (s *session) openDescriptors() (err error) {
 	return err
 }
 
-// countWorkers returns the goroutines that load one tier. They exceed a small machine's
+// countWorkers returns the goroutines that load one image. They exceed a small machine's
 // cores, so that one decodes while another waits for the disk.
 func countWorkers() int { return min(runtime.NumCPU()+2, 8) }
 
@@ -105,12 +104,17 @@ func (s *session) loadImage() {
 	s.statistics.LoadTime = time.Since(s.startTime)
 	s.mutex.Unlock()
 	if err == nil {
-		// Each process of each instance takes one unit.
-		_, err = unix.Write(s.gate, binary.NativeEndian.AppendUint64(nil, math.MaxInt64))
+		err = cmp.Or(openGate(s.gate), openGate(s.writtenGate))
 	}
 	if err != nil {
 		s.fail(err)
 	}
+}
+
+// openGate may be repeated. Each process of each instance takes one unit of the semaphore.
+func openGate(gate int) error {
+	_, err := unix.Write(gate, binary.NativeEndian.AppendUint64(nil, 1<<60))
+	return err
 }
 
 func (s *session) decodeWholeImage() error {
@@ -153,33 +157,33 @@ func (s *session) loadWorkingSet(endStartup func()) error {
 	return s.pushTiers(reader, endStartup)
 }
 
-// pushTiers inserts the Startup and Hot pages of reader into the page cache.
+// pushTiers inserts the working set of reader into the page cache.
 func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 	indexTime := time.Since(s.startTime)
 	storePages := func(offset int64, content []byte) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	var hotTime time.Duration
-	var hotLoad errgroup.Group
-	hotLoad.Go(func() (err error) {
-		hotTime, err = reader.LoadTier(pagefile.Hot, countWorkers(), storePages)
-		return err
+	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, func(tier pagefile.Tier) {
+		<-s.fileOpened
+		switch tier {
+		case pagefile.Startup:
+			endStartup()
+		case pagefile.Written:
+			if !lab.Has("nooverlap") { // LAB
+				_ = openGate(s.writtenGate) // loadImage repeats it
+			} // LAB
+		}
 	})
-	startupTime, err := reader.LoadTier(pagefile.Startup, countWorkers(), storePages)
-	if err == nil {
-		endStartup()
-	}
-	err = cmp.Or(err, hotLoad.Wait())
 	<-s.fileOpened
-	s.recordLoad(reader, indexTime+max(startupTime, hotTime))
+	s.recordLoad(reader, indexTime+diskTime)
 	return err
 }
 
 func (s *session) recordLoad(reader *pagefile.Reader, diskTime time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, tier := range []pagefile.Tier{pagefile.Startup, pagefile.Hot} {
+	for _, tier := range []pagefile.Tier{pagefile.Startup, pagefile.Written, pagefile.Hot} {
 		for _, page := range reader.ListPages(tier) {
 			s.preloaded.Add(page)
 		}
@@ -229,6 +233,7 @@ func (s *session) close() {
 		s.pager.filesystem.removeNode(s.nodeID)
 	}
 	unix.Close(s.file)
+	unix.Close(s.writtenGate)
 	unix.Close(s.gate)
 	reader, err := s.openReader()
 	switch {

@@ -61,8 +61,11 @@ func (c *compiler) restoreMemory(process *image.Process) {
 	if c.mode == Mapped {
 		c.startTracking(process)
 	}
-	c.Call("wait for the pager to load the working set", unix.SYS_READ, c.descriptors.Gate, c.Buffer(8), 8)
-	c.applyPatches(process.PID)
+}
+
+func (c *compiler) passGate(gate int) {
+	c.Call("wait for the pager to load the working set", unix.SYS_READ, gate, c.Buffer(8), 8)
+	c.closeDescriptor(gate)
 }
 
 // restoreMapping restores an anonymous or file mapping with its segments.

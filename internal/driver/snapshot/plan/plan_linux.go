@@ -55,14 +55,14 @@ const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
-type Descriptors struct{ Control, ReleasePipe, Image, Gate, TrackingDevice, TrackingSocket, Listener int }
+type Descriptors struct{ Control, ReleasePipe, WrittenGate, Gate, Image, TrackingDevice, TrackingSocket, Listener int }
 
 // AssignDescriptors returns the descriptor numbers for the program of an image.
 func AssignDescriptors(summary *image.Summary) Descriptors {
 	first := max(summary.DescriptorLimit, 2*image.InheritedDescriptorLimit)
 	return Descriptors{
-		Control: first, ReleasePipe: first + 1, Image: first + 2, Gate: first + 3,
-		TrackingDevice: first + 4, TrackingSocket: first + 5, Listener: first + 6,
+		Control: first, ReleasePipe: first + 1, WrittenGate: first + 2, Gate: first + 3,
+		Image: first + 4, TrackingDevice: first + 5, TrackingSocket: first + 6, Listener: first + 7,
 	}
 }
 

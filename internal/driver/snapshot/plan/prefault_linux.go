@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -33,8 +34,23 @@ func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	}
 	// One page in each window is enough. Populating the others would only look
 	// them up again, which doubles the cost.
+	var segments []image.Range
+	for index := range process.Mappings {
+		for _, segment := range process.Mappings[index].Segments {
+			segments = append(segments, segment.Range)
+		}
+	}
 	for _, pages := range process.ReadSet {
 		for start := pages.Start; start < pages.End; start = start&^(faultAroundSize-1) + faultAroundSize {
+			if image.ContainsAddress(segments, start) {
+				if lab.Has("noimgR") {
+					continue
+				}
+				if !lab.Has("notrack") {
+					steps = append(steps, prefaultStep{image.Range{Start: start, End: min(pages.End, start&^(faultAroundSize-1)+faultAroundSize)}, unix.MADV_POPULATE_READ})
+					continue
+				}
+			}
 			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, unix.MADV_POPULATE_READ})
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // cloneTask creates a process or thread with a given ID that starts at entry.
@@ -65,15 +66,16 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.publishCPUTimes(process)
 
 	// The other threads are created while the leader maps memory.
-	threads, memoryMapped := c.threadTrees[process], c.Buffer(4)
+	threads, memoryMapped := c.threadTrees[process], c.Buffer(8)
 	if len(threads.ids) > 1 {
 		c.setFutexHashSize()
 	}
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
-	c.setFlag(memoryMapped, futexPrivate)
 	c.restoreDescriptors(process)
+	c.passGate(c.descriptors.WrittenGate)
+	c.setFlag(memoryMapped, futexPrivate)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	if process.PID != image.RootPID {
@@ -103,7 +105,17 @@ func (c *compiler) finishThread(process *image.Process, index int, memoryMapped 
 	// A read fault maps the neighboring pages too, and copying a mapped page needs
 	// a TLB shootdown. So the writes precede the reads, and the app.
 	c.prefaultPages(steps, unix.MADV_POPULATE_WRITE)
+	if index == 0 {
+		c.passGate(c.descriptors.Gate)
+		c.applyPatches(process.PID)
+		if !lab.Has("noimgR") {
+			c.setFlag(memoryMapped.Add(4), futexPrivate)
+		}
+	}
 	c.arriveAtBarrier()
+	if !lab.Has("noimgR") && len(steps) > 0 {
+		c.waitForFlag(memoryMapped.Add(4), futexPrivate)
+	}
 	c.prefaultPages(steps, unix.MADV_POPULATE_READ)
 	if isTemporary {
 		c.Call("exit", unix.SYS_EXIT, 0)

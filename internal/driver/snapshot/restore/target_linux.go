@@ -30,8 +30,14 @@ type Options struct {
 
 // OpenMemory starts to load source for a restore in mode. kill is as in Pager.Open.
 func OpenMemory(p *pager.Pager, source *image.Image, mode plan.Mode, kill func()) (*pager.Memory, error) {
+	prefetch := pager.PrefetchSparingly
+	if mode == plan.Recording {
+		prefetch = pager.PrefetchNever
+	} else if CanTrackAccesses() {
+		prefetch = pager.PrefetchEagerly
+	}
 	return p.Open(pager.Source{
-		Path: source.Path, Key: source.Key, ID: source.ID, WorkingSetPath: source.WorkingSetPath, DisablesPrefetch: mode == plan.Recording,
+		Path: source.Path, Key: source.Key, ID: source.ID, WorkingSetPath: source.WorkingSetPath, Prefetch: prefetch,
 	}, kill)
 }
 
@@ -103,9 +109,11 @@ func (t *Target) sendCommand(options Options) error {
 	command.MoveControl(numbers.Control)
 	programFile, section := attach(options.Memory.Descriptor()), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
-	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
+	writtenGate, gate := options.Memory.GetGateDescriptors()
+	command.Call("receive a gate", unix.SYS_DUP3, attach(writtenGate), numbers.WrittenGate, 0)
+	command.Call("receive a gate", unix.SYS_DUP3, attach(gate), numbers.Gate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
-	if lab.Has("track") {
+	if !lab.Has("notrack") {
 		if device, socket, isStarted := t.tracker.start(); isStarted {
 			defer unix.Close(device)
 			defer unix.Close(socket)
