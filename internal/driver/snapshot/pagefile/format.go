@@ -41,8 +41,8 @@ const (
 	Cold Tier = iota
 	// Hot pages are the working set, which is loaded before the app runs.
 	Hot
-	// Written pages are the part of the working set that a restore copies to private memory.
-	// They are loaded first, so that the copying overlaps the rest of the load.
+	// Written pages are the part of the working set that each wake is expected to change.
+	// They have their own chunks, which the wakes of later generations need not decode.
 	Written
 	// Startup pages are loaded before the restore program runs.
 	Startup

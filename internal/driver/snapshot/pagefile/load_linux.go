@@ -94,12 +94,9 @@ func (j *readJob) loadPages(space *workspace, store StoreFunc) (diskTime time.Du
 }
 
 // runJobs starts jobs in order, on workerCount goroutines, of which the caller's is one.
-func runJobs(jobs []readJob, workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
-	var startedCount, totalDiskTime atomic.Int64
-	var remainingCounts [tierCount]atomic.Int64
-	for _, job := range jobs {
-		remainingCounts[job.tier].Add(1)
-	}
+func runJobs(jobs []readJob, workerCount int, store StoreFunc, onStartupLoaded func()) (diskTime time.Duration, err error) {
+	var startedCount, loadedStartupCount, totalDiskTime atomic.Int64
+	startupCount := int64(sort.Search(len(jobs), func(index int) bool { return jobs[index].tier != Startup }))
 	runWorker := func() error {
 		space := acquireWorkspace()
 		defer space.release()
@@ -110,8 +107,8 @@ func runJobs(jobs []readJob, workerCount int, store StoreFunc, onTierLoaded func
 				return err
 			}
 			totalDiskTime.Add(int64(jobDiskTime))
-			if remainingCounts[job.tier].Add(-1) == 0 {
-				onTierLoaded(job.tier)
+			if index < startupCount && loadedStartupCount.Add(1) == startupCount {
+				onStartupLoaded()
 			}
 		}
 		return nil
@@ -130,15 +127,15 @@ func (r *Reader) listWorkingSetJobs() []readJob {
 	return slices.Concat(r.listJobs(Startup), r.listJobs(Written), r.listJobs(Hot), r.listJobs(hotInBase))
 }
 
-// LoadWorkingSet decodes all but the Cold pages on up to workerCount goroutines, and calls onTierLoaded
-// after the last page of each tier that has any. diskTime is the mean time for which they waited for reads.
-func (r *Reader) LoadWorkingSet(workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
-	return runJobs(r.listWorkingSetJobs(), workerCount, store, onTierLoaded)
+// LoadWorkingSet decodes all but the Cold pages on up to workerCount goroutines, and calls onStartupLoaded
+// after the last Startup page. diskTime is the mean time for which they waited for reads.
+func (r *Reader) LoadWorkingSet(workerCount int, store StoreFunc, onStartupLoaded func()) (diskTime time.Duration, err error) {
+	return runJobs(r.listWorkingSetJobs(), workerCount, store, onStartupLoaded)
 }
 
 // LoadAll is LoadWorkingSet for all pages, including those in the base.
 func (r *Reader) LoadAll(workerCount int, store StoreFunc) (diskTime time.Duration, err error) {
-	if diskTime, err = runJobs(append(r.listWorkingSetJobs(), r.listJobs(Cold)...), workerCount, store, func(Tier) {}); err != nil {
+	if diskTime, err = runJobs(append(r.listWorkingSetJobs(), r.listJobs(Cold)...), workerCount, store, func() {}); err != nil {
 		return diskTime, err
 	}
 	const stepPageCount = 64

@@ -131,11 +131,9 @@ func (m *Memory) WaitForStartup() error {
 // must not map it: a fault can hold the process's mmap lock, which the pager needs to reply.
 func (m *Memory) Descriptor() int { return m.session.file }
 
-// GetGateDescriptors returns two eventfds, valid until Close. Reads of them block until the tier pagefile.Written
-// and the whole working set are loaded. A page of the working set should not be accessed before it is loaded.
-func (m *Memory) GetGateDescriptors() (written, workingSet int) {
-	return m.session.writtenGate, m.session.gate
-}
+// GateDescriptor returns an eventfd, valid until Close. A read of it blocks until the
+// working set is loaded. Before that, only Startup pages should be accessed.
+func (m *Memory) GateDescriptor() int { return m.session.gate }
 
 // Err returns why the pager has called kill, or nil. It wraps pagefile.ErrCorrupt if the image is damaged.
 func (m *Memory) Err() error {

@@ -70,6 +70,8 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 		decision.readsRegion = p.missCountByRegion[region] == 1
 	} // LAB
 	switch {
+	case isWaking && lab.Has("grow") && p.missCount >= 12: // LAB
+		threshold, windowSize = 1, 1<<min(p.missCount/12-1, maxWindowShift) // LAB
 	case isWaking && lab.Has("pf1"): // LAB
 		threshold = 1 // LAB
 	case isWaking && lab.Has("pf2"): // LAB

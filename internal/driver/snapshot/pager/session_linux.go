@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
-	"cirrus.example/cirrus/internal/lab"
 )
 
 // session serves one image, from the start of its first instance until the end of its last.
@@ -20,10 +20,10 @@ type session struct {
 	source Source
 	users  map[*Memory]struct{} // guarded by Pager.mutex
 
-	// startOnce sets the next four fields, and starts loadImage.
-	startOnce               func() error
-	nodeID                  uint64 // zero without FUSE
-	file, writtenGate, gate int
+	// startOnce sets the next three fields, and starts loadImage.
+	startOnce  func() error
+	nodeID     uint64 // zero without FUSE
+	file, gate int
 
 	startTime time.Time
 	// The three channels are closed in this order, also after a failure.
@@ -49,7 +49,7 @@ type session struct {
 
 func newSession(p *Pager, source Source) *session {
 	s := &session{
-		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, writtenGate: -1, gate: -1, startTime: time.Now(),
+		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, gate: -1, startTime: time.Now(),
 		fileOpened: make(chan struct{}), startupLoaded: make(chan struct{}), loaded: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.prefetcher.policy = source.Prefetch
@@ -70,10 +70,8 @@ func (s *session) start() error {
 }
 
 func (s *session) openDescriptors() (err error) {
-	for _, gate := range []*int{&s.writtenGate, &s.gate} {
-		if *gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
-			return err
-		}
+	if s.gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
+		return err
 	}
 	f := s.pager.filesystem
 	if f == nil {
@@ -104,17 +102,12 @@ func (s *session) loadImage() {
 	s.statistics.LoadTime = time.Since(s.startTime)
 	s.mutex.Unlock()
 	if err == nil {
-		err = cmp.Or(openGate(s.gate), openGate(s.writtenGate))
+		// Each process of each instance takes one unit.
+		_, err = unix.Write(s.gate, binary.NativeEndian.AppendUint64(nil, math.MaxInt64))
 	}
 	if err != nil {
 		s.fail(err)
 	}
-}
-
-// openGate may be repeated. Each process of each instance takes one unit of the semaphore.
-func openGate(gate int) error {
-	_, err := unix.Write(gate, binary.NativeEndian.AppendUint64(nil, 1<<60))
-	return err
 }
 
 func (s *session) decodeWholeImage() error {
@@ -164,17 +157,7 @@ func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, func(tier pagefile.Tier) {
-		<-s.fileOpened
-		switch tier {
-		case pagefile.Startup:
-			endStartup()
-		case pagefile.Written:
-			if !lab.Has("nooverlap") { // LAB
-				_ = openGate(s.writtenGate) // loadImage repeats it
-			} // LAB
-		}
-	})
+	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, endStartup)
 	<-s.fileOpened
 	s.recordLoad(reader, indexTime+diskTime)
 	return err
@@ -233,7 +216,6 @@ func (s *session) close() {
 		s.pager.filesystem.removeNode(s.nodeID)
 	}
 	unix.Close(s.file)
-	unix.Close(s.writtenGate)
 	unix.Close(s.gate)
 	reader, err := s.openReader()
 	switch {

@@ -58,14 +58,6 @@ func (c *compiler) restoreMemory(process *image.Process) {
 			c.Call("install guard pages", unix.SYS_MADVISE, pages.Start, pages.Size(), image.AdviceGuardInstall)
 		}
 	}
-	if c.mode == Mapped {
-		c.startTracking(process)
-	}
-}
-
-func (c *compiler) passGate(gate int) {
-	c.Call("wait for the pager to load the working set", unix.SYS_READ, gate, c.Buffer(8), 8)
-	c.closeDescriptor(gate)
 }
 
 // restoreMapping restores an anonymous or file mapping with its segments.

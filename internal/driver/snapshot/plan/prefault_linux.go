@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
-	"cirrus.example/cirrus/internal/lab"
 )
 
 const (
@@ -19,17 +18,25 @@ const (
 	maxPrefaultThreads = 8
 )
 
+type prefaultKind uint8
+
+const (
+	writeAny prefaultKind = iota
+	readImage
+	readFile
+)
+
 // prefaultStep is one madvise call. Each of its pages costs one fault.
 type prefaultStep struct {
 	image.Range
-	advice int
+	kind prefaultKind
 }
 
 // listPrefaultSteps returns the steps for a working set, sorted by address.
 func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	for _, pages := range process.WriteSet {
 		for start := pages.Start; start < pages.End; start += faultAroundSize {
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+faultAroundSize, pages.End)}, unix.MADV_POPULATE_WRITE})
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+faultAroundSize, pages.End)}, writeAny})
 		}
 	}
 	// One page in each window is enough. Populating the others would only look
@@ -42,16 +49,11 @@ func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	}
 	for _, pages := range process.ReadSet {
 		for start := pages.Start; start < pages.End; start = start&^(faultAroundSize-1) + faultAroundSize {
+			kind := readFile
 			if image.ContainsAddress(segments, start) {
-				if lab.Has("noimgR") {
-					continue
-				}
-				if !lab.Has("notrack") {
-					steps = append(steps, prefaultStep{image.Range{Start: start, End: min(pages.End, start&^(faultAroundSize-1)+faultAroundSize)}, unix.MADV_POPULATE_READ})
-					continue
-				}
+				kind = readImage
 			}
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, unix.MADV_POPULATE_READ})
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: start + image.PageSize}, kind})
 		}
 	}
 	slices.SortStableFunc(steps, func(first, second prefaultStep) int { return cmp.Compare(first.Start, second.Start) })
@@ -76,9 +78,13 @@ func partitionPrefault(process *image.Process) [][]prefaultStep {
 	return partitions
 }
 
-func (c *compiler) prefaultPages(steps []prefaultStep, advice int) {
+func (c *compiler) prefaultPages(steps []prefaultStep, kind prefaultKind) {
+	advice := unix.MADV_POPULATE_READ
+	if kind == writeAny {
+		advice = unix.MADV_POPULATE_WRITE
+	}
 	for _, step := range steps {
-		if step.advice == advice {
+		if step.kind == kind {
 			c.CallOptional("pre-fault", unix.SYS_MADVISE, step.Start, step.Size(), advice)
 		}
 	}

@@ -54,6 +54,9 @@ func (c *compiler) forkChildren(process *image.Process) {
 	}
 }
 
+// processProgress has the int32 variables with which the threads of a process synchronize.
+type processProgress struct{ isMapped, isLoaded, prefaultingThreadCount syscallvm.Value }
+
 func (c *compiler) compileProcess(process *image.Process) {
 	c.Bind(c.entryPoints[process])
 	// Children are forked while the address space is still empty.
@@ -66,16 +69,20 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.publishCPUTimes(process)
 
 	// The other threads are created while the leader maps memory.
-	threads, memoryMapped := c.threadTrees[process], c.Buffer(8)
+	threads := c.threadTrees[process]
+	progress := processProgress{isMapped: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
 	if len(threads.ids) > 1 {
 		c.setFutexHashSize()
 	}
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
+	c.setFlag(progress.isMapped, futexPrivate)
 	c.restoreDescriptors(process)
-	c.passGate(c.descriptors.WrittenGate)
-	c.setFlag(memoryMapped, futexPrivate)
+	c.Call("wait for the pager to load the working set", unix.SYS_READ, c.descriptors.Gate, c.Buffer(8), 8)
+	c.closeDescriptor(c.descriptors.Gate)
+	c.setFlag(progress.isLoaded, futexPrivate)
+	c.applyPatches(process.PID)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	if process.PID != image.RootPID {
@@ -85,38 +92,39 @@ func (c *compiler) compileProcess(process *image.Process) {
 		if index > 0 {
 			c.startThread(threads, index)
 		}
-		c.finishThread(process, index, memoryMapped)
+		c.finishThread(process, index, progress)
 	}
 }
 
 // finishThread adds the last steps of the thread at index in the process's threadTree.
-func (c *compiler) finishThread(process *image.Process, index int, memoryMapped syscallvm.Value) {
+func (c *compiler) finishThread(process *image.Process, index int, progress processProgress) {
 	isTemporary := index >= len(process.Threads)
 	if isTemporary {
 		c.setCapabilities(0)
 	} else {
 		c.restoreThread(process, &process.Threads[index])
 	}
-	var steps []prefaultStep
 	if partitions := c.threadTrees[process].partitions; index < len(partitions) {
-		steps = partitions[index]
-		c.waitForFlag(memoryMapped, futexPrivate)
+		if lab.Has("early") && index > 0 { // LAB
+			c.waitForFlag(progress.isMapped, futexPrivate) // LAB
+			c.prefaultPages(partitions[index], readFile)   // LAB
+		} // LAB
+		c.waitForFlag(progress.isLoaded, futexPrivate)
+		// A read fault maps the neighboring pages too, and copying a mapped page needs
+		// a TLB shootdown. So the writes precede the reads, and the app.
+		c.prefaultPages(partitions[index], writeAny)
+		c.prefaultPages(partitions[index], readImage)
+		notLast := c.NewLabel()
+		c.DecrementAndJump(progress.prefaultingThreadCount, notLast)
+		c.startTracking(process)
+		c.Bind(notLast)
+		c.arriveAtBarrier()
+		if !lab.Has("early") && !lab.Has("nofileR") { // LAB
+			c.prefaultPages(partitions[index], readFile)
+		} // LAB
+	} else {
+		c.arriveAtBarrier()
 	}
-	// A read fault maps the neighboring pages too, and copying a mapped page needs
-	// a TLB shootdown. So the writes precede the reads, and the app.
-	c.prefaultPages(steps, unix.MADV_POPULATE_WRITE)
-	if index == 0 {
-		c.passGate(c.descriptors.Gate)
-		c.applyPatches(process.PID)
-		if !lab.Has("noimgR") {
-			c.setFlag(memoryMapped.Add(4), futexPrivate)
-		}
-	}
-	c.arriveAtBarrier()
-	if !lab.Has("noimgR") && len(steps) > 0 {
-		c.waitForFlag(memoryMapped.Add(4), futexPrivate)
-	}
-	c.prefaultPages(steps, unix.MADV_POPULATE_READ)
 	if isTemporary {
 		c.Call("exit", unix.SYS_EXIT, 0)
 		return

@@ -25,7 +25,7 @@ type threadTree struct {
 // buildThreadTree lists the app's threads, followed by temporary ones if they
 // are too few to pre-fault the working set.
 func (c *compiler) buildThreadTree(process *image.Process) *threadTree {
-	tree := &threadTree{leaderFanOut: 1}
+	tree := &threadTree{leaderFanOut: 1, partitions: [][]prefaultStep{nil}}
 	if c.mode == Mapped {
 		tree.partitions = partitionPrefault(process)
 	}

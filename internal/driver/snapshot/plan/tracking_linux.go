@@ -49,4 +49,5 @@ func (c *compiler) startTracking(process *image.Process) {
 	c.CallOptional("send the userfaultfd", unix.SYS_SENDMSG, c.descriptors.TrackingSocket, c.BuildDescriptorMessage(tracker), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 	c.CallOptional("close", unix.SYS_CLOSE, tracker)
 	c.Bind(done)
+	c.closeDescriptors(c.descriptors.TrackingDevice, c.descriptors.TrackingSocket)
 }

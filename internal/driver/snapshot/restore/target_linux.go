@@ -109,9 +109,7 @@ func (t *Target) sendCommand(options Options) error {
 	command.MoveControl(numbers.Control)
 	programFile, section := attach(options.Memory.Descriptor()), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
-	writtenGate, gate := options.Memory.GetGateDescriptors()
-	command.Call("receive a gate", unix.SYS_DUP3, attach(writtenGate), numbers.WrittenGate, 0)
-	command.Call("receive a gate", unix.SYS_DUP3, attach(gate), numbers.Gate, 0)
+	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
 	if !lab.Has("notrack") {
 		if device, socket, isStarted := t.tracker.start(); isStarted {
