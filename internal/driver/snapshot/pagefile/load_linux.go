@@ -5,11 +5,13 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/lab"
 	"cirrus.example/cirrus/internal/util/background"
 )
 
@@ -32,7 +34,10 @@ func (x extent) getChunkNumber() uint32 { return x.firstSlot / x.tier.getChunkPa
 
 // listJobs returns the reads, of at most maxReadSize, for the extents of a tier, which may be hotInBase.
 func (r *Reader) listJobs(tier Tier) (jobs []readJob) {
-	const maxPageCount = 128 // keeps the work of a read bounded if its pages compress well
+	var maxPageCount uint32 = 128 // keeps the work of a read bounded if its pages compress well
+	if lab.Has("job64") {
+		maxPageCount = 64
+	} // LAB
 	file := r
 	var parts []extent
 	for _, run := range r.index.extents {
@@ -93,49 +98,76 @@ func (j *readJob) loadPages(space *workspace, store StoreFunc) (diskTime time.Du
 	return diskTime, err
 }
 
-// runJobs starts jobs in order, on workerCount goroutines, of which the caller's is one.
-func runJobs(jobs []readJob, workerCount int, store StoreFunc, onStartupLoaded func()) (diskTime time.Duration, err error) {
-	var startedCount, loadedStartupCount, totalDiskTime atomic.Int64
-	startupCount := int64(sort.Search(len(jobs), func(index int) bool { return jobs[index].tier != Startup }))
-	runWorker := func() error {
-		space := acquireWorkspace()
-		defer space.release()
-		for index := startedCount.Add(1) - 1; index < int64(len(jobs)); index = startedCount.Add(1) - 1 {
-			job := &jobs[index]
-			jobDiskTime, err := job.loadPages(space, store)
-			if err != nil {
+// load is the state of the workers that decode a list of jobs in order.
+type load struct {
+	ownJobs []readJob // begins with the Startup tier
+	// listBaseJobs waits for the base's index, so it is called only after ownJobs have started.
+	listBaseJobs func() ([]readJob, error)
+	store        StoreFunc
+	onTierLoaded func(Tier)
+
+	startedCount, totalDiskTime atomic.Int64
+	remainingCounts             [tierCount]atomic.Int64 // of ownJobs
+}
+
+func (l *load) runWorker() error {
+	space := acquireWorkspace()
+	defer space.release()
+	for {
+		jobs, index := l.ownJobs, int(l.startedCount.Add(1))-1
+		isOwn := index < len(jobs)
+		if !isOwn {
+			baseJobs, err := l.listBaseJobs()
+			if jobs, index = baseJobs, index-len(jobs); index >= len(jobs) {
 				return err
 			}
-			totalDiskTime.Add(int64(jobDiskTime))
-			if index < startupCount && loadedStartupCount.Add(1) == startupCount {
-				onStartupLoaded()
-			}
 		}
-		return nil
+		diskTime, err := jobs[index].loadPages(space, l.store)
+		if err != nil {
+			return err
+		}
+		l.totalDiskTime.Add(int64(diskTime))
+		if tier := jobs[index].tier; isOwn && tier > Hot && l.remainingCounts[tier].Add(-1) == 0 {
+			l.onTierLoaded(tier)
+		}
 	}
-	workerCount = max(min(workerCount, len(jobs)), 1)
+}
+
+// loadTiers loads all tiers from Startup down to lastTier on workerCount goroutines, of which the caller's is one.
+func (r *Reader) loadTiers(lastTier Tier, workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
+	l := &load{store: store, onTierLoaded: onTierLoaded}
+	for tier := lastTier; tier < tierCount; tier++ {
+		jobs := r.listJobs(tier)
+		l.remainingCounts[tier].Store(int64(len(jobs)))
+		l.ownJobs = append(jobs, l.ownJobs...)
+	}
+	l.listBaseJobs = sync.OnceValues(func() ([]readJob, error) {
+		if err := r.waitForBase(); err != nil {
+			return nil, err
+		}
+		return r.listJobs(hotInBase), nil
+	})
+	if r.index.basePath == "" {
+		workerCount = max(min(workerCount, len(l.ownJobs)), 1)
+	}
 	var workers errgroup.Group
 	for range workerCount - 1 {
-		workers.Go(runWorker)
+		workers.Go(l.runWorker)
 	}
-	err = runWorker()
+	err = l.runWorker()
 	err = cmp.Or(workers.Wait(), err)
-	return time.Duration(totalDiskTime.Load() / int64(workerCount)), err
+	return time.Duration(l.totalDiskTime.Load() / int64(workerCount)), err
 }
 
-func (r *Reader) listWorkingSetJobs() []readJob {
-	return slices.Concat(r.listJobs(Startup), r.listJobs(Written), r.listJobs(Hot), r.listJobs(hotInBase))
+// LoadWorkingSet decodes all but the Cold pages on up to workerCount goroutines. It calls onTierLoaded after the last
+// Startup page and after the last Written page. diskTime is the mean time for which the goroutines waited for reads.
+func (r *Reader) LoadWorkingSet(workerCount int, store StoreFunc, onTierLoaded func(Tier)) (diskTime time.Duration, err error) {
+	return r.loadTiers(Hot, workerCount, store, onTierLoaded)
 }
 
-// LoadWorkingSet decodes all but the Cold pages on up to workerCount goroutines, and calls onStartupLoaded
-// after the last Startup page. diskTime is the mean time for which they waited for reads.
-func (r *Reader) LoadWorkingSet(workerCount int, store StoreFunc, onStartupLoaded func()) (diskTime time.Duration, err error) {
-	return runJobs(r.listWorkingSetJobs(), workerCount, store, onStartupLoaded)
-}
-
-// LoadAll is LoadWorkingSet for all pages, including those in the base.
+// LoadAll is LoadWorkingSet for all pages, including those in the bases.
 func (r *Reader) LoadAll(workerCount int, store StoreFunc) (diskTime time.Duration, err error) {
-	if diskTime, err = runJobs(append(r.listWorkingSetJobs(), r.listJobs(Cold)...), workerCount, store, func() {}); err != nil {
+	if diskTime, err = r.loadTiers(Cold, workerCount, store, func(Tier) {}); err != nil {
 		return diskTime, err
 	}
 	const stepPageCount = 64

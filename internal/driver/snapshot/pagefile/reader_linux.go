@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // tailSize is the first read of a file. It covers the index of a typical image.
-const tailSize = 64 << 10
+const tailSize = 128 << 10
 
 // Reader reads a stored file. All methods but Close are safe for concurrent use.
 type Reader struct {
@@ -30,36 +31,69 @@ type Reader struct {
 	index          index
 	// chunkOffsets holds the position of each chunk, and then the end of the tier.
 	chunkOffsets [tierCount][]int64
-	base         *Reader // nil if the file has no base
+	// base is nil if the file has none. It may be read after waitForBase has returned.
+	base        *Reader
+	waitForBase func() error
 }
 
-// Open reads and authenticates the index of the file at path, and that of its base.
+// Open reads and authenticates the index of the file at path, and those of its bases.
 // Each chunk is authenticated when it is read. The error for a missing file wraps both
 // ErrCorrupt and os.ErrNotExist.
-func Open(path string, key Key) (*Reader, error) {
-	r := &Reader{path: path, key: key, direct: -1, cached: -1}
+func Open(path string, key Key) (*Reader, error) { return finishOpen(startOpen(path, key)) }
+
+// OpenWithID is Open for a file that must have the given ID.
+func OpenWithID(path string, key Key, id ID) (*Reader, error) {
+	return finishOpen(StartOpen(path, key, id))
+}
+
+// StartOpen is OpenWithID, but opens the bases in the background. Until WaitForBases
+// has succeeded, only LoadWorkingSet may read pages.
+func StartOpen(path string, key Key, id ID) (*Reader, error) {
+	r, err := startOpen(path, key)
+	if err == nil && r.ID() != id {
+		r.Close()
+		return nil, r.newCorruptError("the file was replaced by a different one")
+	}
+	return r, err
+}
+
+func startOpen(path string, key Key) (*Reader, error) {
+	r := &Reader{path: path, key: key, direct: -1, cached: -1, waitForBase: func() error { return nil }}
 	err := r.openDescriptors()
 	if err == nil {
 		err = r.readIndex()
 	}
-	if err == nil && r.index.basePath != "" {
-		r.base, err = OpenWithID(r.index.basePath, r.index.BaseKey, r.index.BaseID)
-	}
 	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	if r.index.basePath != "" {
+		r.waitForBase = sync.OnceValue(func() (err error) {
+			r.base, err = StartOpen(r.index.basePath, r.index.BaseKey, r.index.BaseID)
+			return err
+		})
+		go func() { _ = r.waitForBase() }()
+	}
+	return r, nil
+}
+
+func finishOpen(r *Reader, err error) (*Reader, error) {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.WaitForBases(); err != nil {
 		r.Close()
 		return nil, err
 	}
 	return r, nil
 }
 
-// OpenWithID is Open for a file that must have the given ID.
-func OpenWithID(path string, key Key, id ID) (*Reader, error) {
-	r, err := Open(path, key)
-	if err == nil && r.ID() != id {
-		r.Close()
-		return nil, r.newCorruptError("the file was replaced by a different one")
+// WaitForBases completes StartOpen.
+func (r *Reader) WaitForBases() error {
+	if err := r.waitForBase(); err != nil || r.base == nil {
+		return err
 	}
-	return r, err
+	return r.base.WaitForBases()
 }
 
 func (r *Reader) newCorruptError(format string, arguments ...any) error {
@@ -242,7 +276,7 @@ func (r *Reader) listExtentPages(tiers ...Tier) []uint32 {
 
 // Close releases the file and its base, and drops them from the page cache.
 func (r *Reader) Close() error {
-	if r.base != nil {
+	if r.waitForBase() == nil && r.base != nil {
 		r.base.Close()
 	}
 	if r.hasUsedCache.Load() { // The call waits for every CPU.

@@ -135,6 +135,9 @@ func (m *Memory) Descriptor() int { return m.session.file }
 // working set is loaded. Before that, only Startup pages should be accessed.
 func (m *Memory) GateDescriptor() int { return m.session.gate }
 
+// WrittenGateDescriptor is GateDescriptor for the tier pagefile.Written, which is loaded earlier.
+func (m *Memory) WrittenGateDescriptor() int { return m.session.writtenGate }
+
 // Err returns why the pager has called kill, or nil. It wraps pagefile.ErrCorrupt if the image is damaged.
 func (m *Memory) Err() error {
 	m.session.mutex.Lock()

@@ -1,6 +1,9 @@
 package pager
 
-import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+import (
+	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
+)
 
 const (
 	regionPageCount = 32 // the kernel's largest read request
@@ -60,6 +63,10 @@ func (p *prefetcher) countMiss(isWaking bool) (threshold int, windowSize uint32)
 		return exactWakeMissCount, 1
 	case isWaking:
 		return prefetchMissCount + 1, 1
+	case lab.Has("late64") && *missCount < 64:
+		return 4, 1
+	case lab.Has("late64"):
+		return 1, 1 << min((*missCount-64)/doublingMissCount, maxWindowShift)
 	case *missCount < doublingMissCount:
 		return prefetchMissCount, 1
 	}
@@ -74,6 +81,9 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	p.missCountByRegion[region]++
 	threshold, windowSize := p.countMiss(isWaking)
 	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, prefetchMissCount)}
+	if lab.Has("norr") && threshold == 1 {
+		decision.readsRegion = false
+	}
 	if p.policy == PrefetchNever || p.missCountByRegion[region] < threshold {
 		return decision
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // session serves one image, from the start of its first instance until the end of its last.
@@ -20,15 +20,15 @@ type session struct {
 	source Source
 	users  map[*Memory]struct{} // guarded by Pager.mutex
 
-	// startOnce sets the next three fields, and starts loadImage.
-	startOnce  func() error
-	nodeID     uint64 // zero without FUSE
-	file, gate int
+	// startOnce sets the next four fields, and starts loadImage.
+	startOnce               func() error
+	nodeID                  uint64 // zero without FUSE
+	file, writtenGate, gate int
 
 	startTime time.Time
 	// The three channels are closed in this order, also after a failure.
 	fileOpened, startupLoaded, loaded chan struct{}
-	// openReader returns the image. A wake with a learned working set needs it only for misses.
+	// openReader returns the image, whose bases may not be open yet. A wake with a learned working set needs it only for misses.
 	openReader func() (*pagefile.Reader, error)
 
 	// closeMutex is held for reading while a request uses the reader or file.
@@ -49,12 +49,12 @@ type session struct {
 
 func newSession(p *Pager, source Source) *session {
 	s := &session{
-		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, gate: -1, startTime: time.Now(),
+		pager: p, source: source, users: map[*Memory]struct{}{}, file: -1, writtenGate: -1, gate: -1, startTime: time.Now(),
 		fileOpened: make(chan struct{}), startupLoaded: make(chan struct{}), loaded: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.prefetcher.policy = source.Prefetch
 	s.startOnce = sync.OnceValue(s.start)
-	s.openReader = sync.OnceValues(func() (*pagefile.Reader, error) { return pagefile.OpenWithID(source.Path, source.Key, source.ID) })
+	s.openReader = sync.OnceValues(func() (*pagefile.Reader, error) { return pagefile.StartOpen(source.Path, source.Key, source.ID) })
 	return s
 }
 
@@ -70,8 +70,10 @@ func (s *session) start() error {
 }
 
 func (s *session) openDescriptors() (err error) {
-	if s.gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
-		return err
+	for _, gate := range []*int{&s.writtenGate, &s.gate} {
+		if *gate, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_SEMAPHORE); err != nil {
+			return err
+		}
 	}
 	f := s.pager.filesystem
 	if f == nil {
@@ -102,16 +104,21 @@ func (s *session) loadImage() {
 	s.statistics.LoadTime = time.Since(s.startTime)
 	s.mutex.Unlock()
 	if err == nil {
-		// Each process of each instance takes one unit.
-		_, err = unix.Write(s.gate, binary.NativeEndian.AppendUint64(nil, math.MaxInt64))
+		err = cmp.Or(openGate(s.gate), openGate(s.writtenGate))
 	}
 	if err != nil {
 		s.fail(err)
 	}
 }
 
+// openGate may be called a few times. Each process of each instance takes one unit of the semaphore.
+func openGate(gate int) error {
+	_, err := unix.Write(gate, binary.NativeEndian.AppendUint64(nil, 1<<60))
+	return err
+}
+
 func (s *session) decodeWholeImage() error {
-	reader, err := s.openReader()
+	reader, err := s.waitForReader()
 	<-s.fileOpened
 	if err != nil {
 		return err
@@ -144,10 +151,21 @@ func (s *session) loadWorkingSet(endStartup func()) error {
 	}
 	isLoaded := s.loadLearnedSet(endStartup)
 	reader, err := s.openReader()
+	if lab.Has("serialopen") {
+		reader.WaitForBases()
+	} // LAB
 	if err != nil || isLoaded {
 		return err
 	}
-	return s.pushTiers(reader, endStartup)
+	return cmp.Or(s.pushTiers(reader, endStartup), reader.WaitForBases())
+}
+
+func (s *session) waitForReader() (*pagefile.Reader, error) {
+	reader, err := s.openReader()
+	if err == nil {
+		err = reader.WaitForBases()
+	}
+	return reader, err
 }
 
 // pushTiers inserts the working set of reader into the page cache.
@@ -157,7 +175,13 @@ func (s *session) pushTiers(reader *pagefile.Reader, endStartup func()) error {
 		<-s.fileOpened
 		return s.pager.filesystem.storePages(s.nodeID, offset, content)
 	}
-	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, endStartup)
+	diskTime, err := reader.LoadWorkingSet(countWorkers(), storePages, func(tier pagefile.Tier) {
+		if tier == pagefile.Startup {
+			endStartup()
+		} else if !lab.Has("nooverlap") {
+			_ = openGate(s.writtenGate) // loadImage repeats it
+		}
+	})
 	<-s.fileOpened
 	s.recordLoad(reader, indexTime+diskTime)
 	return err
@@ -187,7 +211,7 @@ func (s *session) runWhileOpen(use func(*pagefile.Reader) error) error {
 		return errClosed
 	default:
 	}
-	reader, err := s.openReader()
+	reader, err := s.waitForReader()
 	if err != nil {
 		return err
 	}
@@ -216,6 +240,7 @@ func (s *session) close() {
 		s.pager.filesystem.removeNode(s.nodeID)
 	}
 	unix.Close(s.file)
+	unix.Close(s.writtenGate)
 	unix.Close(s.gate)
 	reader, err := s.openReader()
 	switch {

@@ -55,14 +55,14 @@ const LastPIDDescriptor = image.InheritedDescriptorLimit
 
 // Descriptors are the numbers at which a program expects its inputs. They are
 // above the app's descriptors and above any that the stub has received.
-type Descriptors struct{ Control, ReleasePipe, Gate, TrackingDevice, TrackingSocket, Image, Listener int }
+type Descriptors struct{ Control, ReleasePipe, WrittenGate, Gate, TrackingDevice, TrackingSocket, Image, Listener int }
 
 // AssignDescriptors returns the descriptor numbers for the program of an image.
 func AssignDescriptors(summary *image.Summary) Descriptors {
 	first := max(summary.DescriptorLimit, 2*image.InheritedDescriptorLimit)
 	return Descriptors{
-		Control: first, ReleasePipe: first + 1, Gate: first + 2, TrackingDevice: first + 3, TrackingSocket: first + 4,
-		Image: first + 5, Listener: first + 6,
+		Control: first, ReleasePipe: first + 1, WrittenGate: first + 2, Gate: first + 3,
+		TrackingDevice: first + 4, TrackingSocket: first + 5, Image: first + 6, Listener: first + 7,
 	}
 }
 

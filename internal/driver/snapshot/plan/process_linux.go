@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -54,7 +55,7 @@ func (c *compiler) forkChildren(process *image.Process) {
 }
 
 // processProgress has the int32 variables with which the threads of a process synchronize.
-type processProgress struct{ isMapped, isLoaded, prefaultingThreadCount syscallvm.Value }
+type processProgress struct{ isWrittenTierLoaded, isLoaded, prefaultingThreadCount syscallvm.Value }
 
 func (c *compiler) compileProcess(process *image.Process) {
 	c.Bind(c.entryPoints[process])
@@ -69,19 +70,15 @@ func (c *compiler) compileProcess(process *image.Process) {
 
 	// The other threads are created while the leader maps memory.
 	threads := c.threadTrees[process]
-	progress := processProgress{isMapped: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
+	progress := processProgress{isWrittenTierLoaded: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
 	if len(threads.ids) > 1 {
 		c.setFutexHashSize()
 	}
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
-	c.setFlag(progress.isMapped, futexPrivate)
 	c.restoreDescriptors(process)
-	c.Call("wait for the pager to load the working set", unix.SYS_READ, c.descriptors.Gate, c.Buffer(8), 8)
-	c.closeDescriptor(c.descriptors.Gate)
-	c.setFlag(progress.isLoaded, futexPrivate)
-	c.applyPatches(process.PID)
+	c.passGate(c.descriptors.WrittenGate, progress.isWrittenTierLoaded)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	if process.PID != image.RootPID {
@@ -95,6 +92,13 @@ func (c *compiler) compileProcess(process *image.Process) {
 	}
 }
 
+// passGate waits for the pager, and then sets flag for the other threads.
+func (c *compiler) passGate(gate int, flag syscallvm.Value) {
+	c.Call("wait for the pager to load the working set", unix.SYS_READ, gate, c.Buffer(8), 8)
+	c.closeDescriptor(gate)
+	c.setFlag(flag, futexPrivate)
+}
+
 // finishThread adds the last steps of the thread at index in the process's threadTree.
 func (c *compiler) finishThread(process *image.Process, index int, progress processProgress) {
 	isTemporary := index >= len(process.Threads)
@@ -104,10 +108,16 @@ func (c *compiler) finishThread(process *image.Process, index int, progress proc
 		c.restoreThread(process, &process.Threads[index])
 	}
 	if partitions := c.threadTrees[process].partitions; index < len(partitions) {
-		c.waitForFlag(progress.isLoaded, futexPrivate)
+		c.waitForFlag(progress.isWrittenTierLoaded, futexPrivate)
 		// A read fault maps the neighboring pages too, and copying a mapped page needs
 		// a TLB shootdown. So the writes precede the reads, and the app.
 		c.prefaultPages(partitions[index], writeAny)
+		if index == 0 {
+			c.passGate(c.descriptors.Gate, progress.isLoaded)
+			c.applyPatches(process.PID)
+		} else if slices.ContainsFunc(partitions[index], func(step prefaultStep) bool { return step.kind == readImage }) {
+			c.waitForFlag(progress.isLoaded, futexPrivate)
+		}
 		c.prefaultPages(partitions[index], readImage)
 		notLast := c.NewLabel()
 		c.DecrementAndJump(progress.prefaultingThreadCount, notLast)

@@ -110,6 +110,7 @@ func (t *Target) sendCommand(options Options) error {
 	programFile, section := attach(options.Memory.Descriptor()), t.image.ProgramSection()
 	command.Call("receive the image", unix.SYS_DUP3, programFile, numbers.Image, 0)
 	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.GateDescriptor()), numbers.Gate, 0)
+	command.Call("receive the gate", unix.SYS_DUP3, attach(options.Memory.WrittenGateDescriptor()), numbers.WrittenGate, 0)
 	command.Call("receive the listener", unix.SYS_DUP3, attach(listener), numbers.Listener, 0)
 	if t.mode == plan.Mapped {
 		if device, socket, isStarted := t.tracker.start(); isStarted {

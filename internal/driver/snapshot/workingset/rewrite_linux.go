@@ -2,11 +2,11 @@ package workingset
 
 import (
 	"io"
-	"sort"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // rewriter copies the segments of an image. It retains the first error.
@@ -43,7 +43,7 @@ func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]i
 	writer.AlignToPage()
 	for _, inode := range state.Inodes {
 		for index := range inode.Segments {
-			r.copySegment(&inode.Segments[index], pagefile.Startup, nil)
+			r.copySegment(&inode.Segments[index], pagefile.Startup, nil, nil)
 		}
 	}
 	writer.AlignToPage()
@@ -52,9 +52,9 @@ func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]i
 		for _, mapping := range process.Mappings {
 			for index := range mapping.Segments {
 				if segment := &mapping.Segments[index]; mapping.MustCopy {
-					r.copySegment(segment, pagefile.Startup, nil)
+					r.copySegment(segment, pagefile.Startup, nil, nil)
 				} else {
-					r.copySegment(segment, pagefile.Cold, findOverlaps(workingSet, segment.Range))
+					r.copySegment(segment, pagefile.Cold, workingSet, process.WriteSet)
 				}
 			}
 		}
@@ -65,28 +65,19 @@ func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]i
 	return plan.FinishImage(writer, state)
 }
 
-// copySegment stores the parts of segment that are in hotRanges as pagefile.Hot, and the others in tier.
-func (r *rewriter) copySegment(segment *image.Segment, tier pagefile.Tier, hotRanges []image.Range) {
-	sourceOffset, position := segment.Offset, segment.Start
+// copySegment stores the pages of segment that are in neither of the sorted lists in defaultTier.
+func (r *rewriter) copySegment(segment *image.Segment, defaultTier pagefile.Tier, hotRanges, writtenRanges []image.Range) {
+	sourceOffset := segment.Offset
 	segment.Offset = r.writer.Offset()
-	copyUntil := func(end uint64, tier pagefile.Tier) {
-		r.writer.SetTier(tier)
-		if r.err == nil {
-			r.err = r.writer.CopyFrom(r.input, sourceOffset+position-segment.Start, end-position)
+	for address := segment.Start; address < segment.End && r.err == nil; address += image.PageSize {
+		switch {
+		case !lab.Has("nooverlap") && image.ContainsAddress(writtenRanges, address):
+			r.writer.SetTier(pagefile.Written)
+		case image.ContainsAddress(hotRanges, address):
+			r.writer.SetTier(pagefile.Hot)
+		default:
+			r.writer.SetTier(defaultTier)
 		}
-		position = end
+		r.err = r.writer.CopyFrom(r.input, sourceOffset+address-segment.Start, min(image.PageSize, segment.End-address))
 	}
-	for _, pages := range hotRanges {
-		pages = pages.Intersect(segment.Range)
-		copyUntil(pages.Start, tier)
-		copyUntil(pages.End, pagefile.Hot)
-	}
-	copyUntil(segment.End, tier)
-}
-
-// findOverlaps returns those of the sorted, disjoint ranges that overlap bounds.
-func findOverlaps(ranges []image.Range, bounds image.Range) []image.Range {
-	first := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > bounds.Start })
-	end := sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= bounds.End })
-	return ranges[first:end]
 }
