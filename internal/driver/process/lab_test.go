@@ -147,6 +147,7 @@ func TestLab(t *testing.T) {
 		return cmp.Compare(strings.TrimSuffix(a.name, a.variant), strings.TrimSuffix(b.name, b.variant))
 	})
 	unix.Sync()
+	if os.Getenv("WAIT") != "" { time.Sleep(10*time.Second) }
 	const routes, skipped = "0102013041", 12
 	count, _ := strconv.Atoi(cmp.Or(os.Getenv("N"), "20"))
 	columns := strings.Fields("over total load ready disk miss MB hostcpu appcpu minflt majflt next3 latemiss usedMB sample lateMB latecpu")

@@ -138,7 +138,6 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 	client := app.newClient()
 	if !hasConfiguredRequest(&b.spec) && b.spec.StartMode != driver.StartBoot {
 		client.warmUpNodeServer(ctx)
-		runJavaAgent(ctx, app.sandbox)
 	}
 	// Repetitions only speed up wakes, so a slow or busy host omits some instead of failing the deploy.
 	repetitionDeadline := time.Now().Add(b.plan.BootTimeout / repetitionTimeoutDivisor)
@@ -159,6 +158,9 @@ func (b *build) warmUpApp(ctx context.Context, app *instance) error {
 	}
 	if omittedCount > 0 {
 		b.logChunk(fmt.Appendf(nil, "cirrus: omitted %d repeated warm-up requests to stay within the boot timeout of %s\n", omittedCount, b.plan.BootTimeout))
+	}
+	if needsJavaAgent(&b.spec) {
+		runJavaAgent(ctx, app.sandbox)
 	}
 	return nil
 }

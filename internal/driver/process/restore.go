@@ -75,6 +75,12 @@ func (d *Driver) startFromImage(ctx context.Context, source *snapshot, spec driv
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	if options.addedTimeAsleep > 0 { // Some timers, such as java.util.Timer, use the wall clock.
+		if err := box.AdvanceWallClock(ctx, options.addedTimeAsleep); err != nil {
+			box.Discard()
+			return nil, classifyError(err)
+		}
+	}
 	return d.restoreInSandbox(ctx, box, source, spec, options)
 }
 

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/lab"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 )
@@ -37,7 +38,7 @@ const (
 var javaAgentRefusal = regexp.MustCompile(`Could not find agent library instrument|Module java\.instrument not found|processing of -javaagent failed`)
 
 func needsJavaAgent(spec *driver.BuildSpec) bool {
-	return path.Base(spec.Command[0]) == "java" && !hasConfiguredRequest(spec) && spec.StartMode != driver.StartBoot
+	return path.Base(spec.Command[0]) == "java" && (lab.Has("agent") || !hasConfiguredRequest(spec)) && spec.StartMode != driver.StartBoot
 }
 
 // addJavaAgent uses an argument, because JVMs that an instance starts would inherit JAVA_TOOL_OPTIONS.

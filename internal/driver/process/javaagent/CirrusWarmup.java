@@ -8,6 +8,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.StringConcatException;
 import java.lang.invoke.StringConcatFactory;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -20,6 +23,8 @@ import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -71,8 +76,9 @@ public final class CirrusWarmup extends Thread {
             linkConcatenations(MethodType.methodType(String.class));
             computeSignature();
             if (Arrays.stream(instrumentation.getAllLoadedClasses()).anyMatch(type -> type.getName().equals("sun.net.httpserver.ServerImpl"))) {
-                PrivateServer.serveRequests();
+                PrivateServer.serveRequests(instrumentation);
             }
+            System.gc(); // With a nearly full young generation, every clone would collect in its first requests.
         } catch (Exception | LinkageError error) {
             reportFailure(error);
         } finally {
@@ -105,7 +111,7 @@ public final class CirrusWarmup extends Thread {
         private static final String REQUESTS = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n"
                 + "GET /?query HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
 
-        static void serveRequests() throws IOException {
+        static void serveRequests(Instrumentation instrumentation) throws IOException {
             HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
             server.createContext("/", new PrivateServer());
             server.start();
@@ -116,8 +122,24 @@ public final class CirrusWarmup extends Thread {
                         socket.getInputStream().readAllBytes();
                     }
                 }
+                runIdleTimeoutTask(server, instrumentation);
             } finally {
                 server.stop(0);
+            }
+        }
+
+        /** The first run of this task links a lambda. It is due 10 s after the start, so every clone would do that before its first request. */
+        private static void runIdleTimeoutTask(HttpServer server, Instrumentation instrumentation) {
+            Class<?> type = server.getClass();
+            Map<String, Set<Module>> openedPackages = Map.of(type.getPackageName(), Set.of(PrivateServer.class.getModule()));
+            instrumentation.redefineModule(type.getModule(), Set.of(), Map.of(), openedPackages, Set.of(), Map.of());
+            try {
+                Field implementation = type.getDeclaredField("server");
+                Constructor<?> task = Class.forName(implementation.getType().getName() + "$IdleTimeoutTask").getDeclaredConstructor(implementation.getType());
+                AccessibleObject.setAccessible(new AccessibleObject[] {implementation, task}, true);
+                ((Runnable) task.newInstance(implementation.get(server))).run();
+            } catch (ReflectiveOperationException error) {
+                // This JDK has no such task.
             }
         }
 

@@ -12,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // maxSegmentGap is the longest run of zero pages that is stored in order
@@ -52,6 +53,7 @@ func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
 		mapping, err := s.saveMapping(p, area, executables[area.File])
 		if err == nil && p.isImageArea(area) {
 			err = s.saveImageArea(p, area, &mapping)
+			s.selectPrefaultedReads(p, mapping.Segments)
 		}
 		if err == nil && s.Suspension != nil {
 			err = s.recordFilePages(p, &mapping)
@@ -129,6 +131,10 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 		switch {
 		case !deleted && strings.HasPrefix(path, "/"):
 			inode = s.internMappedPath(path)
+			if lab.Has("embed") && inode == p.Executable && !area.Shared && s.shouldEmbedExecutable(p) {
+				err = s.writeSegments(p, &mapping, []image.Range{p.trimToReadable(area.Range)})
+				return mapping, err
+			}
 		case area.Shared:
 			if inode, err = s.saveSharedMemory(p, area); err != nil {
 				return mapping, err

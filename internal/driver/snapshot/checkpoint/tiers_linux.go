@@ -10,8 +10,10 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/workingset"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // This file selects the working set of a suspended instance.
@@ -91,4 +93,39 @@ func (s *saver) updateHistory(source *imageArea, address uint64, isWritten bool)
 		return history.AddWake(false)
 	}
 	return history
+}
+
+// selectPrefaultedReads adds each fault-around window of segments to p.ReadSet if wakes access nearly all of its working set.
+// One fault then maps those pages, but their accesses are not tracked, so each window is sometimes omitted.
+func (s *saver) selectPrefaultedReads(p *process, segments []image.Segment) {
+	const minPageCount, trackingProbability = 3, 1.0 / 8
+	minAccessedPercent := 101
+	if lab.Has("win100") {
+		minAccessedPercent = 100
+	}
+	if lab.Has("win70") {
+		minAccessedPercent = 70
+	}
+	for _, segment := range segments {
+		for start := segment.Start; start < segment.End; {
+			end := min(start&^(plan.FaultAroundSize-1)+plan.FaultAroundSize, segment.End)
+			var hotCount, accessedCount int
+			var accessed uint64
+			for ; start < end; start += image.PageSize {
+				page := (segment.Offset + start - segment.Start) / image.PageSize
+				if page >= uint64(len(s.pageHistories)) {
+					return // The checkpoint has failed.
+				}
+				if history := workingset.PageHistory(s.pageHistories[page]); history.IsInWorkingSet() && !image.ContainsAddress(p.WriteSet, start) {
+					hotCount++
+					if history == history.AddWake(true) {
+						accessedCount, accessed = accessedCount+1, start
+					}
+				}
+			}
+			if accessedCount >= minPageCount && accessedCount*100 >= hotCount*minAccessedPercent && rand.Float64() >= trackingProbability {
+				p.ReadSet = append(p.ReadSet, image.Range{Start: accessed, End: accessed + image.PageSize})
+			}
+		}
+	}
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// faultAroundSize is how much of a file the kernel maps at one read fault.
-	faultAroundSize = 16 * image.PageSize
+	// FaultAroundSize is how much of a file the kernel maps at one read fault.
+	FaultAroundSize = 16 * image.PageSize
 
 	// More threads add CPU time and save little: see journal/151-wake-timeline.md.
 	faultsPerThread    = 200
@@ -35,8 +35,8 @@ type prefaultStep struct {
 // listPrefaultSteps returns the steps for a working set, sorted by address.
 func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 	for _, pages := range process.WriteSet {
-		for start := pages.Start; start < pages.End; start += faultAroundSize {
-			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+faultAroundSize, pages.End)}, writeAny})
+		for start := pages.Start; start < pages.End; start += FaultAroundSize {
+			steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+FaultAroundSize, pages.End)}, writeAny})
 		}
 	}
 	// One page in each window is enough. Populating the others would only look
@@ -48,7 +48,7 @@ func listPrefaultSteps(process *image.Process) (steps []prefaultStep) {
 		}
 	}
 	for _, pages := range process.ReadSet {
-		for start := pages.Start; start < pages.End; start = start&^(faultAroundSize-1) + faultAroundSize {
+		for start := pages.Start; start < pages.End; start = start&^(FaultAroundSize-1) + FaultAroundSize {
 			kind := readFile
 			if image.ContainsAddress(segments, start) {
 				kind = readImage
