@@ -1,9 +1,10 @@
 package pagefile
 
 import "golang.org/x/sys/unix"
+import "cirrus.example/cirrus/internal/lab"
 
 // maxReadSize bounds one read of consecutive chunks.
-const maxReadSize = 192 << 10
+const maxReadSize = 448 << 10
 
 // workspace holds the buffers of one goroutine that decodes chunks.
 type workspace struct{ input, output []byte }
@@ -12,16 +13,23 @@ type workspace struct{ input, output []byte }
 // in a new buffer cost more than decoding into it.
 var freeWorkspaces = make(chan *workspace, 48)
 
+var hugeWorkspaces = make(chan *workspace, 48)
 func acquireWorkspace() *workspace {
+	freeWorkspaces := freeWorkspaces
+	if lab.Has("huge") { freeWorkspaces = hugeWorkspaces }
 	select {
 	case space := <-freeWorkspaces:
 		return space
 	default:
-		return &workspace{allocateAligned(maxReadSize + 2*PageSize), make([]byte, hotChunkPageCount*PageSize)}
+		b := allocateAligned(maxReadSize + 18*PageSize)
+		return &workspace{b[16*PageSize:], b[:16*PageSize]}
+		//ateAligned(maxReadSize + 2*PageSize), make([]byte, hotChunkPageCount*PageSize)}
 	}
 }
 
 func (w *workspace) release() {
+	freeWorkspaces := freeWorkspaces
+	if lab.Has("huge") { freeWorkspaces = hugeWorkspaces }
 	select {
 	case freeWorkspaces <- w:
 	default:

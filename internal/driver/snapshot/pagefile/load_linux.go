@@ -38,6 +38,8 @@ func (r *Reader) listJobs(tier Tier) (jobs []readJob) {
 	if lab.Has("job64") {
 		maxPageCount = 64
 	} // LAB
+	maxReadSize := int64(192<<10)
+	if lab.Has("job256") { maxPageCount, maxReadSize = 256, 448<<10 }
 	file := r
 	var parts []extent
 	for _, run := range r.index.extents {
@@ -83,8 +85,10 @@ func (j *readJob) loadPages(space *workspace, store StoreFunc) (diskTime time.Du
 	startTime := time.Now()
 	getChunk, err := j.readChunks(space.input)
 	diskTime = time.Since(startTime)
+if !lab.Has("noslots") {
 	decoderSlots <- struct{}{}
 	defer func() { <-decoderSlots }()
+}
 	var plain []byte
 	for index, run := range j.extents {
 		if err == nil && j.startsChunk(index) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"cirrus.example/cirrus/internal/lab"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -169,6 +170,11 @@ func (r *Reader) computeChunkOffsets() (end int64) {
 
 // allocateAligned returns a buffer for O_DIRECT.
 func allocateAligned(size int) []byte {
+	if lab.Has("huge") && size < 2<<20 {
+		b, _ := unix.Mmap(-1, 0, 4<<20, 3, unix.MAP_ANON|unix.MAP_PRIVATE)
+		unix.Madvise(b, unix.MADV_HUGEPAGE)
+		return b[-uintptr(unsafe.Pointer(&b[0]))%(2<<20):][:size]
+	}
 	buffer := make([]byte, size+PageSize)
 	return buffer[-uintptr(unsafe.Pointer(&buffer[0]))%PageSize:][:size]
 }

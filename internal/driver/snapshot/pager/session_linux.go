@@ -88,7 +88,7 @@ func (s *session) openDescriptors() (err error) {
 
 // countWorkers returns the goroutines that load one image. They exceed a small machine's
 // cores, so that one decodes while another waits for the disk.
-func countWorkers() int { return min(runtime.NumCPU()+2, 8) }
+func countWorkers() int { if lab.Has("w12") { return 12 }; if lab.Has("w4") { return 4 }; return min(runtime.NumCPU()+2, 8) }
 
 func (s *session) loadImage() {
 	defer close(s.loaded)
