@@ -50,7 +50,9 @@ func (d *decodedChunk) load(chunk chunkAddress) (err error) {
 	r := chunk.reader
 	r.hasUsedCache.Store(true)
 	sealed := d.space.input[:r.index.chunkSizes[chunk.tier][chunk.number]]
-	if err := r.readAtLeast(r.cached, sealed, r.chunkOffsets[chunk.tier][chunk.number], len(sealed)); err != nil {
+	if offset := r.chunkOffsets[chunk.tier][chunk.number]; offset+int64(len(sealed)) <= r.cache.size.Load() {
+		copy(sealed, r.cache.content[offset:])
+	} else if err := r.readAtLeast(r.cached, sealed, r.chunkOffsets[chunk.tier][chunk.number], len(sealed)); err != nil {
 		return err
 	}
 	d.plain, err = r.decodeChunk(chunk.tier, chunk.number, sealed, d.space.output)
@@ -91,7 +93,7 @@ func (r *Reader) StartReadahead(firstPage, pageCount uint32) {
 	}
 	for file := r; file != nil; file = file.base {
 		for tier, chunks := range ranges[file.Level()] {
-			if chunks.end > 0 {
+			if chunks.end > 0 && file.chunkOffsets[tier][chunks.end] > file.cache.size.Load() {
 				offsets := file.chunkOffsets[tier]
 				end := min(chunks.end, chunks.first+pageCount) // Neighboring pages may refer to distant parts of a base.
 				file.hasUsedCache.Store(true)

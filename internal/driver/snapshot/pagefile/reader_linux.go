@@ -26,6 +26,7 @@ type Reader struct {
 	// the cost of allocating page cache. cached reads Cold chunks, whose neighbors may follow.
 	direct, cached int
 	hasUsedCache   atomic.Bool
+	cache          chunkCache
 	footer         footer
 	aead           cipher.AEAD
 	index          index
@@ -278,6 +279,9 @@ func (r *Reader) listExtentPages(tiers ...Tier) []uint32 {
 func (r *Reader) Close() error {
 	if r.waitForBase() == nil && r.base != nil {
 		r.base.Close()
+	}
+	if r.cache.area != nil {
+		unix.Munmap(r.cache.area)
 	}
 	if r.hasUsedCache.Load() { // The call waits for every CPU.
 		_ = unix.Fadvise(r.cached, 0, 0, unix.FADV_DONTNEED)

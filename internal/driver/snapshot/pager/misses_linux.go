@@ -45,6 +45,9 @@ func (s *session) readPages(reader *pagefile.Reader, buffer []byte, offset int64
 	if uint64(offset) < reader.Size() {
 		decision, isMiss = s.recordRead(firstPage, uint32(len(buffer)/pagefile.PageSize))
 	}
+	if decision.readsFile {
+		go s.runWhileOpen(func(reader *pagefile.Reader) error { reader.CacheChunks(); return nil })
+	}
 	if decision.readsRegion {
 		reader.StartReadahead(firstPage&^(regionPageCount-1), regionPageCount)
 	}

@@ -1,5 +1,6 @@
 package pager
 
+import "cirrus.example/cirrus/internal/lab"
 import "cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 
 const (
@@ -38,7 +39,7 @@ type prefetcher struct {
 
 type prefetchDecision struct {
 	// readsRegion starts the disk read of the missed page's region.
-	readsRegion bool
+	readsRegion, readsFile bool
 	// regions are to be decoded. The first has the missed page.
 	regions []uint32
 }
@@ -55,6 +56,14 @@ func (p *prefetcher) countMiss(isWaking bool) (threshold int, windowSize uint32)
 	}
 	*missCount++
 	switch {
+	case isWaking && lab.Has("grow") && *missCount >= 12:
+		return 1, 1 << min(*missCount/6-1, maxWindowShift)
+	case isWaking && lab.Has("pf2"):
+		return 2, 1
+	case isWaking && lab.Has("pf3"):
+		return 3, 1
+	case isWaking && lab.Has("pf8"):
+		return 8, 1
 	case isWaking && p.policy == PrefetchEagerly:
 		return 1, 1
 	case isWaking && *missCount < slowWakeMissCount:
@@ -73,6 +82,10 @@ func (p *prefetcher) recordMiss(page uint32, isWaking bool) prefetchDecision {
 	p.missCountByRegion[region]++
 	threshold, windowSize := p.countMiss(isWaking)
 	decision := prefetchDecision{readsRegion: p.missCountByRegion[region] == min(threshold, regionReadMissCount)}
+	if lab.Has("norr") {
+		decision.readsRegion = false
+	}
+	decision.readsFile = isWaking && (lab.Has("file") || lab.Has("mem")) && p.wakeMissCount == 6
 	if p.policy == PrefetchNever || p.missCountByRegion[region] < threshold {
 		return decision
 	}

@@ -7,6 +7,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // maxTransferSize is below the kernel's limit for one read or sendfile call.
@@ -47,7 +48,7 @@ func (c *compiler) restoreMemory(process *image.Process) {
 		for _, mapping := range mappingsBySource[key] {
 			c.restoreMapping(mapping, 0, descriptor)
 		}
-		if c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting {
+		if !lab.Has("par") && c.mode == Mapped && c.state.Inodes[key.inode].Kind == image.InodeExisting {
 			c.startFileReadahead(descriptor, mappingsBySource[key], process.ReadSet)
 		}
 		c.closeDescriptor(descriptor)

@@ -2,12 +2,12 @@ package plan
 
 import (
 	"fmt"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // cloneTask creates a process or thread with a given ID that starts at entry.
@@ -55,7 +55,7 @@ func (c *compiler) forkChildren(process *image.Process) {
 }
 
 // processProgress has the int32 variables with which the threads of a process synchronize.
-type processProgress struct{ isWrittenTierLoaded, isLoaded, prefaultingThreadCount syscallvm.Value }
+type processProgress struct{ isMapped, isWrittenTierLoaded, isLoaded, prefaultingThreadCount syscallvm.Value }
 
 func (c *compiler) compileProcess(process *image.Process) {
 	c.Bind(c.entryPoints[process])
@@ -70,15 +70,17 @@ func (c *compiler) compileProcess(process *image.Process) {
 
 	// The other threads are created while the leader maps memory.
 	threads := c.threadTrees[process]
-	progress := processProgress{isWrittenTierLoaded: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
+	progress := processProgress{
+		isMapped: c.Buffer(4), isWrittenTierLoaded: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions)),
+	}
 	if len(threads.ids) > 1 {
 		c.setFutexHashSize()
 	}
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
+	c.setFlag(progress.isMapped, futexPrivate)
 	c.restoreDescriptors(process)
-	c.passGate(c.descriptors.WrittenGate, progress.isWrittenTierLoaded)
 	c.restoreTimers(process)
 	c.restoreLimits(process)
 	if process.PID != image.RootPID {
@@ -92,13 +94,6 @@ func (c *compiler) compileProcess(process *image.Process) {
 	}
 }
 
-// passGate waits for the pager, and then sets flag for the other threads.
-func (c *compiler) passGate(gate int, flag syscallvm.Value) {
-	c.Call("wait for the pager to load the working set", unix.SYS_READ, gate, c.Buffer(8), 8)
-	c.closeDescriptor(gate)
-	c.setFlag(flag, futexPrivate)
-}
-
 // finishThread adds the last steps of the thread at index in the process's threadTree.
 func (c *compiler) finishThread(process *image.Process, index int, progress processProgress) {
 	isTemporary := index >= len(process.Threads)
@@ -108,23 +103,18 @@ func (c *compiler) finishThread(process *image.Process, index int, progress proc
 		c.restoreThread(process, &process.Threads[index])
 	}
 	if partitions := c.threadTrees[process].partitions; index < len(partitions) {
-		c.waitForFlag(progress.isWrittenTierLoaded, futexPrivate)
-		// A read fault maps the neighboring pages too, and copying a mapped page needs
-		// a TLB shootdown. So the writes precede the reads, and the app.
-		c.prefaultPages(partitions[index], writeAny)
+		c.prefaultImage(partitions[index], index == 0, progress)
 		if index == 0 {
-			c.passGate(c.descriptors.Gate, progress.isLoaded)
 			c.applyPatches(process.PID)
-		} else if slices.ContainsFunc(partitions[index], func(step prefaultStep) bool { return step.kind == readImage }) {
-			c.waitForFlag(progress.isLoaded, futexPrivate)
 		}
-		c.prefaultPages(partitions[index], readImage)
 		notLast := c.NewLabel()
 		c.DecrementAndJump(progress.prefaultingThreadCount, notLast)
 		c.startTracking(process)
 		c.Bind(notLast)
 		c.arriveAtBarrier()
-		c.prefaultPages(partitions[index], readFile)
+		if !lab.Has("nofileR") { // LAB
+			c.prefaultPages(partitions[index], readFile)
+		} // LAB
 	} else {
 		c.arriveAtBarrier()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
+	"cirrus.example/cirrus/internal/lab"
 )
 
 // startFileReadahead takes the mappings of one of the app's own files, which is not cached after a
@@ -16,6 +17,24 @@ func (c *compiler) startFileReadahead(descriptor syscallvm.Value, mappings []*im
 			c.CallOptional("read a file ahead", unix.SYS_FADVISE64, descriptor, start, min(part.End-start, maxStepSize), unix.FADV_WILLNEED)
 		}
 	}
+}
+
+// listReadaheadSteps returns the used parts of the app's own mapped files, which are not cached after a long sleep.
+func (c *compiler) listReadaheadSteps(process *image.Process) (steps []prefaultStep) {
+	const maxStepSize = 128 << 10 // The kernel truncates a request that exceeds the device's limits.
+	for index := range process.Mappings {
+		mapping := &process.Mappings[index]
+		if mapping.Kind != image.MappingFile || c.state.Inodes[mapping.Inode].Kind != image.InodeExisting || !lab.Has("par") {
+			continue
+		}
+		for _, part := range listUsedFileRanges([]*image.Mapping{mapping}, process.ReadSet) {
+			part = image.Range{Start: part.Start - mapping.FileOffset + mapping.Start, End: part.End - mapping.FileOffset + mapping.Start}
+			for start := part.Start; start < part.End; start += maxStepSize {
+				steps = append(steps, prefaultStep{image.Range{Start: start, End: min(start+maxStepSize, part.End)}, startReadahead})
+			}
+		}
+	}
+	return steps
 }
 
 // listUsedFileRanges returns the file positions of the pages in readSet that the image does not replace.

@@ -27,7 +27,7 @@ type threadTree struct {
 func (c *compiler) buildThreadTree(process *image.Process) *threadTree {
 	tree := &threadTree{leaderFanOut: 1, partitions: [][]prefaultStep{nil}}
 	if c.mode == Mapped {
-		tree.partitions = partitionPrefault(process)
+		tree.partitions = partitionPrefault(process, c.listReadaheadSteps(process))
 	}
 	for index := range process.Threads {
 		tree.ids = append(tree.ids, process.Threads[index].ID)
