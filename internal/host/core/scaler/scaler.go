@@ -22,7 +22,7 @@ const (
 	maxHostCount = 256
 	// minOverloadCPUTime is the CPU time per host that a CPU-bound service must have used without emptying its
 	// queue. It is no wall-clock time, because other work can stall a cheap service for any duration.
-	minOverloadCPUTime = 2 * limiter.TargetDelay
+	minOverloadCPUTime = 0
 )
 
 // Sample is the load of a service since the previous sample, summed over its hosts.
