@@ -2,6 +2,9 @@ package reactor
 
 import (
 	"sync/atomic"
+"os"
+"strconv"
+"fmt"
 	"time"
 )
 
@@ -15,12 +18,10 @@ const (
 
 	// The active set grows after growIntervalCount intervals above both limits.
 	growUtilization   = 0.9
-	growIterationTime = 120 * time.Microsecond
 	growIntervalCount = 2
 
 	// It shrinks when the mean over shrinkDelay is below either limit.
 	shrinkUtilization   = 0.55
-	shrinkIterationTime = 50 * time.Microsecond
 	shrinkDelay         = 250 * time.Millisecond
 
 	// Each loop feeds one loop of a peer, which may have more work per request.
@@ -125,6 +126,7 @@ func (l *Loop) recordIteration() {
 	defer g.mutex.Unlock()
 	g.sampleLoops(&sample, endTime)
 	activeCount := min(g.balancer.computeActiveCount(l.CountActiveLoops(), sample), len(g.loops))
+	if logFile != nil { fmt.Fprintln(logFile, os.Args[1], time.Now().UnixMilli(), l.CountActiveLoops(), sample.interval.Microseconds(), sample.busyTime.Microseconds(), sample.iterationCount) }
 	g.activeCount.Store(int32(activeCount))
 	divertKeys(g.loops[:activeCount])
 }
@@ -210,3 +212,7 @@ func (l *Loop) SelectActiveLoop(key uint64) (selected *Loop) {
 	}
 	return selected
 }
+
+func knob(name string, d int) time.Duration { if v, err := strconv.Atoi(os.Getenv(name)); err == nil { d = v }; return time.Duration(d)*time.Microsecond }
+var growIterationTime, shrinkIterationTime = knob("X_GROW", 120), knob("X_SHRINK", 50)
+var logFile, _ = os.OpenFile(os.Getenv("X_LOG"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
