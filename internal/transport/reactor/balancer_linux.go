@@ -74,7 +74,7 @@ type balancer struct {
 
 func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
 	utilization, peerUtilization, iterationTime := sample.computeMeans(activeCount)
-	if utilization > growUtilization && iterationTime > growIterationTime || peerUtilization > growUtilization {
+	if xC == 0 && (utilization > growUtilization && iterationTime > growIterationTime || peerUtilization > growUtilization) || xC > 0 && max(utilization, peerUtilization) > xG {
 		b.window = loadSample{}
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
@@ -108,6 +108,7 @@ func (s *loadSample) computeMeans(activeCount int) (utilization, peerUtilization
 func (s *loadSample) isUnderloaded(activeCount int) bool {
 	utilization, peerUtilization, iterationTime := s.computeMeans(activeCount)
 	hasOverloadedPeer := float64(s.maxPeerBusyTime) > growUtilization*float64(s.interval)
+	if xC > 0 { return max(utilization, peerUtilization)*float64(activeCount) < xS*float64(activeCount-1) && !hasOverloadedPeer }
 	return (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization && !hasOverloadedPeer
 }
 
@@ -136,7 +137,7 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 	for _, loop := range g.loops {
 		load := &loop.load
 		// An iteration counts when it ends. The excess of a long one fills the intervals in which none ends.
-		totalTime := time.Duration(load.busyTime.Swap(0))
+		totalTime := max(0, time.Duration(load.busyTime.Swap(0)) - xC*time.Duration(load.iterationCount.Load()))
 		busyTime := min(totalTime, sample.interval)
 		load.busyTime.Add(int64(min(totalTime-busyTime, peerReportLifetime)))
 		peerPercent := 0
@@ -216,3 +217,5 @@ func (l *Loop) SelectActiveLoop(key uint64) (selected *Loop) {
 func knob(name string, d int) time.Duration { if v, err := strconv.Atoi(os.Getenv(name)); err == nil { d = v }; return time.Duration(d)*time.Microsecond }
 var growIterationTime, shrinkIterationTime = knob("X_GROW", 120), knob("X_SHRINK", 50)
 var logFile, _ = os.OpenFile(os.Getenv("X_LOG"), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+
+var xC, xG, xS, xMod, xLock = knob("X_C", 0), float64(knob("X_G", 85))/1e5, float64(knob("X_S", 75))/1e5, knob("X_MOD", 0), knob("X_LOCK", 0)

@@ -3,6 +3,9 @@ package reactor
 import (
 	"fmt"
 	"sync"
+"runtime"
+"syscall"
+"unsafe"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -95,6 +98,7 @@ func (l *Loop) Call(task func()) bool {
 func (l *Loop) Defer(task func()) { l.deferred.push(task) }
 
 func (l *Loop) run() {
+if xLock > 0 { runtime.LockOSThread() }
 	for !l.isStopping {
 		var events []unix.EpollEvent
 		events, l.now = l.poller.wait(l.prepareToSleep())
@@ -117,6 +121,7 @@ func (l *Loop) run() {
 			runEach(l, l.unflushed.take(), l.flushQueued)
 		}
 		l.recordIteration()
+if xMod > 0 && len(events) > 0 { if d := xMod - l.MeasureIteration(); d > 0 { ts := unix.NsecToTimespec(int64(d)); syscall.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&ts)), 0, 0) } }
 	}
 	l.shutDown()
 }
