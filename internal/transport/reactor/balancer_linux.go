@@ -7,26 +7,26 @@ import (
 
 // A wake-up costs more than a request, and a loop shares each one among all the
 // requests that arrived meanwhile. So load is packed onto the first few loops of
-// a group, the active ones. Utilization alone cannot say when more are needed: a
-// loop with small batches is always nearly busy. See journal/034-loop-packing.md.
+// a group, the active ones. See journal/483-net-utilization.md.
 const (
 	// BalanceInterval is the period over which load is measured.
 	BalanceInterval = 25 * time.Millisecond
 
-	// The active set grows after growIntervalCount intervals above both limits.
-	growUtilization   = 0.9
-	growIterationTime = 120 * time.Microsecond
+	// iterationOverhead is what an iteration costs on a VM whatever its number of requests: a wake-up,
+	// and a read and a write of a session. Utilization omits it, because more load makes iterations
+	// longer and fewer. With it, a loop with small batches would always look nearly full.
+	iterationOverhead = 40 * time.Microsecond
+
+	// The active set grows after growIntervalCount intervals above growUtilization. Each loop feeds
+	// one loop of a peer, which may have more work per request, so the peers' utilization counts too.
+	growUtilization   = 0.85
 	growIntervalCount = 2
 
-	// It shrinks when the mean over shrinkDelay is below either limit.
-	shrinkUtilization   = 0.55
-	shrinkIterationTime = 50 * time.Microsecond
-	shrinkDelay         = 250 * time.Millisecond
+	// It shrinks if one loop fewer would have stayed below shrinkUtilization over shrinkDelay.
+	shrinkUtilization = 0.75
+	shrinkDelay       = 250 * time.Millisecond
 
-	// Each loop feeds one loop of a peer, which may have more work per request.
-	// The peers' utilization also grows the set, and above this limit keeps its size.
-	holdPeerUtilization = 0.6
-	peerReportLifetime  = 3 * BalanceInterval
+	peerReportLifetime = 3 * BalanceInterval
 	// imbalanceFactor is how far above its group's least busy loop a loop must be for spreading to help.
 	imbalanceFactor = 1.5
 
@@ -45,8 +45,7 @@ const (
 
 // loopLoad is written by its loop and read by the balancer.
 type loopLoad struct {
-	busyTime        atomic.Int64
-	iterationCount  atomic.Int64
+	busyTime        atomic.Int64 // without iterationOverhead, so it may be negative
 	connectionCount atomic.Int64
 	peerPercent     atomic.Int64
 	peerReportTime  atomic.Int64
@@ -58,11 +57,15 @@ type loopLoad struct {
 	pathPercent        int // the higher of the loop's own utilization and its peers'
 }
 
+func (l *loopLoad) addIteration(duration time.Duration) {
+	l.busyTime.Add(int64(duration - iterationOverhead))
+}
+
 // loadSample is the load of all loops in one interval.
 type loadSample struct {
-	interval, busyTime              time.Duration
-	iterationCount, connectionCount int
-	peerBusyTime, maxPeerBusyTime   time.Duration
+	interval, busyTime            time.Duration
+	connectionCount               int
+	peerBusyTime, maxPeerBusyTime time.Duration
 }
 
 // balancer computes the number of active loops.
@@ -72,8 +75,7 @@ type balancer struct {
 }
 
 func (b *balancer) computeActiveCount(activeCount int, sample loadSample) int {
-	utilization, peerUtilization, iterationTime := sample.computeMeans(activeCount)
-	if utilization > growUtilization && iterationTime > growIterationTime || peerUtilization > growUtilization {
+	if sample.computeDemand() > growUtilization*float64(activeCount) {
 		b.window = loadSample{}
 		if b.overloadedCount++; b.overloadedCount >= growIntervalCount {
 			activeCount += (activeCount + 1) / 2
@@ -96,26 +98,23 @@ func (s *loadSample) addSample(other loadSample) {
 	s.busyTime += other.busyTime
 	s.peerBusyTime += other.peerBusyTime
 	s.maxPeerBusyTime += other.maxPeerBusyTime
-	s.iterationCount += other.iterationCount
 }
 
-func (s *loadSample) computeMeans(activeCount int) (utilization, peerUtilization float64, iterationTime time.Duration) {
-	capacity := float64(s.interval) * float64(activeCount)
-	return float64(s.busyTime) / capacity, float64(s.peerBusyTime) / capacity, s.busyTime / time.Duration(max(s.iterationCount, 1))
+// computeDemand returns how many loops the load would fill, here or on the peers.
+func (s *loadSample) computeDemand() float64 {
+	return float64(max(s.busyTime, s.peerBusyTime)) / float64(s.interval)
 }
 
 func (s *loadSample) isUnderloaded(activeCount int) bool {
-	utilization, peerUtilization, iterationTime := s.computeMeans(activeCount)
 	hasOverloadedPeer := float64(s.maxPeerBusyTime) > growUtilization*float64(s.interval)
-	return (utilization < shrinkUtilization || iterationTime < shrinkIterationTime) && peerUtilization < holdPeerUtilization && !hasOverloadedPeer
+	return s.computeDemand() < shrinkUtilization*float64(activeCount-1) && !hasOverloadedPeer
 }
 
 // recordIteration runs at the end of each iteration. Whichever loop first passes
 // the interval's end balances, so an idle group needs no timer.
 func (l *Loop) recordIteration() {
 	endTime, g := time.Since(clockOrigin), l.group
-	l.load.busyTime.Add(int64(endTime - l.now))
-	l.load.iterationCount.Add(1)
+	l.load.addIteration(endTime - l.now)
 	startTime := g.intervalStartTime.Load()
 	sample := loadSample{interval: endTime - time.Duration(startTime)}
 	if sample.interval < BalanceInterval || !g.intervalStartTime.CompareAndSwap(startTime, int64(endTime)) {
@@ -134,7 +133,7 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 	for _, loop := range g.loops {
 		load := &loop.load
 		// An iteration counts when it ends. The excess of a long one fills the intervals in which none ends.
-		totalTime := time.Duration(load.busyTime.Swap(0))
+		totalTime := time.Duration(max(load.busyTime.Swap(0), 0))
 		busyTime := min(totalTime, sample.interval)
 		load.busyTime.Add(int64(min(totalTime-busyTime, peerReportLifetime)))
 		peerPercent := 0
@@ -149,7 +148,6 @@ func (g *Group) sampleLoops(sample *loadSample, now time.Duration) {
 		peerBusyTime := sample.interval * time.Duration(peerPercent) / 100
 		sample.peerBusyTime += peerBusyTime
 		sample.maxPeerBusyTime = max(sample.maxPeerBusyTime, peerBusyTime)
-		sample.iterationCount += int(load.iterationCount.Swap(0))
 		sample.connectionCount += int(load.connectionCount.Load())
 	}
 	for _, loop := range g.loops {
@@ -175,7 +173,7 @@ func divertKeys(activeLoops []*Loop) {
 	}
 }
 
-// GetUtilization returns the loop's recent utilization in percent. It is safe for concurrent use.
+// GetUtilization returns the loop's recent utilization in percent, without iterationOverhead. It is safe for concurrent use.
 func (l *Loop) GetUtilization() int { return int(l.load.ownPercent.Load()) }
 
 // GetImbalancedUtilization returns the loop's recent utilization in percent, or

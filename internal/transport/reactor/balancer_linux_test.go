@@ -9,6 +9,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// sampleEqualLoops returns one interval of loopCount loops that each run iterations of iterationTime for busyFraction of the time.
+func sampleEqualLoops(loopCount int, busyFraction float64, iterationTime time.Duration) loadSample {
+	group, sample := &Group{}, loadSample{interval: BalanceInterval}
+	for range loopCount {
+		loop := &Loop{}
+		for range int(busyFraction * float64(BalanceInterval/iterationTime)) {
+			loop.load.addIteration(iterationTime)
+		}
+		group.loops = append(group.loops, loop)
+	}
+	group.sampleLoops(&sample, 0)
+	return sample
+}
+
 func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 	for name, test := range map[string]struct {
 		utilization     float64
@@ -19,7 +33,7 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 	}{
 		"saturated":                 {0.99, time.Millisecond, 0, 0, 32},
 		"busy with small batches":   {0.99, 20 * time.Microsecond, 0, 0, 1},
-		"efficient with spare time": {0.7, 200 * time.Microsecond, 0, 0, 4},
+		"efficient with spare time": {0.75, 200 * time.Microsecond, 0, 0, 4},
 		"rare long iterations":      {0.1, time.Millisecond, 0, 0, 1},
 		"many quiet streams":        {0.01, 20 * time.Microsecond, 2 * connectionsPerLoop, 0, 3},
 		"saturated peer":            {0.1, 20 * time.Microsecond, 0, 95, 32},
@@ -28,11 +42,31 @@ func TestBalancerFollowsBatchSizeAndNotUtilizationAlone(t *testing.T) {
 		var b balancer
 		activeCount := 4
 		for range 100 {
-			busyTime := time.Duration(test.utilization * float64(activeCount) * float64(BalanceInterval))
-			peerBusyTime := BalanceInterval * time.Duration(test.peerPercent) / 100
-			activeCount = min(32, b.computeActiveCount(activeCount, loadSample{BalanceInterval, busyTime, int(busyTime / test.iterationTime), test.connectionCount, peerBusyTime * time.Duration(activeCount), peerBusyTime}))
+			sample := sampleEqualLoops(activeCount, test.utilization, test.iterationTime)
+			sample.connectionCount = test.connectionCount
+			sample.maxPeerBusyTime = BalanceInterval * time.Duration(test.peerPercent) / 100
+			sample.peerBusyTime = sample.maxPeerBusyTime * time.Duration(activeCount)
+			activeCount = min(32, b.computeActiveCount(activeCount, sample))
 		}
 		require.Equal(t, test.expected, activeCount, name)
+	}
+}
+
+func TestLoadThatFitsOneLoopReturnsToItAfterAStall(t *testing.T) {
+	var b balancer
+	activeCount := 1
+	for range growIntervalCount {
+		activeCount = b.computeActiveCount(activeCount, sampleEqualLoops(1, 1, BalanceInterval))
+	}
+	require.Equal(t, 2, activeCount)
+	// The same requests, as measured on one loop and on two.
+	samples := map[int]loadSample{1: sampleEqualLoops(1, 0.82, 120*time.Microsecond), 2: sampleEqualLoops(2, 0.6, 80*time.Microsecond)}
+	for range shrinkDelay / BalanceInterval {
+		activeCount = b.computeActiveCount(activeCount, samples[activeCount])
+	}
+	for range 100 {
+		require.Equal(t, 1, activeCount)
+		activeCount = b.computeActiveCount(activeCount, samples[activeCount])
 	}
 }
 
@@ -40,8 +74,7 @@ func TestBriefPeaksDoNotKeepALoopActive(t *testing.T) {
 	var b balancer
 	activeCount := 2
 	for index := range 20 {
-		busyTime := 2 * BalanceInterval * []time.Duration{30, 30, 80}[index%3] / 100
-		activeCount = b.computeActiveCount(activeCount, loadSample{interval: BalanceInterval, busyTime: busyTime, iterationCount: 100})
+		activeCount = b.computeActiveCount(activeCount, sampleEqualLoops(2, []float64{0.3, 0.3, 0.8}[index%3], 200*time.Microsecond))
 	}
 	require.Equal(t, 1, activeCount)
 }

@@ -80,7 +80,7 @@ func (s *Server) handleFrame(received frame, target *stream) (ok bool) {
 
 // handleInput tells a router that sends work to a busy loop to spread it over more sessions.
 func (s *Server) handleInput() {
-	const minReportedPercent = 40
+	const minReportedPercent = 30
 	if percent := s.loop.GetImbalancedUtilization(); percent >= minReportedPercent && s.loop.Now() >= s.nextLoadReportTime {
 		s.nextLoadReportTime = s.loop.Now() + reactor.BalanceInterval
 		s.writeFrame(frameLoad, 0, append(s.scratch, byte(percent)), nil)
