@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+"cirrus.example/cirrus/internal/transport/reactor"
 	"sync/atomic"
 	"time"
 
@@ -116,8 +117,11 @@ func (s *Shell) CallCore(call func(core *core.Core, now time.Duration)) {
 // lockCore reads the clock under the mutex. A process that is paused while it
 // waits for the mutex must not admit with the time from before the pause.
 func (s *Shell) lockCore() (now time.Duration) {
+	if xSpin == 1 { for range 30000 { if s.mutex.TryLock() { return s.config.ReadClock() } } }
+	if xSpin == 2 { for range 200 { now = s.config.ReadClock(); if s.mutex.TryLock() { xLast = max(xLast, now); return xLast } } }
 	s.mutex.Lock()
-	return s.config.ReadClock()
+	xLast = s.config.ReadClock()
+	return xLast
 }
 
 func (s *Shell) unlockCore(now time.Duration) {
@@ -182,3 +186,5 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 		}
 	}
 }
+var xSpin = reactor.Knob("X_SPIN", 0)
+var xLast time.Duration

@@ -2,6 +2,8 @@ package reactor
 
 import (
 	"sync/atomic"
+"os"
+"strconv"
 	"time"
 )
 
@@ -19,11 +21,9 @@ const (
 
 	// The active set grows after growIntervalCount intervals above growUtilization. Each loop feeds
 	// one loop of a peer, which may have more work per request, so the peers' utilization counts too.
-	growUtilization   = 0.85
 	growIntervalCount = 2
 
 	// It shrinks if one loop fewer would have stayed below shrinkUtilization over shrinkDelay.
-	shrinkUtilization = 0.75
 	shrinkDelay       = 250 * time.Millisecond
 
 	peerReportLifetime = 3 * BalanceInterval
@@ -208,3 +208,6 @@ func (l *Loop) SelectActiveLoop(key uint64) (selected *Loop) {
 	}
 	return selected
 }
+
+func Knob(name string, d int) int { if v, err := strconv.Atoi(os.Getenv(name)); err == nil { d = v }; return d }
+var growUtilization, shrinkUtilization = float64(Knob("X_G", 85))/100, float64(Knob("X_S", 75))/100

@@ -100,7 +100,7 @@ func popFront[T any](list *[]T) T {
 func (q *Queue) runRound() {
 	elapsed := q.loop.MeasureIteration()
 	deadline, startCount := elapsed+max(StartBudget, elapsed), 0
-	for q.length > 0 && startCount < MaxStartsPerRound && (startCount < minStartsPerRound || q.loop.MeasureIteration() < deadline) {
+	for q.length > 0 && startCount < xRound && (startCount < minStartsPerRound || q.loop.MeasureIteration() < deadline) {
 		switch next, isExpired := q.popRequest(); {
 		case !next.IsPending():
 		case !isExpired || !next.ReturnToRouter():
@@ -111,3 +111,4 @@ func (q *Queue) runRound() {
 	}
 	q.isRoundPosted = q.length > 0 && q.loop.Post(q.runRound)
 }
+var xRound = reactor.Knob("X_ROUND", 64)
