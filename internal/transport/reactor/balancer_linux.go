@@ -17,11 +17,9 @@ const (
 	// iterationOverhead is what an iteration costs on a VM whatever its number of requests: a wake-up,
 	// and a read and a write of a session. Utilization omits it, because more load makes iterations
 	// longer and fewer. With it, a loop with small batches would always look nearly full.
-	iterationOverhead = 40 * time.Microsecond
 
 	// The active set grows after growIntervalCount intervals above growUtilization. Each loop feeds
 	// one loop of a peer, which may have more work per request, so the peers' utilization counts too.
-	growIntervalCount = 2
 
 	// It shrinks if one loop fewer would have stayed below shrinkUtilization over shrinkDelay.
 	shrinkDelay       = 250 * time.Millisecond
@@ -211,3 +209,4 @@ func (l *Loop) SelectActiveLoop(key uint64) (selected *Loop) {
 
 func Knob(name string, d int) int { if v, err := strconv.Atoi(os.Getenv(name)); err == nil { d = v }; return d }
 var growUtilization, shrinkUtilization = float64(Knob("X_G", 85))/100, float64(Knob("X_S", 75))/100
+var iterationOverhead, growIntervalCount = time.Duration(Knob("X_C", 40))*time.Microsecond, Knob("X_N", 2)
