@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,12 +58,11 @@ func newCompareWakesCommand() *cobra.Command {
 		if err := c.mix.BuildApps(ctx); err != nil {
 			return err
 		}
-		wakeLog, err := os.Create(*wakeLogPath)
+		wakeLog, err := createWakeLog(&c.mix, *wakeLogPath)
 		if err != nil {
 			return err
 		}
 		defer wakeLog.Close()
-		c.mix.WakeLog = slog.New(slog.NewJSONHandler(wakeLog, nil))
 		return c.runLocally(ctx)
 	})
 }

@@ -86,12 +86,11 @@ func newRealMixCommand() *cobra.Command {
 		if err := b.mix.BuildApps(ctx); err != nil || *onlyBuilds {
 			return err
 		}
-		wakeLog, err := os.Create(*wakeLogPath)
+		wakeLog, err := createWakeLog(&b.mix, *wakeLogPath)
 		if err != nil {
 			return err
 		}
 		defer wakeLog.Close()
-		b.mix.WakeLog = slog.New(slog.NewJSONHandler(wakeLog, nil))
 		if len(b.mix.Routers) == 0 {
 			return b.runLocally(ctx)
 		}
@@ -172,4 +171,13 @@ func (b *realMixBenchmark) runLoad(ctx context.Context, api *client.Client) {
 	if _, fraction := readUtilization(); b.cluster != nil {
 		fmt.Printf("the host's %d CPUs were %.0f%% busy\n", b.hostCPUs.Count, 100*fraction)
 	}
+}
+
+// createWakeLog directs mix.WakeLog to a new file, which the caller closes.
+func createWakeLog(mix *realmix.Mix, path string) (*os.File, error) {
+	file, err := os.Create(path)
+	if err == nil {
+		mix.WakeLog = slog.New(slog.NewJSONHandler(file, nil))
+	}
+	return file, err
 }

@@ -4,7 +4,6 @@ package process
 
 import (
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,12 +19,7 @@ func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
-	var queries sync.Map
-	sandboxtest.AddRemoteMachine(t, func() { serveDatabase(t, &queries) })
-	t.Cleanup(func() {
-		_, hasTick := queries.Load("tick")
-		require.False(t, hasTick, "a timer of a trial instance reached the database")
-	})
+	startRemoteDatabase(t, "tick", "a timer of a trial instance reached the database")
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "ticks", "javac Server.java")
 	for name, test := range map[string]struct {
 		command, expectedReason string

@@ -48,17 +48,22 @@ func serveDatabase(t *testing.T, queries *sync.Map) {
 	}()
 }
 
+// startRemoteDatabase fails the test with message if the database has received forbiddenQuery by its end.
+func startRemoteDatabase(t *testing.T, forbiddenQuery, message string) {
+	var queries sync.Map
+	sandboxtest.AddRemoteMachine(t, func() { serveDatabase(t, &queries) })
+	t.Cleanup(func() {
+		_, isReceived := queries.Load(forbiddenQuery)
+		require.False(t, isReceived, message)
+	})
+}
+
 func TestStartModeGivesCorrectAnswersOnEveryWake(t *testing.T) {
 	t.Parallel()
 	if !sandboxtest.EnterPrivateNetwork(t) {
 		return
 	}
-	var queries sync.Map
-	sandboxtest.AddRemoteMachine(t, func() { serveDatabase(t, &queries) })
-	t.Cleanup(func() {
-		_, hasVisit := queries.Load("visit /")
-		require.False(t, hasVisit, "a request that the user did not configure reached the database")
-	})
+	startRemoteDatabase(t, "visit /", "a request that the user did not configure reached the database")
 	directory := t.TempDir()
 	output, err := exec.Command("env", "CGO_ENABLED=0", "go", "build", "-o", directory, "./testdata/loading").CombinedOutput()
 	require.NoError(t, err, "%s", output)

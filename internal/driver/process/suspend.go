@@ -59,7 +59,7 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 		if err = attempt.saveInstance(); err == nil {
 			return attempt.result, nil
 		}
-		if _, isTransient := errors.AsType[*checkpoint.TransientError](err); !isTransient && !errors.Is(err, egress.ErrBusy) {
+		if !isTransient(err) && !errors.Is(err, egress.ErrBusy) {
 			return nil, err
 		}
 		idleCount, delay = 0, suspensionRetryDelay
