@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -77,6 +78,7 @@ func (i *instance) supervise(completeStart func() error) {
 	waitForOutput()
 	if restoreError == nil && !i.origin.isSuspended.Load() {
 		i.reportDiscardedFiles(readyTime)
+		i.logExit(exitError)
 	}
 	i.log.close()
 	i.sandbox.Release()
@@ -97,6 +99,15 @@ func (i *instance) supervise(completeStart func() error) {
 	close(i.exited)
 	i.setBackground(false)
 	i.snapshot.layer.removeInstance()
+}
+
+// logExit records the status of every exit, because ExitError omits that of an instance that is stopping.
+func (i *instance) logExit(status error) {
+	i.mutex.Lock()
+	isStopping, hasGracePeriod := i.isStopping, i.killTimer != nil
+	i.mutex.Unlock()
+	slog.Info("an instance exited", "project", i.origin.spec.Project, "snapshot", i.origin.spec.SnapshotPath, "status", status,
+		"is_stopping", isStopping, "has_grace_period", hasGracePeriod, "age", time.Since(i.createTime))
 }
 
 func (i *instance) waitRestored(ctx context.Context) error {

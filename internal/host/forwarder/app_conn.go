@@ -39,6 +39,8 @@ type appConn struct {
 	exchange      *exchange // nil while the connection is idle
 	evictionTimer reactor.Timer
 	idleSince     time.Duration // the time of the dial, until the first exchange completes
+	// clientConnectionID is that of every exchange on the connection. It is set when the first one completes.
+	clientConnectionID uint64
 	// unconsumedBytes counts the request body bytes in the output buffer of conn.
 	unconsumedBytes int32
 	wasKeptAlive    bool
@@ -77,8 +79,7 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 func (c *appConn) OnTimer() {
 	loop, endpoint := c.pool.worker.loop, c.pool.endpoint
 	capacity, waitTime := endpoint.provenCapacity.Load(), loop.Now()-c.idleSince
-	// Without reuse, the only idle connection measures the keep-alive timeout. It can block only a single thread.
-	if endpoint.openCount.Load() <= max(capacity, 1) || capacity > 1 && endpoint.reuse.ComputeWindow(loop.Now()) <= 0 {
+	if endpoint.openCount.Load() <= max(capacity, 1) || endpoint.keptAliveCount.Load() == 0 && endpoint.reuse.ComputeWindow(loop.Now()) <= 0 {
 		return
 	}
 	// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
@@ -113,7 +114,8 @@ func (c *appConn) consumeSentBytes() {
 func (c *appConn) completeExchange(trailers []byte, isReusable bool) {
 	finished := c.exchange
 	c.exchange, c.unconsumedBytes = nil, 0
-	if isReusable {
+	if isReusable && finished.clientConnectionID != 0 {
+		c.clientConnectionID = finished.clientConnectionID
 		c.markKeptAlive()
 		c.conn.ResumeRead()
 		c.pool.putConnection(c)

@@ -51,6 +51,8 @@ type Endpoint struct {
 	provenCapacity atomic.Int32 // the highest keptAliveCount so far
 	// slowResponseTime is a decaying maximum of the response times on kept-alive connections.
 	slowResponseTime atomic.Int64
+	// mayLimitConnections means that a new connection has had to wait beside idle ones.
+	mayLimitConnections atomic.Bool
 
 	mutex    sync.Mutex
 	pools    []*idlePool // one for each loop that has used the endpoint
@@ -109,6 +111,7 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 
 // evictIdleConnections closes one idle connection on each loop.
 func (e *Endpoint) evictIdleConnections() {
+	e.mayLimitConnections.Store(true)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {

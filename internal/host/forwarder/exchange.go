@@ -13,6 +13,9 @@ import (
 // answerReportDelay lets most responses end first, which saves them a call to the Admitter.
 const answerReportDelay = time.Millisecond
 
+// maxInterimHeadBytes bounds the 1xx heads of one exchange, which are outside flow control. Later ones are dropped.
+const maxInterimHeadBytes = 1 << 20
+
 type exchangeState uint8
 
 const (
@@ -41,8 +44,10 @@ type exchange struct {
 	holdTime  time.Duration // set if the first decision has no instance
 	charge    quotaCharge
 
+	clientConnectionID uint64
+	interimHeadBytes   int32
+
 	state           exchangeState
-	headCount       uint8
 	hasResponse     bool // the final head has been forwarded
 	hasEndedEarly   bool // the response ended before the request was delivered
 	hasRequestEnded bool
@@ -65,7 +70,7 @@ type earlyRequest struct {
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
 	// Loop.Now can precede the request by a whole iteration, which would shorten its deadline.
 	e.startTime, e.mayDeferLeased = reactor.ReadClock(), acquire.MayDeferLeased
-	e.service = acquire.Service
+	e.service, e.clientConnectionID = acquire.Service, acquire.ClientConnectionID
 	var decision Decision
 	e.lease, decision = e.router.admitter.Acquire(Request{Acquire: *acquire, Owner: &e.router.owner}, e)
 	if decision.Endpoint == nil && decision.Rejection.Code == failure.None {
@@ -176,7 +181,7 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 	if e.isProtocolOverridden {
 		e.connection, err = dialApp(pool, ProtocolHTTP1)
 	} else {
-		e.connection, err = pool.takeConnection()
+		e.connection, err = pool.takeConnection(e.clientConnectionID)
 	}
 	if err != nil {
 		e.rejectUnconnected(err)
@@ -277,16 +282,18 @@ func (e *exchange) postToLoop(task func()) {
 }
 
 func (e *exchange) forwardHead(head *session.ResponseHead) error {
-	// Heads are outside flow control, so their number must be bounded.
-	const maxHeadCount = 16
-	if e.headCount++; e.headCount > maxHeadCount {
-		return fmt.Errorf("the app sent more than %d response heads", maxHeadCount)
-	}
 	if !head.IsValid() {
 		return fmt.Errorf("response head with status %d and %d bytes is out of range", head.Status, len(head.Text))
 	}
+	isFirstHead := e.interimHeadBytes == 0
+	if head.IsInterim() {
+		if e.interimHeadBytes >= maxInterimHeadBytes {
+			return nil
+		}
+		e.interimHeadBytes += int32(len(head.Text))
+	}
 	e.completeLease()
-	if e.leased.WakeDuration != 0 && e.headCount == 1 {
+	if e.leased.WakeDuration != 0 && isFirstHead {
 		if overlap := e.endpoint.EndOverlap(); overlap != 0 {
 			e.leased.WakeDuration += overlap
 			e.isLeasedDeferred = true // A repeated LEASED shares the write of the head.

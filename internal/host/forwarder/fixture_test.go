@@ -83,6 +83,8 @@ type fixture struct {
 	clientConfig session.ClientConfig
 	client       *session.Client
 	grant        Decision
+	// clientConnectionID is sent with each later call.
+	clientConnectionID uint64
 	// waiters receives the requests for the service "queued", which get no first decision.
 	waiters       chan Waiter
 	onRelease     func() // optional; publishGrant must follow a change
@@ -126,7 +128,7 @@ func (*fixture) OnDrain()                  {}
 func (*fixture) OnClosed(error)            {}
 
 func newFixture(t testing.TB, protocol Protocol) *fixture {
-	f := &fixture{t: t, waiters: make(chan Waiter, 16)}
+	f := &fixture{t: t, clientConnectionID: 1, waiters: make(chan Waiter, 16)}
 	f.instance = &fakeInstance{listener: listenOnLoopback(t), restored: make(chan struct{}), exited: make(chan struct{})}
 	close(f.instance.restored)
 	f.grant = Decision{Leased: session.Leased{Revision: 1, Instance: "i-1"}, Endpoint: NewEndpoint(f.instance, protocol), Deadline: time.Hour}
@@ -290,7 +292,7 @@ func (c *call) OnData(data []byte) {
 func (f *fixture) startCall(service string, head session.RequestHead) *call {
 	started := &call{fixture: f, changed: make(chan struct{}, 1), isStalled: service == "stalled"}
 	f.routerLoop.Call(func() {
-		started.stream = f.client.Open(&session.Acquire{Service: service, MayDeferLeased: true}, started)
+		started.stream = f.client.Open(&session.Acquire{Service: service, MayDeferLeased: true, ClientConnectionID: f.clientConnectionID}, started)
 		started.stream.WriteHead(&head)
 	})
 	return started

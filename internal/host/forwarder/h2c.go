@@ -200,6 +200,8 @@ func (c *h2cConn) OnError(err error) {
 	if c.phase == phaseUpload {
 		c.hasGoAway = true
 		c.finishExchange()
+	} else if reset, isReset := errors.AsType[streamResetError](err); isReset {
+		c.failResetStream(reset)
 	} else {
 		c.handleFailure(err)
 	}
@@ -209,7 +211,8 @@ func (c *h2cConn) finishExchange() {
 	if c.isEndReported && c.hasRequestEnded {
 		c.startLingering()
 	}
-	isReusable := !c.isClosed && !c.hasGoAway && c.streamID < math.MaxInt32 && !c.conn.HasPendingInput() && c.unconsumedBytes == 0
+	isReusable := !c.isClosed && !c.hasGoAway && !c.mayEndConnection && c.streamID < math.MaxInt32 &&
+		!c.conn.HasPendingInput() && c.unconsumedBytes == 0
 	trailers := c.responseTrailers
 	c.requestBody.Reset()
 	c.h2cStream = h2cStream{}

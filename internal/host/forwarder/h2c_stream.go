@@ -3,11 +3,11 @@ package forwarder
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -32,6 +32,7 @@ type h2cStream struct {
 	heldHead *session.ResponseHead
 	heldByte []byte
 
+	grpcDeadline    time.Duration // on the loop's clock; zero if the request has none
 	sendWindow      int64
 	remainingLength int64  // of the response body, or session.UnknownLength
 	streamCredit    uint32 // received bytes that no WINDOW_UPDATE has returned
@@ -43,23 +44,32 @@ type h2cStream struct {
 	discardsBody      bool // the method or the status allows no response body
 	isResponseBlocked bool
 	isEndReported     bool
-	isAcknowledging   bool
+	// mayEndConnection means that frames of the request can reach the app after it has
+	// forgotten the stream. Go's server takes such trailers for a connection error.
+	mayEndConnection bool
+	isAcknowledging  bool
 }
 
+// sendHead splits the head that the router has validated and formatted. With the
+// router's own fields, it may exceed the limits of http1.Request.Parse.
 func (c *h2cConn) sendHead(head *session.RequestHead) {
-	request := &c.pool.worker.request
-	if _, err := request.Parse(head.Text); err != nil {
-		c.exchange.failRequest(fmt.Errorf("the request with the router's fields cannot be sent as HTTP/2: %w", err))
-		return
-	}
 	c.phase, c.isHeadMethod, c.isRequestClosed = phaseHead, head.IsHeadMethod, head.Framing == session.BodyNone
-	c.encodeField(":method", string(request.Method))
+	method, rest, _ := strings.Cut(string(head.Text), " ")
+	target, rest, _ := strings.Cut(rest, " HTTP/1.1\r\nHost: ")
+	authority, fieldLines, _ := strings.Cut(rest, "\r\n")
+	c.encodeField(":method", method)
 	c.encodeField(":scheme", "http")
-	c.encodeField(":authority", string(request.Host))
-	c.encodeField(":path", string(request.Target))
-	c.encodeFields(request.Fields)
-	if request.AcceptsTrailers {
-		c.encodeField("te", "trailers")
+	c.encodeField(":authority", authority)
+	c.encodeField(":path", target)
+	for line := range strings.SplitSeq(fieldLines, "\r\n") {
+		name, value, isField := strings.Cut(line, ": ")
+		name = strings.ToLower(name)
+		if kind := http1.ClassifyField(name); isField && (!kind.IsHopByHop() || kind == http1.FieldTE) {
+			c.encodeField(name, value)
+		}
+		if name == "grpc-timeout" {
+			c.grpcDeadline = computeGRPCDeadline(c.exchange.startTime, value)
+		}
 	}
 	c.writeFieldBlock(c.isRequestClosed)
 }
@@ -121,6 +131,7 @@ func (c *h2cConn) writeRequestBody() {
 	c.isRequestClosed = true
 	trailers, _ := http1.ParseFields(nil, c.requestTrailers) // the router has validated them
 	if c.encodeFields(trailers); c.fieldBlock.Len() > 0 {
+		c.mayEndConnection = true
 		c.writeFieldBlock(true)
 	} else {
 		_ = c.framer.WriteData(c.streamID, true, nil)
@@ -161,9 +172,9 @@ func (c *h2cConn) handleStreamFrame(frame http2.Frame) (err error) {
 		c.sendWindow += int64(frame.Increment)
 	case *http2.RSTStreamFrame:
 		if c.phase != phaseUpload {
-			return fmt.Errorf("the app reset the stream with %v", frame.ErrCode)
+			return streamResetError(frame.ErrCode)
 		}
-		c.isRequestClosed = true // RFC 9113, section 8.1
+		c.isRequestClosed, c.mayEndConnection = true, true // RFC 9113, section 8.1
 	case *http2.MetaHeadersFrame:
 		if err = c.handleFields(frame); err == nil && frame.StreamEnded() {
 			err = c.endResponse()
@@ -202,17 +213,19 @@ func (c *h2cConn) forwardHead(frame *http2.MetaHeadersFrame) error {
 	if status == http.StatusSwitchingProtocols {
 		return errUnrequestedUpgrade
 	}
-	// HTTP/1.1 has trailers only after a chunked body.
-	hasTrailers := slices.ContainsFunc(fields, func(field hpack.HeaderField) bool { return field.Name == "trailer" })
 	text := http1.AppendStatusLine(worker.h2cHead[:0], status, http.StatusText(status))
 	for _, field := range fields {
-		if !hasTrailers || field.Name != "content-length" {
-			text = http1.AppendField(text, http.CanonicalHeaderKey(field.Name), field.Value)
-		}
+		text = http1.AppendField(text, http.CanonicalHeaderKey(field.Name), field.Value)
 	}
 	worker.h2cHead = append(text, "\r\n"...)
 	if _, err := worker.response.Parse(worker.h2cHead); err != nil {
 		return err
+	}
+	announcedLength := worker.response.ContentLength
+	if slices.ContainsFunc(fields, func(field hpack.HeaderField) bool { return field.Name == "trailer" }) {
+		// HTTP/1.1 has trailers only after a chunked body, so the host checks the length in place of the client.
+		worker.response.ContentLength = session.UnknownLength
+		worker.response.Fields = slices.DeleteFunc(worker.response.Fields, func(field http1.Field) bool { return field.Kind == http1.FieldContentLength })
 	}
 	head := formatResponseHead(worker.scratch[:0], &worker.response, c.isHeadMethod)
 	worker.scratch = head.Text
@@ -222,7 +235,12 @@ func (c *h2cConn) forwardHead(frame *http2.MetaHeadersFrame) error {
 	if frame.StreamEnded() && head.BodyLength == session.UnknownLength {
 		head.Text, head.BodyLength = append(head.Text, "Content-Length: 0\r\n"...), 0
 	}
-	c.phase, c.remainingLength, c.discardsBody = phaseBody, head.BodyLength, !worker.response.AllowsBody(c.isHeadMethod)
+	c.phase, c.remainingLength, c.discardsBody = phaseBody, announcedLength, !worker.response.AllowsBody(c.isHeadMethod)
+	if c.discardsBody {
+		c.remainingLength = 0
+	} else if frame.StreamEnded() && announcedLength > 0 {
+		return errBodyLength
+	}
 	if head.BodyLength == 0 && c.isRequestClosed && !frame.StreamEnded() {
 		c.heldHead = &session.ResponseHead{Text: bytes.Clone(head.Text), Status: status}
 		return nil

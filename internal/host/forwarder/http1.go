@@ -175,13 +175,11 @@ func (c *http1Conn) forwardHead(data []byte) (length int, err error) {
 func (c *http1Conn) beginBody(response *http1.Response) {
 	if endpoint := c.pool.endpoint; c.wasKeptAlive {
 		endpoint.recordResponseTime(c.pool.worker.loop.Now() - c.exchange.startTime)
-	} else {
-		endpoint.reuse.RecordAnnouncedTimeout(response.ParseKeepAliveTimeout())
 	}
 	c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
 	c.isSuccessful = response.Status < http.StatusMultipleChoices
-	// A response body where none is allowed would corrupt the next client's response,
-	// and a request body that the app has left unread would corrupt its request.
+	// A response body where none is allowed would corrupt the next response,
+	// and a request body that the app has left unread would corrupt the next request.
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
 	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody

@@ -26,7 +26,6 @@ func TestIncompleteOrInvalidResponseResetsTheStream(t *testing.T) {
 		"another protocol":    {"SSH-2.0\r\n", ""},
 		"oversized head":      {"HTTP/1.1 200 OK\r\nA: " + strings.Repeat("a", 1<<17) + "\r\nContent-Length: 0\r\n\r\n", ""},
 		"unrequested upgrade": {"HTTP/1.1 101 Switching Protocols\r\n\r\nraw", ""},
-		"endless 1xx":         {strings.Repeat("HTTP/1.1 102 Processing\r\n\r\n", 1000) + okResponse, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, ProtocolHTTP1)

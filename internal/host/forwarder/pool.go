@@ -9,10 +9,15 @@ import (
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
-// maxIdleConnections bounds the descriptors that the idle pools of a Server hold.
-const maxIdleConnections = 4096
+const (
+	// maxIdleConnections bounds the descriptors that the idle pools of a Server hold.
+	maxIdleConnections = 4096
+	// maxPoolSize bounds the memory that an app spends on the connections of clients that may have left.
+	maxPoolSize = 128
+)
 
-// idlePool holds one loop's idle connections to one endpoint, oldest first.
+// idlePool holds one loop's idle connections to one endpoint, oldest first. A complete response does not
+// prove that the app has finished with a connection, so only the client connection that opened it reuses it.
 type idlePool struct {
 	worker      *worker
 	endpoint    *Endpoint
@@ -32,20 +37,29 @@ func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 	return pool
 }
 
-// takeConnection returns the most recently used connection if it is safe to reuse, or else a new one.
-func (p *idlePool) takeConnection() (*appConn, error) {
-	if count := len(p.connections); count > 0 {
-		newest, now := p.connections[count-1], p.worker.loop.Now()
+// takeConnection returns the latest connection of clientConnectionID if it is safe to reuse, or else a new one.
+func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
+	now := p.worker.loop.Now()
+	if len(p.connections) > 0 {
 		p.endpoint.reuse.RecordSurvival(now - p.connections[0].idleSince)
-		if now-newest.idleSince < p.endpoint.reuse.ComputeWindow(now) && !p.hasInput(newest) {
-			p.removeAt(count - 1)
-			return newest, nil
+	}
+	for index, idle := range slices.Backward(p.connections) {
+		if idle.clientConnectionID != clientConnectionID {
+			continue
+		}
+		if now-idle.idleSince < p.endpoint.reuse.ComputeWindow(now) && !p.hasInput(idle) {
+			p.removeAt(index)
+			return idle, nil
 		}
 		// The oldest connection stays even if it is unusable, because its age widens the reuse window.
-		if count > 1 {
-			p.removeAt(count - 1)
-			newest.close()
+		if index > 0 {
+			p.removeAt(index)
+			idle.close()
 		}
+		break
+	}
+	if p.endpoint.mayLimitConnections.Load() {
+		p.closeOldest()
 	}
 	return dialApp(p, p.endpoint.protocol)
 }
@@ -63,7 +77,13 @@ func (p *idlePool) hasInput(idle *appConn) bool {
 // putConnection keeps a connection whose exchange is complete, or closes it.
 func (p *idlePool) putConnection(idle *appConn) {
 	reuse := &p.endpoint.reuse
-	isUseful := reuse.ComputeWindow(p.worker.loop.Now()) > 0 || reuse.RecordUnreused(p.endpoint.instance)
+	isUseful := reuse.ComputeWindow(p.worker.loop.Now()) > 0
+	if !isUseful {
+		reuse.RecordUnreused(p.endpoint.instance)
+	}
+	if len(p.connections) >= maxPoolSize {
+		p.closeOldest()
+	}
 	if !isUseful || p.isClosed || p.worker.idleCount.Load() >= maxIdleConnections {
 		idle.close()
 		return

@@ -1,45 +1,99 @@
 package forwarder
 
 import (
-	"net"
+	"io"
+	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/net/netutil"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 )
 
 func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
-	for name, test := range map[string]struct {
-		model           driver.ServerModel
-		fields          string
-		isReuseExpected bool
-	}{
-		"unknown model":                   {driver.ServerUnknown, "", false},
-		"event loop":                      {driver.ServerEventLoop, "", false},
-		"event loop with a short timeout": {driver.ServerEventLoop, "Keep-Alive: timeout=5\r\n", false},
-		"event loop with a long timeout":  {driver.ServerEventLoop, "keep-alive: max=9, Timeout=72\r\n", true},
-		"worker pool":                     {driver.ServerWorkerPool, "Keep-Alive: timeout=72\r\n", false},
+	for name, model := range map[string]driver.ServerModel{
+		"unknown model": driver.ServerUnknown, "event loop": driver.ServerEventLoop,
+		"worker pool": driver.ServerWorkerPool, "preemptive": driver.ServerPreemptive,
 	} {
 		t.Run(name, func(t *testing.T) {
-			const requestCount = 3 * keepalive.FirstMeasurementCount
+			const requestCount = 200
 			f := newFixture(t, ProtocolHTTP1)
-			f.setServerModel(test.model)
-			f.serveRaw(respondWith("HTTP/1.1 200 OK\r\n"+test.fields+"Content-Length: 2\r\n\r\nok", true))
+			f.setServerModel(model)
+			f.serveRaw(respondWith("HTTP/1.1 200 OK\r\nKeep-Alive: timeout=72\r\nContent-Length: 2\r\n\r\nok", true))
 			for range requestCount {
 				f.performCall(getHead).requireComplete(t, "ok")
 			}
-			require.Equal(t, test.isReuseExpected, f.instance.connectCount.Load() < requestCount)
+			require.Equal(t, model == driver.ServerPreemptive, f.instance.connectCount.Load() < requestCount)
 		})
 	}
 }
 
-func TestKeepAliveMeasurementDoesNotBlockASingleThreadedApp(t *testing.T) {
+// servePeerAddress answers with a name for the app connection, which may be reused at any idle time.
+func (f *fixture) servePeerAddress() {
+	f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
+	f.grant.Endpoint.provenCapacity.Store(maxIdleConnections) // A slow response evicts nothing.
+	f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.Copy(io.Discard, request.Body)
+		_, _ = io.WriteString(writer, request.RemoteAddr)
+	})
+}
+
+func TestClientsShareNoAppConnection(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, f *fixture) {
+		const clientCount = 3
+		f.servePeerAddress()
+		owners := map[string]uint64{}
+		for index := range uint64(4 * clientCount) {
+			f.clientConnectionID = index%clientCount + 1
+			address := string(f.performCall(getHead).body)
+			if index < clientCount {
+				require.NotContains(t, owners, address)
+				owners[address] = f.clientConnectionID
+			}
+			require.Equal(t, f.clientConnectionID, owners[address])
+		}
+	})
+}
+
+func TestRequestsOfAPoolingProxyShareNoAppConnection(t *testing.T) {
+	runForEachProtocol(t, func(t *testing.T, f *fixture) {
+		f.servePeerAddress()
+		f.clientConnectionID = 0
+		f.performCall(getHead)
+		f.performCall(getHead)
+		require.EqualValues(t, 2, f.instance.connectCount.Load())
+	})
+}
+
+func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
-	f.setServerModel(driver.ServerEventLoop)
-	go f.acceptConnections(func(conn net.Conn) { serveRawConnection(conn, respondWith(okResponse, true)) })
-	for range 3 * keepalive.FirstMeasurementCount {
+	f.servePeerAddress()
+	for range 2 * maxPoolSize {
+		f.clientConnectionID++
+		f.performCall(getHead)
+	}
+	require.EqualValues(t, maxPoolSize, f.grant.Endpoint.openCount.Load())
+}
+
+func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.instance.listener = netutil.LimitListener(f.instance.listener, 4)
+	f.publishGrant()
+	f.serveRaw(respondWith(okResponse, true))
+	for range 20 {
+		f.clientConnectionID++
 		f.performCall(getHead).requireComplete(t, "ok")
 	}
+}
+
+func TestH2CConnectionIsNotReusedAfterRequestTrailers(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	f.servePeerAddress()
+	upload := f.startCall("app", chunkedHead)
+	upload.endBody("Checksum: 1\r\n")
+	upload.waitForEnd()
+	f.performCall(getHead)
+	require.EqualValues(t, 2, f.instance.connectCount.Load())
 }

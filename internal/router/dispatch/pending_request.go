@@ -32,6 +32,8 @@ type pendingRequest struct {
 	lease     rewrite.Lease
 	domain    string // routing.Route.Domain
 
+	clientConnectionID uint64 // session.Acquire.ClientConnectionID
+
 	refusalCode failure.Code // Request.Refusal
 	// failureCause is the host's explanation of the stream's reset.
 	failureCause string
@@ -46,7 +48,7 @@ type pendingRequest struct {
 func newPendingRequest(exchange *Exchange, request Request) *pendingRequest {
 	p := pendingRequestPool.Get().(*pendingRequest)
 	p.exchange, p.refusalCode, p.isAwaited = exchange, request.Refusal, request.IsAwaited
-	p.domain = request.Route.Domain
+	p.domain, p.clientConnectionID = request.Route.Domain, request.Peer.GetConnectionID()
 	p.isPinnedPageLoad = exchange.isPinned() && rewrite.IsPageLoad(request.Head, request.Peer)
 	p.request.initialize(request, &exchange.id)
 	exchange.dispatcher.load.unansweredRequests.Add(1)
@@ -84,6 +86,7 @@ func (p *pendingRequest) OpenStream(host *routing.Host, acquire session.Acquire)
 	isComplete := p.request.isEnded || p.request.head.Framing == session.BodyNone || p.request.head.Framing == session.BodyUpgrade
 	acquire.Domain, acquire.Revision, acquire.IsPreview, acquire.RejectsSuperseded = p.domain, e.revision, e.isPreview, p.isPinnedPageLoad
 	acquire.MayDeferLeased = acquire.MayDeferLeased && isOptimistic && isComplete && !p.isAwaited
+	acquire.ClientConnectionID = p.clientConnectionID
 	open.addExchange(e)
 	e.stream = open.client.Open(&acquire, (*streamHandler)(e))
 	if isOptimistic {

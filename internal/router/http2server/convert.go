@@ -68,6 +68,15 @@ func appendRequestHead(text []byte, frame *http2.MetaHeadersFrame) (_ []byte, ex
 	return append(text, "\r\n"...), expectsContinue
 }
 
+func announcesTrailers(frame *http2.MetaHeadersFrame) bool {
+	return slices.ContainsFunc(frame.Fields, func(field hpack.HeaderField) bool { return field.Name == "trailer" })
+}
+
+func omitContentLength(frame *http2.MetaHeadersFrame) *http2.MetaHeadersFrame {
+	fields := slices.DeleteFunc(slices.Clone(frame.Fields), func(field hpack.HeaderField) bool { return field.Name == "content-length" })
+	return &http2.MetaHeadersFrame{HeadersFrame: frame.HeadersFrame, Fields: fields}
+}
+
 func formatTrailers(fields []hpack.HeaderField) (text []byte) {
 	for _, field := range fields {
 		if http1.ClassifyField(field.Name) == http1.FieldOther {

@@ -50,6 +50,14 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 	if s.remainingLength = head.ContentLength; s.isRequestEnded && s.remainingLength > 0 {
 		return newStreamError(s.id, http2.ErrCodeProtocol)
 	}
+	if head.ContentLength >= 0 && !s.isRequestEnded && announcesTrailers(frame) {
+		// HTTP/1.1 has trailers only after a chunked body. remainingLength still checks the length.
+		worker.Scratch, _ = appendRequestHead(worker.Scratch[:0], omitContentLength(frame))
+		if _, err := head.Parse(worker.Scratch); err != nil {
+			s.refuseRequest(nil, new(rewrite.DescribeParseError(err)))
+			return nil
+		}
+	}
 	if refusal := rewrite.CheckMaxForwards(head); refusal != nil {
 		s.refuseRequest(head, refusal)
 		return nil

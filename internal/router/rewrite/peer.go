@@ -22,6 +22,14 @@ type Peer struct {
 	IsPooling bool
 }
 
+// GetConnectionID returns session.Acquire.ClientConnectionID.
+func (p *Peer) GetConnectionID() uint64 {
+	if p.IsPooling {
+		return 0
+	}
+	return p.PlacementKey
+}
+
 // GetScheme returns "http" or "https".
 func (p *Peer) GetScheme() string {
 	if p.IsTLS || p.IsProxyTLS {

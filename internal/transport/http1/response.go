@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/http"
 	"strconv"
-	"time"
 )
 
 // Response is a parsed response head. The zero value is ready for Parse.
@@ -46,24 +45,6 @@ func (r *Response) IsInterim() bool {
 // AllowsBody reports whether this response can have content, whatever its fields say.
 func (r *Response) AllowsBody(isHeadRequest bool) bool {
 	return !isHeadRequest && r.Status >= http.StatusOK && r.Status != http.StatusNoContent && r.Status != http.StatusNotModified
-}
-
-// ParseKeepAliveTimeout returns the timeout parameter of the Keep-Alive field, or zero.
-func (r *Response) ParseKeepAliveTimeout() time.Duration {
-	const prefix, maxDigitCount = "timeout=", 9
-	for _, field := range r.Fields {
-		if field.Kind != FieldOtherHopByHop || !EqualFold(field.Name, "keep-alive") {
-			continue
-		}
-		for list := field.Value; list != nil; {
-			var parameter []byte
-			if parameter, list = cutListElement(list); HasPrefixFold(parameter, prefix) {
-				digits := parameter[len(prefix):]
-				return time.Duration(parseDigits(digits[:min(countLeading(digits, &digitBytes), maxDigitCount)])) * time.Second
-			}
-		}
-	}
-	return 0
 }
 
 // NewBodyDecoder returns the decoder for the bytes that follow the head. After

@@ -142,7 +142,7 @@ func (a *Acquire) encode(output []byte) []byte {
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(a.ArrivalCount)), uint64(a.QueuedTime))
 	output = binary.AppendUvarint(output, uint64(a.Age))
 	output = binary.AppendUvarint(output, uint64(a.Revision))
-	return appendStrings(output, a.Service, a.Domain)
+	return binary.AppendUvarint(appendStrings(output, a.Service, a.Domain), a.ClientConnectionID)
 }
 
 func (a *Acquire) decode(payload []byte) (ok bool) {
@@ -154,6 +154,10 @@ func (a *Acquire) decode(payload []byte) (ok bool) {
 	a.Revision = naming.Revision(reader.readUint())
 	a.Service = reader.readString(a.Service)
 	a.Domain = reader.readString(a.Domain)
+	a.ClientConnectionID = 0
+	if len(reader.rest) > 0 { // The field is optional.
+		a.ClientConnectionID = reader.readUint()
+	}
 	return !reader.isMalformed
 }
 

@@ -57,6 +57,9 @@ type Acquire struct {
 	QueuedTime time.Duration
 	// Age is the time since the request reached the router. It counts against Leased.WaitTimeout.
 	Age time.Duration
+	// ClientConnectionID is a random value of the client's connection. Only requests with the same one
+	// may use the same app connection. Zero, as for a proxy that pools many clients, allows no reuse.
+	ClientConnectionID uint64
 }
 
 // MaxLeasedDelay bounds the delay that Acquire.MayDeferLeased allows.

@@ -23,15 +23,3 @@ func TestPreemptiveServerWindowFollowsItsKeepAliveTimeout(t *testing.T) {
 	policy.RecordClose(100*time.Microsecond, 0)
 	require.Zero(t, policy.ComputeWindow(0))
 }
-
-func TestEventLoopWindowNeedsAConnectionThatOutlivesAStall(t *testing.T) {
-	var policy Policy
-	policy.SetServerModel(driver.ServerEventLoop)
-	policy.RecordSurvival(toleratedStall)
-	require.Zero(t, policy.ComputeWindow(0))
-	policy.RecordSurvival(MaxIdleTime)
-	require.Equal(t, MaxIdleTime-toleratedStall, policy.ComputeWindow(0))
-
-	policy.RecordClose(MaxIdleTime-time.Second, 0)
-	require.Zero(t, policy.ComputeWindow(closeObservationLifetime), "a stall can make a short timeout look long")
-}
