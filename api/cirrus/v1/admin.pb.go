@@ -200,8 +200,10 @@ func (*CreateBackupRequest) Descriptor() ([]byte, []int) {
 }
 
 type BackupChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// If not empty, names a revision whose files are lost, and so are not in the archive.
+	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *BackupChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *BackupChunk) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 type Node struct {
@@ -1497,9 +1506,10 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x11authority_key_pem\x18\x04 \x01(\fR\x0fauthorityKeyPem\x12\x1f\n" +
 	"\vadmin_token\x18\x05 \x01(\tR\n" +
 	"adminToken\"\x15\n" +
-	"\x13CreateBackupRequest\"!\n" +
+	"\x13CreateBackupRequest\";\n" +
 	"\vBackupChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xce\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\"\xce\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +

@@ -100,6 +100,7 @@ type FeedUpdate struct {
 	Domains     []*DomainRecord  `protobuf:"bytes,7,rep,name=domains,proto3" json:"domains,omitempty"`
 	// Hosts only: those of all hosts and routers at first, and then the changes.
 	NodeAddresses []*NodeAddresses `protobuf:"bytes,40,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
+	Removals      []*RemovalRecord `protobuf:"bytes,50,rep,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,15 +191,23 @@ func (x *FeedUpdate) GetNodeAddresses() []*NodeAddresses {
 	return nil
 }
 
+func (x *FeedUpdate) GetRemovals() []*RemovalRecord {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
 // NodeAddresses lists a node's listeners as HOST:PORT. A removed node has none.
 type NodeAddresses struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	PrivateListeners []string               `protobuf:"bytes,2,rep,name=private_listeners,json=privateListeners,proto3" json:"private_listeners,omitempty"`
 	// Instances may connect to these.
-	PublicListeners []string `protobuf:"bytes,3,rep,name=public_listeners,json=publicListeners,proto3" json:"public_listeners,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	PublicListeners    []string `protobuf:"bytes,3,rep,name=public_listeners,json=publicListeners,proto3" json:"public_listeners,omitempty"`
+	JoinTimeUnixMicros int64    `protobuf:"varint,4,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeAddresses) Reset() {
@@ -252,6 +261,13 @@ func (x *NodeAddresses) GetPublicListeners() []string {
 	return nil
 }
 
+func (x *NodeAddresses) GetJoinTimeUnixMicros() int64 {
+	if x != nil {
+		return x.JoinTimeUnixMicros
+	}
+	return 0
+}
+
 type GetStoreRevisionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -291,6 +307,7 @@ func (*GetStoreRevisionRequest) Descriptor() ([]byte, []int) {
 type GetStoreRevisionResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,9 +349,18 @@ func (x *GetStoreRevisionResponse) GetStoreRevision() int64 {
 	return 0
 }
 
+func (x *GetStoreRevisionResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type ReportFormerNodesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*NodeEndpoint        `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*NodeEndpoint        `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Hosts only: the names in the caller's witness set.
+	Witnesses     []string `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +398,13 @@ func (*ReportFormerNodesRequest) Descriptor() ([]byte, []int) {
 func (x *ReportFormerNodesRequest) GetNodes() []*NodeEndpoint {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ReportFormerNodesRequest) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -1596,7 +1629,7 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vknown_nodes\x18\x03 \x03(\tR\n" +
-	"knownNodes\"\xc0\x03\n" +
+	"knownNodes\"\xfe\x03\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
@@ -1606,16 +1639,21 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x03(\v2\x1e.cirrus.cluster.v1.ShardRecordR\x06shards\x12<\n" +
 	"\bservices\x18\x06 \x03(\v2 .cirrus.cluster.v1.ServiceRecordR\bservices\x129\n" +
 	"\adomains\x18\a \x03(\v2\x1f.cirrus.cluster.v1.DomainRecordR\adomains\x12G\n" +
-	"\x0enode_addresses\x18( \x03(\v2 .cirrus.cluster.v1.NodeAddressesR\rnodeAddresses\"{\n" +
+	"\x0enode_addresses\x18( \x03(\v2 .cirrus.cluster.v1.NodeAddressesR\rnodeAddresses\x12<\n" +
+	"\bremovals\x182 \x03(\v2 .cirrus.cluster.v1.RemovalRecordR\bremovals\"\xae\x01\n" +
 	"\rNodeAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11private_listeners\x18\x02 \x03(\tR\x10privateListeners\x12)\n" +
-	"\x10public_listeners\x18\x03 \x03(\tR\x0fpublicListeners\"\x19\n" +
-	"\x17GetStoreRevisionRequest\"A\n" +
+	"\x10public_listeners\x18\x03 \x03(\tR\x0fpublicListeners\x121\n" +
+	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicros\"\x19\n" +
+	"\x17GetStoreRevisionRequest\"`\n" +
 	"\x18GetStoreRevisionResponse\x12%\n" +
-	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"Q\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"o\n" +
 	"\x18ReportFormerNodesRequest\x125\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x05nodes\"\x1b\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x05nodes\x12\x1c\n" +
+	"\twitnesses\x18\x02 \x03(\tR\twitnesses\"\x1b\n" +
 	"\x19ReportFormerNodesResponse\"8\n" +
 	"\x17RenewCertificateRequest\x12\x1d\n" +
 	"\n" +
@@ -1752,9 +1790,10 @@ var file_cluster_v1_cluster_proto_goTypes = []any{
 	(*ShardRecord)(nil),               // 33: cirrus.cluster.v1.ShardRecord
 	(*ServiceRecord)(nil),             // 34: cirrus.cluster.v1.ServiceRecord
 	(*DomainRecord)(nil),              // 35: cirrus.cluster.v1.DomainRecord
-	(*NodeEndpoint)(nil),              // 36: cirrus.cluster.v1.NodeEndpoint
-	(*Spread)(nil),                    // 37: cirrus.cluster.v1.Spread
-	(*v1.BootSpec)(nil),               // 38: cirrus.host.v1.BootSpec
+	(*RemovalRecord)(nil),             // 36: cirrus.cluster.v1.RemovalRecord
+	(*NodeEndpoint)(nil),              // 37: cirrus.cluster.v1.NodeEndpoint
+	(*Spread)(nil),                    // 38: cirrus.cluster.v1.Spread
+	(*v1.BootSpec)(nil),               // 39: cirrus.host.v1.BootSpec
 }
 var file_cluster_v1_cluster_proto_depIdxs = []int32{
 	31, // 0: cirrus.cluster.v1.FeedUpdate.cluster:type_name -> cirrus.cluster.v1.ClusterRecord
@@ -1763,44 +1802,45 @@ var file_cluster_v1_cluster_proto_depIdxs = []int32{
 	34, // 3: cirrus.cluster.v1.FeedUpdate.services:type_name -> cirrus.cluster.v1.ServiceRecord
 	35, // 4: cirrus.cluster.v1.FeedUpdate.domains:type_name -> cirrus.cluster.v1.DomainRecord
 	2,  // 5: cirrus.cluster.v1.FeedUpdate.node_addresses:type_name -> cirrus.cluster.v1.NodeAddresses
-	36, // 6: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
-	10, // 7: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
-	37, // 8: cirrus.cluster.v1.HolderChange.spreads:type_name -> cirrus.cluster.v1.Spread
-	18, // 9: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
-	19, // 10: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
-	0,  // 11: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
-	3,  // 12: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
-	5,  // 13: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
-	7,  // 14: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
-	9,  // 15: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
-	12, // 16: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
-	13, // 17: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
-	15, // 18: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
-	17, // 19: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
-	21, // 20: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
-	23, // 21: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
-	25, // 22: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
-	27, // 23: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
-	29, // 24: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
-	1,  // 25: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
-	4,  // 26: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
-	6,  // 27: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
-	8,  // 28: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
-	11, // 29: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
-	38, // 30: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
-	14, // 31: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
-	16, // 32: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
-	20, // 33: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
-	22, // 34: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
-	24, // 35: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
-	26, // 36: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
-	28, // 37: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
-	30, // 38: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
-	25, // [25:39] is the sub-list for method output_type
-	11, // [11:25] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	36, // 6: cirrus.cluster.v1.FeedUpdate.removals:type_name -> cirrus.cluster.v1.RemovalRecord
+	37, // 7: cirrus.cluster.v1.ReportFormerNodesRequest.nodes:type_name -> cirrus.cluster.v1.NodeEndpoint
+	10, // 8: cirrus.cluster.v1.UpdateHoldersRequest.changes:type_name -> cirrus.cluster.v1.HolderChange
+	38, // 9: cirrus.cluster.v1.HolderChange.spreads:type_name -> cirrus.cluster.v1.Spread
+	18, // 10: cirrus.cluster.v1.ReportUsageRequest.services:type_name -> cirrus.cluster.v1.ServiceUsage
+	19, // 11: cirrus.cluster.v1.ServiceUsage.wake_samples:type_name -> cirrus.cluster.v1.WakeSample
+	0,  // 12: cirrus.cluster.v1.ClusterService.WatchFeed:input_type -> cirrus.cluster.v1.WatchFeedRequest
+	3,  // 13: cirrus.cluster.v1.ClusterService.GetStoreRevision:input_type -> cirrus.cluster.v1.GetStoreRevisionRequest
+	5,  // 14: cirrus.cluster.v1.ClusterService.ReportFormerNodes:input_type -> cirrus.cluster.v1.ReportFormerNodesRequest
+	7,  // 15: cirrus.cluster.v1.ClusterService.RenewCertificate:input_type -> cirrus.cluster.v1.RenewCertificateRequest
+	9,  // 16: cirrus.cluster.v1.ClusterService.UpdateHolders:input_type -> cirrus.cluster.v1.UpdateHoldersRequest
+	12, // 17: cirrus.cluster.v1.ClusterService.GetBootSpec:input_type -> cirrus.cluster.v1.GetBootSpecRequest
+	13, // 18: cirrus.cluster.v1.ClusterService.GetDataKey:input_type -> cirrus.cluster.v1.GetDataKeyRequest
+	15, // 19: cirrus.cluster.v1.ClusterService.GetBlob:input_type -> cirrus.cluster.v1.GetBlobRequest
+	17, // 20: cirrus.cluster.v1.ClusterService.ReportUsage:input_type -> cirrus.cluster.v1.ReportUsageRequest
+	21, // 21: cirrus.cluster.v1.ClusterService.GetAcmeValue:input_type -> cirrus.cluster.v1.GetAcmeValueRequest
+	23, // 22: cirrus.cluster.v1.ClusterService.PutAcmeValue:input_type -> cirrus.cluster.v1.PutAcmeValueRequest
+	25, // 23: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:input_type -> cirrus.cluster.v1.DeleteAcmeValueRequest
+	27, // 24: cirrus.cluster.v1.ClusterService.ListAcmeKeys:input_type -> cirrus.cluster.v1.ListAcmeKeysRequest
+	29, // 25: cirrus.cluster.v1.ClusterService.SetAcmeLock:input_type -> cirrus.cluster.v1.SetAcmeLockRequest
+	1,  // 26: cirrus.cluster.v1.ClusterService.WatchFeed:output_type -> cirrus.cluster.v1.FeedUpdate
+	4,  // 27: cirrus.cluster.v1.ClusterService.GetStoreRevision:output_type -> cirrus.cluster.v1.GetStoreRevisionResponse
+	6,  // 28: cirrus.cluster.v1.ClusterService.ReportFormerNodes:output_type -> cirrus.cluster.v1.ReportFormerNodesResponse
+	8,  // 29: cirrus.cluster.v1.ClusterService.RenewCertificate:output_type -> cirrus.cluster.v1.RenewCertificateResponse
+	11, // 30: cirrus.cluster.v1.ClusterService.UpdateHolders:output_type -> cirrus.cluster.v1.UpdateHoldersResponse
+	39, // 31: cirrus.cluster.v1.ClusterService.GetBootSpec:output_type -> cirrus.host.v1.BootSpec
+	14, // 32: cirrus.cluster.v1.ClusterService.GetDataKey:output_type -> cirrus.cluster.v1.GetDataKeyResponse
+	16, // 33: cirrus.cluster.v1.ClusterService.GetBlob:output_type -> cirrus.cluster.v1.GetBlobResponse
+	20, // 34: cirrus.cluster.v1.ClusterService.ReportUsage:output_type -> cirrus.cluster.v1.ReportUsageResponse
+	22, // 35: cirrus.cluster.v1.ClusterService.GetAcmeValue:output_type -> cirrus.cluster.v1.AcmeValue
+	24, // 36: cirrus.cluster.v1.ClusterService.PutAcmeValue:output_type -> cirrus.cluster.v1.PutAcmeValueResponse
+	26, // 37: cirrus.cluster.v1.ClusterService.DeleteAcmeValue:output_type -> cirrus.cluster.v1.DeleteAcmeValueResponse
+	28, // 38: cirrus.cluster.v1.ClusterService.ListAcmeKeys:output_type -> cirrus.cluster.v1.ListAcmeKeysResponse
+	30, // 39: cirrus.cluster.v1.ClusterService.SetAcmeLock:output_type -> cirrus.cluster.v1.SetAcmeLockResponse
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_cluster_proto_init() }

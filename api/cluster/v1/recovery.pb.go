@@ -31,8 +31,10 @@ type LogProgress struct {
 	// By member ID, a committed Raft index that the member had on its disk.
 	DurableIndexes map[uint64]uint64 `protobuf:"bytes,2,rep,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Recorders      *RecorderRecord   `protobuf:"bytes,3,opt,name=recorders,proto3" json:"recorders,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By member ID, how often a process has resumed the member from a disk.
+	StartCounts   map[uint64]uint64 `protobuf:"bytes,4,rep,name=start_counts,json=startCounts,proto3" json:"start_counts,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogProgress) Reset() {
@@ -82,6 +84,13 @@ func (x *LogProgress) GetDurableIndexes() map[uint64]uint64 {
 func (x *LogProgress) GetRecorders() *RecorderRecord {
 	if x != nil {
 		return x.Recorders
+	}
+	return nil
+}
+
+func (x *LogProgress) GetStartCounts() map[uint64]uint64 {
+	if x != nil {
+		return x.StartCounts
 	}
 	return nil
 }
@@ -153,8 +162,10 @@ type NodeEndpoint struct {
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Role           NodeRole               `protobuf:"varint,2,opt,name=role,proto3,enum=cirrus.cluster.v1.NodeRole" json:"role,omitempty"`
 	ClusterAddress string                 `protobuf:"bytes,3,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only for a former node.
+	JoinTimeUnixMicros int64 `protobuf:"varint,4,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeEndpoint) Reset() {
@@ -208,6 +219,13 @@ func (x *NodeEndpoint) GetClusterAddress() string {
 	return ""
 }
 
+func (x *NodeEndpoint) GetJoinTimeUnixMicros() int64 {
+	if x != nil {
+		return x.JoinTimeUnixMicros
+	}
+	return 0
+}
+
 // FormerNodeRecord is a node of the cluster before a restore that has not yet
 // connected to the restored one. Key: the node's name.
 type FormerNodeRecord struct {
@@ -215,7 +233,12 @@ type FormerNodeRecord struct {
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	Node          *NodeEndpoint          `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The node's address has refused connections for longer than an admission lease.
-	IsStopped     bool `protobuf:"varint,3,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	IsStopped bool `protobuf:"varint,3,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
+	// The operator's requests, which the node's first registration takes over.
+	DrainRequested   bool `protobuf:"varint,4,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	RemovalRequested bool `protobuf:"varint,5,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	// The size of the former cluster's witness set if the node was a member, and otherwise zero.
+	WitnessCount  uint32 `protobuf:"varint,6,opt,name=witness_count,json=witnessCount,proto3" json:"witness_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +292,27 @@ func (x *FormerNodeRecord) GetIsStopped() bool {
 		return x.IsStopped
 	}
 	return false
+}
+
+func (x *FormerNodeRecord) GetDrainRequested() bool {
+	if x != nil {
+		return x.DrainRequested
+	}
+	return false
+}
+
+func (x *FormerNodeRecord) GetRemovalRequested() bool {
+	if x != nil {
+		return x.RemovalRequested
+	}
+	return false
+}
+
+func (x *FormerNodeRecord) GetWitnessCount() uint32 {
+	if x != nil {
+		return x.WitnessCount
+	}
+	return 0
 }
 
 type RecordProgressResponse struct {
@@ -444,28 +488,36 @@ var File_cluster_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x19cluster/v1/recovery.proto\x12\x11cirrus.cluster.v1\x1a\x19cluster/v1/topology.proto\"\x8d\x02\n" +
+	"\x19cluster/v1/recovery.proto\x12\x11cirrus.cluster.v1\x1a\x19cluster/v1/topology.proto\"\xa1\x03\n" +
 	"\vLogProgress\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12[\n" +
 	"\x0fdurable_indexes\x18\x02 \x03(\v22.cirrus.cluster.v1.LogProgress.DurableIndexesEntryR\x0edurableIndexes\x12?\n" +
-	"\trecorders\x18\x03 \x01(\v2!.cirrus.cluster.v1.RecorderRecordR\trecorders\x1aA\n" +
+	"\trecorders\x18\x03 \x01(\v2!.cirrus.cluster.v1.RecorderRecordR\trecorders\x12R\n" +
+	"\fstart_counts\x18\x04 \x03(\v2/.cirrus.cluster.v1.LogProgress.StartCountsEntryR\vstartCounts\x1aA\n" +
 	"\x13DurableIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a>\n" +
+	"\x10StartCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xaf\x01\n" +
 	"\x0eRecorderRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x129\n" +
 	"\acurrent\x18\x02 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\acurrent\x12;\n" +
-	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"|\n" +
+	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"\xaf\x01\n" +
 	"\fNodeEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1b.cirrus.cluster.v1.NodeRoleR\x04role\x12'\n" +
-	"\x0fcluster_address\x18\x03 \x01(\tR\x0eclusterAddress\"\x8d\x01\n" +
+	"\x0fcluster_address\x18\x03 \x01(\tR\x0eclusterAddress\x121\n" +
+	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicros\"\x88\x02\n" +
 	"\x10FormerNodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x123\n" +
 	"\x04node\x18\x02 \x01(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x04node\x12\x1d\n" +
 	"\n" +
-	"is_stopped\x18\x03 \x01(\bR\tisStopped\"\x18\n" +
+	"is_stopped\x18\x03 \x01(\bR\tisStopped\x12'\n" +
+	"\x0fdrain_requested\x18\x04 \x01(\bR\x0edrainRequested\x12+\n" +
+	"\x11removal_requested\x18\x05 \x01(\bR\x10removalRequested\x12#\n" +
+	"\rwitness_count\x18\x06 \x01(\rR\fwitnessCount\"\x18\n" +
 	"\x16RecordProgressResponse\"\x14\n" +
 	"\x12GetProgressRequest\"Y\n" +
 	"\x16AnnounceClusterRequest\x12\x1d\n" +
@@ -492,7 +544,7 @@ func file_cluster_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_cluster_v1_recovery_proto_rawDescData
 }
 
-var file_cluster_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cluster_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_v1_recovery_proto_goTypes = []any{
 	(*LogProgress)(nil),             // 0: cirrus.cluster.v1.LogProgress
 	(*RecorderRecord)(nil),          // 1: cirrus.cluster.v1.RecorderRecord
@@ -503,26 +555,28 @@ var file_cluster_v1_recovery_proto_goTypes = []any{
 	(*AnnounceClusterRequest)(nil),  // 6: cirrus.cluster.v1.AnnounceClusterRequest
 	(*AnnounceClusterResponse)(nil), // 7: cirrus.cluster.v1.AnnounceClusterResponse
 	nil,                             // 8: cirrus.cluster.v1.LogProgress.DurableIndexesEntry
-	(NodeRole)(0),                   // 9: cirrus.cluster.v1.NodeRole
+	nil,                             // 9: cirrus.cluster.v1.LogProgress.StartCountsEntry
+	(NodeRole)(0),                   // 10: cirrus.cluster.v1.NodeRole
 }
 var file_cluster_v1_recovery_proto_depIdxs = []int32{
-	8, // 0: cirrus.cluster.v1.LogProgress.durable_indexes:type_name -> cirrus.cluster.v1.LogProgress.DurableIndexesEntry
-	1, // 1: cirrus.cluster.v1.LogProgress.recorders:type_name -> cirrus.cluster.v1.RecorderRecord
-	2, // 2: cirrus.cluster.v1.RecorderRecord.current:type_name -> cirrus.cluster.v1.NodeEndpoint
-	2, // 3: cirrus.cluster.v1.RecorderRecord.previous:type_name -> cirrus.cluster.v1.NodeEndpoint
-	9, // 4: cirrus.cluster.v1.NodeEndpoint.role:type_name -> cirrus.cluster.v1.NodeRole
-	2, // 5: cirrus.cluster.v1.FormerNodeRecord.node:type_name -> cirrus.cluster.v1.NodeEndpoint
-	0, // 6: cirrus.cluster.v1.ProgressService.RecordProgress:input_type -> cirrus.cluster.v1.LogProgress
-	5, // 7: cirrus.cluster.v1.ProgressService.GetProgress:input_type -> cirrus.cluster.v1.GetProgressRequest
-	6, // 8: cirrus.cluster.v1.RelocationService.AnnounceCluster:input_type -> cirrus.cluster.v1.AnnounceClusterRequest
-	4, // 9: cirrus.cluster.v1.ProgressService.RecordProgress:output_type -> cirrus.cluster.v1.RecordProgressResponse
-	0, // 10: cirrus.cluster.v1.ProgressService.GetProgress:output_type -> cirrus.cluster.v1.LogProgress
-	7, // 11: cirrus.cluster.v1.RelocationService.AnnounceCluster:output_type -> cirrus.cluster.v1.AnnounceClusterResponse
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8,  // 0: cirrus.cluster.v1.LogProgress.durable_indexes:type_name -> cirrus.cluster.v1.LogProgress.DurableIndexesEntry
+	1,  // 1: cirrus.cluster.v1.LogProgress.recorders:type_name -> cirrus.cluster.v1.RecorderRecord
+	9,  // 2: cirrus.cluster.v1.LogProgress.start_counts:type_name -> cirrus.cluster.v1.LogProgress.StartCountsEntry
+	2,  // 3: cirrus.cluster.v1.RecorderRecord.current:type_name -> cirrus.cluster.v1.NodeEndpoint
+	2,  // 4: cirrus.cluster.v1.RecorderRecord.previous:type_name -> cirrus.cluster.v1.NodeEndpoint
+	10, // 5: cirrus.cluster.v1.NodeEndpoint.role:type_name -> cirrus.cluster.v1.NodeRole
+	2,  // 6: cirrus.cluster.v1.FormerNodeRecord.node:type_name -> cirrus.cluster.v1.NodeEndpoint
+	0,  // 7: cirrus.cluster.v1.ProgressService.RecordProgress:input_type -> cirrus.cluster.v1.LogProgress
+	5,  // 8: cirrus.cluster.v1.ProgressService.GetProgress:input_type -> cirrus.cluster.v1.GetProgressRequest
+	6,  // 9: cirrus.cluster.v1.RelocationService.AnnounceCluster:input_type -> cirrus.cluster.v1.AnnounceClusterRequest
+	4,  // 10: cirrus.cluster.v1.ProgressService.RecordProgress:output_type -> cirrus.cluster.v1.RecordProgressResponse
+	0,  // 11: cirrus.cluster.v1.ProgressService.GetProgress:output_type -> cirrus.cluster.v1.LogProgress
+	7,  // 12: cirrus.cluster.v1.RelocationService.AnnounceCluster:output_type -> cirrus.cluster.v1.AnnounceClusterResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_recovery_proto_init() }
@@ -537,7 +591,7 @@ func file_cluster_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_recovery_proto_rawDesc), len(file_cluster_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

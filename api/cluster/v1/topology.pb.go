@@ -315,21 +315,22 @@ type NodeRecord struct {
 	// Set in the tombstone of a REMOVED node, which no other record refers to. It is deleted at this time.
 	ExpireTimeUnixMillis int64 `protobuf:"varint,16,opt,name=expire_time_unix_millis,json=expireTimeUnixMillis,proto3" json:"expire_time_unix_millis,omitempty"`
 	// The remaining fields are described in internal/membership.Record.
-	DiskId            string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId         uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Phase             NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
-	SuspectRevision   int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
-	Restarted         bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	DrainRequested    bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
-	RemovalRequested  bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
-	PredecessorMayRun bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
-	DrainsForProblem  bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
-	LacksSnapshots    bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
-	LockId            string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	SourceIp          string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
-	Weight            uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	DiskId             string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId          uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Phase              NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
+	SuspectRevision    int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
+	Restarted          bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	DrainRequested     bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	RemovalRequested   bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	PredecessorMayRun  bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	DrainsForProblem   bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
+	LacksSnapshots     bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
+	LockId             string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	SourceIp           string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
+	Weight             uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
+	JoinTimeUnixMicros int64     `protobuf:"varint,50,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -572,6 +573,85 @@ func (x *NodeRecord) GetWeight() uint32 {
 	return 0
 }
 
+func (x *NodeRecord) GetJoinTimeUnixMicros() int64 {
+	if x != nil {
+		return x.JoinTimeUnixMicros
+	}
+	return 0
+}
+
+// RemovalRecord revokes the certificates of a node that an operator removed. It outlives
+// the reuse of the name, and backups include it. Key: the node's name.
+type RemovalRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Certificates of the name are revoked unless they have a later join time. See pki.Peer.
+	LastJoinTimeUnixMicros int64 `protobuf:"varint,3,opt,name=last_join_time_unix_micros,json=lastJoinTimeUnixMicros,proto3" json:"last_join_time_unix_micros,omitempty"`
+	// The record is deleted at this time. Zero, for a controller, means never.
+	ExpireTimeUnixMillis int64 `protobuf:"varint,4,opt,name=expire_time_unix_millis,json=expireTimeUnixMillis,proto3" json:"expire_time_unix_millis,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *RemovalRecord) Reset() {
+	*x = RemovalRecord{}
+	mi := &file_cluster_v1_topology_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalRecord) ProtoMessage() {}
+
+func (x *RemovalRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_v1_topology_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalRecord.ProtoReflect.Descriptor instead.
+func (*RemovalRecord) Descriptor() ([]byte, []int) {
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RemovalRecord) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+func (x *RemovalRecord) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemovalRecord) GetLastJoinTimeUnixMicros() int64 {
+	if x != nil {
+		return x.LastJoinTimeUnixMicros
+	}
+	return 0
+}
+
+func (x *RemovalRecord) GetExpireTimeUnixMillis() int64 {
+	if x != nil {
+		return x.ExpireTimeUnixMillis
+	}
+	return 0
+}
+
 // ShardRecord places one shard on hosts, which it lists by node name.
 type ShardRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -597,7 +677,7 @@ type ShardRecord struct {
 
 func (x *ShardRecord) Reset() {
 	*x = ShardRecord{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[2]
+	mi := &file_cluster_v1_topology_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +689,7 @@ func (x *ShardRecord) String() string {
 func (*ShardRecord) ProtoMessage() {}
 
 func (x *ShardRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[2]
+	mi := &file_cluster_v1_topology_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +702,7 @@ func (x *ShardRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRecord.ProtoReflect.Descriptor instead.
 func (*ShardRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{2}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ShardRecord) GetStoreRevision() int64 {
@@ -710,7 +790,7 @@ type Spread struct {
 
 func (x *Spread) Reset() {
 	*x = Spread{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +802,7 @@ func (x *Spread) String() string {
 func (*Spread) ProtoMessage() {}
 
 func (x *Spread) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[3]
+	mi := &file_cluster_v1_topology_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +815,7 @@ func (x *Spread) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Spread.ProtoReflect.Descriptor instead.
 func (*Spread) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{3}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Spread) GetServiceKey() string {
@@ -772,7 +852,7 @@ type WitnessRecord struct {
 
 func (x *WitnessRecord) Reset() {
 	*x = WitnessRecord{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +864,7 @@ func (x *WitnessRecord) String() string {
 func (*WitnessRecord) ProtoMessage() {}
 
 func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[4]
+	mi := &file_cluster_v1_topology_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +877,7 @@ func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
 func (*WitnessRecord) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{4}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WitnessRecord) GetStoreRevision() int64 {
@@ -833,7 +913,7 @@ type WitnessSet struct {
 
 func (x *WitnessSet) Reset() {
 	*x = WitnessSet{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	mi := &file_cluster_v1_topology_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +925,7 @@ func (x *WitnessSet) String() string {
 func (*WitnessSet) ProtoMessage() {}
 
 func (x *WitnessSet) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[5]
+	mi := &file_cluster_v1_topology_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +938,7 @@ func (x *WitnessSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessSet.ProtoReflect.Descriptor instead.
 func (*WitnessSet) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{5}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessSet) GetVersion() int64 {
@@ -893,7 +973,7 @@ type WitnessMember struct {
 
 func (x *WitnessMember) Reset() {
 	*x = WitnessMember{}
-	mi := &file_cluster_v1_topology_proto_msgTypes[6]
+	mi := &file_cluster_v1_topology_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +985,7 @@ func (x *WitnessMember) String() string {
 func (*WitnessMember) ProtoMessage() {}
 
 func (x *WitnessMember) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_v1_topology_proto_msgTypes[6]
+	mi := &file_cluster_v1_topology_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +998,7 @@ func (x *WitnessMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessMember.ProtoReflect.Descriptor instead.
 func (*WitnessMember) Descriptor() ([]byte, []int) {
-	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{6}
+	return file_cluster_v1_topology_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WitnessMember) GetName() string {
@@ -957,7 +1037,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13initial_shard_count\x18\x06 \x01(\rR\x11initialShardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\xbf\t\n" +
+	" \x01(\tR\x10rollbackEvidence\"\xf2\t\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
@@ -992,10 +1072,16 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0flacks_snapshots\x18- \x01(\bR\x0elacksSnapshots\x12\x17\n" +
 	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x12\x16\n" +
-	"\x06weight\x18\x1e \x01(\rR\x06weight\x1a<\n" +
+	"\x06weight\x18\x1e \x01(\rR\x06weight\x121\n" +
+	"\x15join_time_unix_micros\x182 \x01(\x03R\x12joinTimeUnixMicros\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb3\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\rRemovalRecord\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12:\n" +
+	"\x1alast_join_time_unix_micros\x18\x03 \x01(\x03R\x16lastJoinTimeUnixMicros\x125\n" +
+	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\"\xb3\x02\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -1057,29 +1143,30 @@ func file_cluster_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cluster_v1_topology_proto_goTypes = []any{
 	(NodeRole)(0),         // 0: cirrus.cluster.v1.NodeRole
 	(NodeState)(0),        // 1: cirrus.cluster.v1.NodeState
 	(NodePhase)(0),        // 2: cirrus.cluster.v1.NodePhase
 	(*ClusterRecord)(nil), // 3: cirrus.cluster.v1.ClusterRecord
 	(*NodeRecord)(nil),    // 4: cirrus.cluster.v1.NodeRecord
-	(*ShardRecord)(nil),   // 5: cirrus.cluster.v1.ShardRecord
-	(*Spread)(nil),        // 6: cirrus.cluster.v1.Spread
-	(*WitnessRecord)(nil), // 7: cirrus.cluster.v1.WitnessRecord
-	(*WitnessSet)(nil),    // 8: cirrus.cluster.v1.WitnessSet
-	(*WitnessMember)(nil), // 9: cirrus.cluster.v1.WitnessMember
-	nil,                   // 10: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	(*RemovalRecord)(nil), // 5: cirrus.cluster.v1.RemovalRecord
+	(*ShardRecord)(nil),   // 6: cirrus.cluster.v1.ShardRecord
+	(*Spread)(nil),        // 7: cirrus.cluster.v1.Spread
+	(*WitnessRecord)(nil), // 8: cirrus.cluster.v1.WitnessRecord
+	(*WitnessSet)(nil),    // 9: cirrus.cluster.v1.WitnessSet
+	(*WitnessMember)(nil), // 10: cirrus.cluster.v1.WitnessMember
+	nil,                   // 11: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
 }
 var file_cluster_v1_topology_proto_depIdxs = []int32{
 	0,  // 0: cirrus.cluster.v1.NodeRecord.role:type_name -> cirrus.cluster.v1.NodeRole
 	1,  // 1: cirrus.cluster.v1.NodeRecord.state:type_name -> cirrus.cluster.v1.NodeState
-	10, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	11, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
 	2,  // 3: cirrus.cluster.v1.NodeRecord.phase:type_name -> cirrus.cluster.v1.NodePhase
-	6,  // 4: cirrus.cluster.v1.ShardRecord.spreads:type_name -> cirrus.cluster.v1.Spread
-	8,  // 5: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
-	8,  // 6: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
-	9,  // 7: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
+	7,  // 4: cirrus.cluster.v1.ShardRecord.spreads:type_name -> cirrus.cluster.v1.Spread
+	9,  // 5: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
+	9,  // 6: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
+	10, // 7: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1098,7 +1185,7 @@ func file_cluster_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_topology_proto_rawDesc), len(file_cluster_v1_topology_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

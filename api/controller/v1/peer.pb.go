@@ -234,6 +234,12 @@ type Status struct {
 	ProcessId uint64 `protobuf:"fixed64,10,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The registered address of the caller's name, if another process of that name answers there.
 	DuplicateAddress string `protobuf:"bytes,11,opt,name=duplicate_address,json=duplicateAddress,proto3" json:"duplicate_address,omitempty"`
+	// An operator has removed the caller.
+	IsCallerRemoved bool `protobuf:"varint,12,opt,name=is_caller_removed,json=isCallerRemoved,proto3" json:"is_caller_removed,omitempty"`
+	// The starting caller has another source IP address than the process that last ran its member.
+	HasCallerMoved bool `protobuf:"varint,13,opt,name=has_caller_moved,json=hasCallerMoved,proto3" json:"has_caller_moved,omitempty"`
+	// The controller's store member runs, with or without a leader.
+	IsMemberRunning bool `protobuf:"varint,14,opt,name=is_member_running,json=isMemberRunning,proto3" json:"is_member_running,omitempty"`
 	// Why the controller is not ready, or empty.
 	Problem       string `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -347,6 +353,27 @@ func (x *Status) GetDuplicateAddress() string {
 	return ""
 }
 
+func (x *Status) GetIsCallerRemoved() bool {
+	if x != nil {
+		return x.IsCallerRemoved
+	}
+	return false
+}
+
+func (x *Status) GetHasCallerMoved() bool {
+	if x != nil {
+		return x.HasCallerMoved
+	}
+	return false
+}
+
+func (x *Status) GetIsMemberRunning() bool {
+	if x != nil {
+		return x.IsMemberRunning
+	}
+	return false
+}
+
 func (x *Status) GetProblem() string {
 	if x != nil {
 		return x.Problem
@@ -355,11 +382,14 @@ func (x *Status) GetProblem() string {
 }
 
 type WaitForIndexRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	MemberId uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	Index    uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The caller's member and its value of LogProgress.start_counts. A superseded process is refused.
+	CallerMemberId   uint64 `protobuf:"fixed64,3,opt,name=caller_member_id,json=callerMemberId,proto3" json:"caller_member_id,omitempty"`
+	CallerStartCount uint64 `protobuf:"varint,4,opt,name=caller_start_count,json=callerStartCount,proto3" json:"caller_start_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WaitForIndexRequest) Reset() {
@@ -402,6 +432,20 @@ func (x *WaitForIndexRequest) GetMemberId() uint64 {
 func (x *WaitForIndexRequest) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *WaitForIndexRequest) GetCallerMemberId() uint64 {
+	if x != nil {
+		return x.CallerMemberId
+	}
+	return 0
+}
+
+func (x *WaitForIndexRequest) GetCallerStartCount() uint64 {
+	if x != nil {
+		return x.CallerStartCount
 	}
 	return 0
 }
@@ -619,6 +663,86 @@ func (*PromoteLearnerResponse) Descriptor() ([]byte, []int) {
 	return file_controller_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
+type RemoveCallerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MemberId      uint64                 `protobuf:"fixed64,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveCallerRequest) Reset() {
+	*x = RemoveCallerRequest{}
+	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveCallerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveCallerRequest) ProtoMessage() {}
+
+func (x *RemoveCallerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveCallerRequest.ProtoReflect.Descriptor instead.
+func (*RemoveCallerRequest) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RemoveCallerRequest) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+type RemoveCallerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveCallerResponse) Reset() {
+	*x = RemoveCallerResponse{}
+	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveCallerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveCallerResponse) ProtoMessage() {}
+
+func (x *RemoveCallerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveCallerResponse.ProtoReflect.Descriptor instead.
+func (*RemoveCallerResponse) Descriptor() ([]byte, []int) {
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{11}
+}
+
 type GetLocalBlobRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Project       string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
@@ -629,7 +753,7 @@ type GetLocalBlobRequest struct {
 
 func (x *GetLocalBlobRequest) Reset() {
 	*x = GetLocalBlobRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +765,7 @@ func (x *GetLocalBlobRequest) String() string {
 func (*GetLocalBlobRequest) ProtoMessage() {}
 
 func (x *GetLocalBlobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[10]
+	mi := &file_controller_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +778,7 @@ func (x *GetLocalBlobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalBlobRequest.ProtoReflect.Descriptor instead.
 func (*GetLocalBlobRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetLocalBlobRequest) GetProject() string {
@@ -680,7 +804,7 @@ type GetLocalBlobResponse struct {
 
 func (x *GetLocalBlobResponse) Reset() {
 	*x = GetLocalBlobResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +816,7 @@ func (x *GetLocalBlobResponse) String() string {
 func (*GetLocalBlobResponse) ProtoMessage() {}
 
 func (x *GetLocalBlobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[11]
+	mi := &file_controller_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +829,7 @@ func (x *GetLocalBlobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLocalBlobResponse.ProtoReflect.Descriptor instead.
 func (*GetLocalBlobResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetLocalBlobResponse) GetData() []byte {
@@ -725,7 +849,7 @@ type CopyArtifactRequest struct {
 
 func (x *CopyArtifactRequest) Reset() {
 	*x = CopyArtifactRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	mi := &file_controller_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +861,7 @@ func (x *CopyArtifactRequest) String() string {
 func (*CopyArtifactRequest) ProtoMessage() {}
 
 func (x *CopyArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[12]
+	mi := &file_controller_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +874,7 @@ func (x *CopyArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArtifactRequest.ProtoReflect.Descriptor instead.
 func (*CopyArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CopyArtifactRequest) GetProject() string {
@@ -775,7 +899,7 @@ type CopyArtifactResponse struct {
 
 func (x *CopyArtifactResponse) Reset() {
 	*x = CopyArtifactResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	mi := &file_controller_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +911,7 @@ func (x *CopyArtifactResponse) String() string {
 func (*CopyArtifactResponse) ProtoMessage() {}
 
 func (x *CopyArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[13]
+	mi := &file_controller_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +924,7 @@ func (x *CopyArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyArtifactResponse.ProtoReflect.Descriptor instead.
 func (*CopyArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 type RepairArtifactsRequest struct {
@@ -811,7 +935,7 @@ type RepairArtifactsRequest struct {
 
 func (x *RepairArtifactsRequest) Reset() {
 	*x = RepairArtifactsRequest{}
-	mi := &file_controller_v1_peer_proto_msgTypes[14]
+	mi := &file_controller_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +947,7 @@ func (x *RepairArtifactsRequest) String() string {
 func (*RepairArtifactsRequest) ProtoMessage() {}
 
 func (x *RepairArtifactsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[14]
+	mi := &file_controller_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +960,7 @@ func (x *RepairArtifactsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArtifactsRequest.ProtoReflect.Descriptor instead.
 func (*RepairArtifactsRequest) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 type RepairArtifactsResponse struct {
@@ -849,7 +973,7 @@ type RepairArtifactsResponse struct {
 
 func (x *RepairArtifactsResponse) Reset() {
 	*x = RepairArtifactsResponse{}
-	mi := &file_controller_v1_peer_proto_msgTypes[15]
+	mi := &file_controller_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +985,7 @@ func (x *RepairArtifactsResponse) String() string {
 func (*RepairArtifactsResponse) ProtoMessage() {}
 
 func (x *RepairArtifactsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_peer_proto_msgTypes[15]
+	mi := &file_controller_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +998,7 @@ func (x *RepairArtifactsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairArtifactsResponse.ProtoReflect.Descriptor instead.
 func (*RepairArtifactsResponse) Descriptor() ([]byte, []int) {
-	return file_controller_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_controller_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RepairArtifactsResponse) GetIncompleteKeys() []string {
@@ -905,7 +1029,7 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"q\n" +
 	"\x10GetStatusRequest\x12-\n" +
 	"\x12confirm_leadership\x18\x01 \x01(\bR\x11confirmLeadership\x12.\n" +
-	"\x13starting_process_id\x18\x02 \x01(\x06R\x11startingProcessId\"\xa9\x04\n" +
+	"\x13starting_process_id\x18\x02 \x01(\x06R\x11startingProcessId\"\xab\x05\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\x12\x12\n" +
@@ -919,14 +1043,19 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\n" +
 	" \x01(\x06R\tprocessId\x12+\n" +
-	"\x11duplicate_address\x18\v \x01(\tR\x10duplicateAddress\x12\x18\n" +
+	"\x11duplicate_address\x18\v \x01(\tR\x10duplicateAddress\x12*\n" +
+	"\x11is_caller_removed\x18\f \x01(\bR\x0fisCallerRemoved\x12(\n" +
+	"\x10has_caller_moved\x18\r \x01(\bR\x0ehasCallerMoved\x12*\n" +
+	"\x11is_member_running\x18\x0e \x01(\bR\x0fisMemberRunning\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x1aF\n" +
 	"\x18AcknowledgedIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"H\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa0\x01\n" +
 	"\x13WaitForIndexRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x16\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12(\n" +
+	"\x10caller_member_id\x18\x03 \x01(\x06R\x0ecallerMemberId\x12,\n" +
+	"\x12caller_start_count\x18\x04 \x01(\x04R\x10callerStartCount\"\x16\n" +
 	"\x14WaitForIndexResponse\"c\n" +
 	"\x11AddLearnerRequest\x12#\n" +
 	"\rstore_address\x18\x01 \x01(\tR\fstoreAddress\x12)\n" +
@@ -935,7 +1064,10 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x1c.cirrus.controller.v1.MemberR\amembers\"4\n" +
 	"\x15PromoteLearnerRequest\x12\x1b\n" +
 	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x18\n" +
-	"\x16PromoteLearnerResponse\"G\n" +
+	"\x16PromoteLearnerResponse\"2\n" +
+	"\x13RemoveCallerRequest\x12\x1b\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x16\n" +
+	"\x14RemoveCallerResponse\"G\n" +
 	"\x13GetLocalBlobRequest\x12\x18\n" +
 	"\aproject\x18\x01 \x01(\tR\aproject\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"*\n" +
@@ -947,13 +1079,14 @@ const file_controller_v1_peer_proto_rawDesc = "" +
 	"\x14CopyArtifactResponse\"\x18\n" +
 	"\x16RepairArtifactsRequest\"B\n" +
 	"\x17RepairArtifactsResponse\x12'\n" +
-	"\x0fincomplete_keys\x18\x01 \x03(\tR\x0eincompleteKeys2\x97\x03\n" +
+	"\x0fincomplete_keys\x18\x01 \x03(\tR\x0eincompleteKeys2\xfe\x03\n" +
 	"\rQuorumService\x12Q\n" +
 	"\tGetStatus\x12&.cirrus.controller.v1.GetStatusRequest\x1a\x1c.cirrus.controller.v1.Status\x12e\n" +
 	"\fWaitForIndex\x12).cirrus.controller.v1.WaitForIndexRequest\x1a*.cirrus.controller.v1.WaitForIndexResponse\x12_\n" +
 	"\n" +
 	"AddLearner\x12'.cirrus.controller.v1.AddLearnerRequest\x1a(.cirrus.controller.v1.AddLearnerResponse\x12k\n" +
-	"\x0ePromoteLearner\x12+.cirrus.controller.v1.PromoteLearnerRequest\x1a,.cirrus.controller.v1.PromoteLearnerResponse2\xd1\x02\n" +
+	"\x0ePromoteLearner\x12+.cirrus.controller.v1.PromoteLearnerRequest\x1a,.cirrus.controller.v1.PromoteLearnerResponse\x12e\n" +
+	"\fRemoveCaller\x12).cirrus.controller.v1.RemoveCallerRequest\x1a*.cirrus.controller.v1.RemoveCallerResponse2\xd1\x02\n" +
 	"\x11RepositoryService\x12e\n" +
 	"\fGetLocalBlob\x12).cirrus.controller.v1.GetLocalBlobRequest\x1a*.cirrus.controller.v1.GetLocalBlobResponse\x12e\n" +
 	"\fCopyArtifact\x12).cirrus.controller.v1.CopyArtifactRequest\x1a*.cirrus.controller.v1.CopyArtifactResponse\x12n\n" +
@@ -971,7 +1104,7 @@ func file_controller_v1_peer_proto_rawDescGZIP() []byte {
 	return file_controller_v1_peer_proto_rawDescData
 }
 
-var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_controller_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_controller_v1_peer_proto_goTypes = []any{
 	(*Member)(nil),                  // 0: cirrus.controller.v1.Member
 	(*PeerState)(nil),               // 1: cirrus.controller.v1.PeerState
@@ -983,39 +1116,43 @@ var file_controller_v1_peer_proto_goTypes = []any{
 	(*AddLearnerResponse)(nil),      // 7: cirrus.controller.v1.AddLearnerResponse
 	(*PromoteLearnerRequest)(nil),   // 8: cirrus.controller.v1.PromoteLearnerRequest
 	(*PromoteLearnerResponse)(nil),  // 9: cirrus.controller.v1.PromoteLearnerResponse
-	(*GetLocalBlobRequest)(nil),     // 10: cirrus.controller.v1.GetLocalBlobRequest
-	(*GetLocalBlobResponse)(nil),    // 11: cirrus.controller.v1.GetLocalBlobResponse
-	(*CopyArtifactRequest)(nil),     // 12: cirrus.controller.v1.CopyArtifactRequest
-	(*CopyArtifactResponse)(nil),    // 13: cirrus.controller.v1.CopyArtifactResponse
-	(*RepairArtifactsRequest)(nil),  // 14: cirrus.controller.v1.RepairArtifactsRequest
-	(*RepairArtifactsResponse)(nil), // 15: cirrus.controller.v1.RepairArtifactsResponse
-	nil,                             // 16: cirrus.controller.v1.PeerState.DurableIndexesEntry
-	nil,                             // 17: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
-	(*v1.LogProgress)(nil),          // 18: cirrus.cluster.v1.LogProgress
+	(*RemoveCallerRequest)(nil),     // 10: cirrus.controller.v1.RemoveCallerRequest
+	(*RemoveCallerResponse)(nil),    // 11: cirrus.controller.v1.RemoveCallerResponse
+	(*GetLocalBlobRequest)(nil),     // 12: cirrus.controller.v1.GetLocalBlobRequest
+	(*GetLocalBlobResponse)(nil),    // 13: cirrus.controller.v1.GetLocalBlobResponse
+	(*CopyArtifactRequest)(nil),     // 14: cirrus.controller.v1.CopyArtifactRequest
+	(*CopyArtifactResponse)(nil),    // 15: cirrus.controller.v1.CopyArtifactResponse
+	(*RepairArtifactsRequest)(nil),  // 16: cirrus.controller.v1.RepairArtifactsRequest
+	(*RepairArtifactsResponse)(nil), // 17: cirrus.controller.v1.RepairArtifactsResponse
+	nil,                             // 18: cirrus.controller.v1.PeerState.DurableIndexesEntry
+	nil,                             // 19: cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	(*v1.LogProgress)(nil),          // 20: cirrus.cluster.v1.LogProgress
 }
 var file_controller_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: cirrus.controller.v1.PeerState.members:type_name -> cirrus.controller.v1.Member
-	16, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
+	18, // 1: cirrus.controller.v1.PeerState.durable_indexes:type_name -> cirrus.controller.v1.PeerState.DurableIndexesEntry
 	1,  // 2: cirrus.controller.v1.Status.state:type_name -> cirrus.controller.v1.PeerState
-	17, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
-	18, // 4: cirrus.controller.v1.Status.progress:type_name -> cirrus.cluster.v1.LogProgress
+	19, // 3: cirrus.controller.v1.Status.acknowledged_indexes:type_name -> cirrus.controller.v1.Status.AcknowledgedIndexesEntry
+	20, // 4: cirrus.controller.v1.Status.progress:type_name -> cirrus.cluster.v1.LogProgress
 	0,  // 5: cirrus.controller.v1.AddLearnerResponse.members:type_name -> cirrus.controller.v1.Member
 	2,  // 6: cirrus.controller.v1.QuorumService.GetStatus:input_type -> cirrus.controller.v1.GetStatusRequest
 	4,  // 7: cirrus.controller.v1.QuorumService.WaitForIndex:input_type -> cirrus.controller.v1.WaitForIndexRequest
 	6,  // 8: cirrus.controller.v1.QuorumService.AddLearner:input_type -> cirrus.controller.v1.AddLearnerRequest
 	8,  // 9: cirrus.controller.v1.QuorumService.PromoteLearner:input_type -> cirrus.controller.v1.PromoteLearnerRequest
-	10, // 10: cirrus.controller.v1.RepositoryService.GetLocalBlob:input_type -> cirrus.controller.v1.GetLocalBlobRequest
-	12, // 11: cirrus.controller.v1.RepositoryService.CopyArtifact:input_type -> cirrus.controller.v1.CopyArtifactRequest
-	14, // 12: cirrus.controller.v1.RepositoryService.RepairArtifacts:input_type -> cirrus.controller.v1.RepairArtifactsRequest
-	3,  // 13: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
-	5,  // 14: cirrus.controller.v1.QuorumService.WaitForIndex:output_type -> cirrus.controller.v1.WaitForIndexResponse
-	7,  // 15: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
-	9,  // 16: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
-	11, // 17: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
-	13, // 18: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
-	15, // 19: cirrus.controller.v1.RepositoryService.RepairArtifacts:output_type -> cirrus.controller.v1.RepairArtifactsResponse
-	13, // [13:20] is the sub-list for method output_type
-	6,  // [6:13] is the sub-list for method input_type
+	10, // 10: cirrus.controller.v1.QuorumService.RemoveCaller:input_type -> cirrus.controller.v1.RemoveCallerRequest
+	12, // 11: cirrus.controller.v1.RepositoryService.GetLocalBlob:input_type -> cirrus.controller.v1.GetLocalBlobRequest
+	14, // 12: cirrus.controller.v1.RepositoryService.CopyArtifact:input_type -> cirrus.controller.v1.CopyArtifactRequest
+	16, // 13: cirrus.controller.v1.RepositoryService.RepairArtifacts:input_type -> cirrus.controller.v1.RepairArtifactsRequest
+	3,  // 14: cirrus.controller.v1.QuorumService.GetStatus:output_type -> cirrus.controller.v1.Status
+	5,  // 15: cirrus.controller.v1.QuorumService.WaitForIndex:output_type -> cirrus.controller.v1.WaitForIndexResponse
+	7,  // 16: cirrus.controller.v1.QuorumService.AddLearner:output_type -> cirrus.controller.v1.AddLearnerResponse
+	9,  // 17: cirrus.controller.v1.QuorumService.PromoteLearner:output_type -> cirrus.controller.v1.PromoteLearnerResponse
+	11, // 18: cirrus.controller.v1.QuorumService.RemoveCaller:output_type -> cirrus.controller.v1.RemoveCallerResponse
+	13, // 19: cirrus.controller.v1.RepositoryService.GetLocalBlob:output_type -> cirrus.controller.v1.GetLocalBlobResponse
+	15, // 20: cirrus.controller.v1.RepositoryService.CopyArtifact:output_type -> cirrus.controller.v1.CopyArtifactResponse
+	17, // 21: cirrus.controller.v1.RepositoryService.RepairArtifacts:output_type -> cirrus.controller.v1.RepairArtifactsResponse
+	14, // [14:22] is the sub-list for method output_type
+	6,  // [6:14] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -1032,7 +1169,7 @@ func file_controller_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_peer_proto_rawDesc), len(file_controller_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -562,9 +562,10 @@ type ControllerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	// Empty unless the API has a certificate of the cluster's authority.
-	ApiUrl        string `protobuf:"bytes,2,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ApiUrl             string `protobuf:"bytes,2,opt,name=api_url,json=apiUrl,proto3" json:"api_url,omitempty"`
+	JoinTimeUnixMicros int64  `protobuf:"varint,3,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ControllerRecord) Reset() {
@@ -609,6 +610,13 @@ func (x *ControllerRecord) GetApiUrl() string {
 		return x.ApiUrl
 	}
 	return ""
+}
+
+func (x *ControllerRecord) GetJoinTimeUnixMicros() int64 {
+	if x != nil {
+		return x.JoinTimeUnixMicros
+	}
+	return 0
 }
 
 // Key: the token's ID.
@@ -1002,10 +1010,11 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\x05quota\x18\x03 \x01(\v2\x10.cirrus.v1.QuotaR\x05quota\x12\x1a\n" +
 	"\bdeleting\x18\x04 \x01(\bR\bdeleting\x12'\n" +
 	"\x0fallowed_domains\x18\x05 \x03(\tR\x0eallowedDomains\x12\x0e\n" +
-	"\x02id\x18\x06 \x01(\tR\x02id\"R\n" +
+	"\x02id\x18\x06 \x01(\tR\x02id\"\x85\x01\n" +
 	"\x10ControllerRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x17\n" +
-	"\aapi_url\x18\x02 \x01(\tR\x06apiUrl\"}\n" +
+	"\aapi_url\x18\x02 \x01(\tR\x06apiUrl\x121\n" +
+	"\x15join_time_unix_micros\x18\x03 \x01(\x03R\x12joinTimeUnixMicros\"}\n" +
 	"\vTokenRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12&\n" +
 	"\x05token\x18\x02 \x01(\v2\x10.cirrus.v1.TokenR\x05token\x12\x1f\n" +

@@ -100,8 +100,10 @@ type RenewRequest struct {
 	Weight                 uint32                 `protobuf:"varint,16,opt,name=weight,proto3" json:"weight,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	LacksSnapshots         bool                   `protobuf:"varint,30,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The cluster that the process belongs to, or empty. Any other cluster refuses the call.
+	ClusterId     string `protobuf:"bytes,50,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewRequest) Reset() {
@@ -253,6 +255,13 @@ func (x *RenewRequest) GetLacksSnapshots() bool {
 	return false
 }
 
+func (x *RenewRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 type RenewResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Verdict          Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=cirrus.membership.v1.Verdict" json:"verdict,omitempty"`
@@ -261,6 +270,7 @@ type RenewResponse struct {
 	Draining         bool                   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	RemovalRequested bool                   `protobuf:"varint,5,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
 	Witnesses        *v1.WitnessSet         `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	ClusterId        string                 `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -335,6 +345,13 @@ func (x *RenewResponse) GetWitnesses() *v1.WitnessSet {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *RenewResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type ConfirmReplicasRequest struct {
@@ -574,8 +591,10 @@ func (x *Heartbeat) GetAgeNanoseconds() int64 {
 }
 
 type RenewLeaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision int64                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// See RenewRequest.cluster_id.
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +634,13 @@ func (x *RenewLeaseRequest) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *RenewLeaseRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type RenewLeaseResponse struct {
@@ -905,7 +931,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xe1\x04\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\x80\x05\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -925,14 +951,18 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x16\n" +
 	"\x06weight\x18\x10 \x01(\rR\x06weight\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x12'\n" +
-	"\x0flacks_snapshots\x18\x1e \x01(\bR\x0elacksSnapshots\"\x8c\x02\n" +
+	"\x0flacks_snapshots\x18\x1e \x01(\bR\x0elacksSnapshots\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x182 \x01(\tR\tclusterId\"\xab\x02\n" +
 	"\rRenewResponse\x127\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1d.cirrus.membership.v1.VerdictR\averdict\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x03R\vincarnation\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12\x1a\n" +
 	"\bdraining\x18\x04 \x01(\bR\bdraining\x12+\n" +
 	"\x11removal_requested\x18\x05 \x01(\bR\x10removalRequested\x12;\n" +
-	"\twitnesses\x18\x06 \x01(\v2\x1d.cirrus.cluster.v1.WitnessSetR\twitnesses\"0\n" +
+	"\twitnesses\x18\x06 \x01(\v2\x1d.cirrus.cluster.v1.WitnessSetR\twitnesses\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"0\n" +
 	"\x16ConfirmReplicasRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x19\n" +
 	"\x17ConfirmReplicasResponse\"G\n" +
@@ -947,9 +977,11 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12'\n" +
 	"\x0fwitness_version\x18\x03 \x01(\x03R\x0ewitnessVersion\x12'\n" +
-	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\"/\n" +
+	"\x0fage_nanoseconds\x18\x04 \x01(\x03R\x0eageNanoseconds\"N\n" +
 	"\x11RenewLeaseRequest\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision\"_\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"_\n" +
 	"\x12RenewLeaseResponse\x12\x1a\n" +
 	"\badmitted\x18\x01 \x01(\bR\badmitted\x12-\n" +
 	"\x12uptime_nanoseconds\x18\x02 \x01(\x03R\x11uptimeNanoseconds\"G\n" +

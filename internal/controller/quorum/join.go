@@ -154,11 +154,20 @@ func (m *Member) PromoteLearner(ctx context.Context, request *connect.Request[co
 	})
 }
 
+// RemoveCaller implements controllerv1connect.QuorumServiceHandler.
+func (m *Member) RemoveCaller(ctx context.Context, request *connect.Request[controllerv1.RemoveCallerRequest]) (*connect.Response[controllerv1.RemoveCallerResponse], error) {
+	return connect.NewResponse(&controllerv1.RemoveCallerResponse{}), m.removeMember(ctx, &controllerv1.Member{Id: request.Msg.MemberId, Name: node.GetCaller(ctx).Name})
+}
+
 // RemoveController removes the member of a controller that is not running.
 func (m *Member) RemoveController(ctx context.Context, member *controllerv1.Member) error {
 	if member.Name == m.config.Name || m.PollPeers(ctx, false)[member.Name] != nil {
 		return rpcerror.NewFailedPrecondition("controller %q is running; stop it before removing it", member.Name)
 	}
+	return m.removeMember(ctx, member)
+}
+
+func (m *Member) removeMember(ctx context.Context, member *controllerv1.Member) error {
 	return m.changeMembers(ctx, func(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 		if _, err := etcd.RemoveMember(ctx, member.Id); err != nil {
 			return fmt.Errorf("remove controller %q: %w", member.Name, err)

@@ -47,6 +47,9 @@ const (
 	// QuorumServicePromoteLearnerProcedure is the fully-qualified name of the QuorumService's
 	// PromoteLearner RPC.
 	QuorumServicePromoteLearnerProcedure = "/cirrus.controller.v1.QuorumService/PromoteLearner"
+	// QuorumServiceRemoveCallerProcedure is the fully-qualified name of the QuorumService's
+	// RemoveCaller RPC.
+	QuorumServiceRemoveCallerProcedure = "/cirrus.controller.v1.QuorumService/RemoveCaller"
 	// RepositoryServiceGetLocalBlobProcedure is the fully-qualified name of the RepositoryService's
 	// GetLocalBlob RPC.
 	RepositoryServiceGetLocalBlobProcedure = "/cirrus.controller.v1.RepositoryService/GetLocalBlob"
@@ -66,6 +69,8 @@ type QuorumServiceClient interface {
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
+	// Removes the caller's member, which cannot observe the commit of its own removal.
+	RemoveCaller(context.Context, *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error)
 }
 
 // NewQuorumServiceClient constructs a client for the cirrus.controller.v1.QuorumService service. By
@@ -103,6 +108,12 @@ func NewQuorumServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(quorumServiceMethods.ByName("PromoteLearner")),
 			connect.WithClientOptions(opts...),
 		),
+		removeCaller: connect.NewClient[v1.RemoveCallerRequest, v1.RemoveCallerResponse](
+			httpClient,
+			baseURL+QuorumServiceRemoveCallerProcedure,
+			connect.WithSchema(quorumServiceMethods.ByName("RemoveCaller")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -112,6 +123,7 @@ type quorumServiceClient struct {
 	waitForIndex   *connect.Client[v1.WaitForIndexRequest, v1.WaitForIndexResponse]
 	addLearner     *connect.Client[v1.AddLearnerRequest, v1.AddLearnerResponse]
 	promoteLearner *connect.Client[v1.PromoteLearnerRequest, v1.PromoteLearnerResponse]
+	removeCaller   *connect.Client[v1.RemoveCallerRequest, v1.RemoveCallerResponse]
 }
 
 // GetStatus calls cirrus.controller.v1.QuorumService.GetStatus.
@@ -134,6 +146,11 @@ func (c *quorumServiceClient) PromoteLearner(ctx context.Context, req *connect.R
 	return c.promoteLearner.CallUnary(ctx, req)
 }
 
+// RemoveCaller calls cirrus.controller.v1.QuorumService.RemoveCaller.
+func (c *quorumServiceClient) RemoveCaller(ctx context.Context, req *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error) {
+	return c.removeCaller.CallUnary(ctx, req)
+}
+
 // QuorumServiceHandler is an implementation of the cirrus.controller.v1.QuorumService service.
 type QuorumServiceHandler interface {
 	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.Status], error)
@@ -142,6 +159,8 @@ type QuorumServiceHandler interface {
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
+	// Removes the caller's member, which cannot observe the commit of its own removal.
+	RemoveCaller(context.Context, *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error)
 }
 
 // NewQuorumServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -175,6 +194,12 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(quorumServiceMethods.ByName("PromoteLearner")),
 		connect.WithHandlerOptions(opts...),
 	)
+	quorumServiceRemoveCallerHandler := connect.NewUnaryHandler(
+		QuorumServiceRemoveCallerProcedure,
+		svc.RemoveCaller,
+		connect.WithSchema(quorumServiceMethods.ByName("RemoveCaller")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cirrus.controller.v1.QuorumService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case QuorumServiceGetStatusProcedure:
@@ -185,6 +210,8 @@ func NewQuorumServiceHandler(svc QuorumServiceHandler, opts ...connect.HandlerOp
 			quorumServiceAddLearnerHandler.ServeHTTP(w, r)
 		case QuorumServicePromoteLearnerProcedure:
 			quorumServicePromoteLearnerHandler.ServeHTTP(w, r)
+		case QuorumServiceRemoveCallerProcedure:
+			quorumServiceRemoveCallerHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -208,6 +235,10 @@ func (UnimplementedQuorumServiceHandler) AddLearner(context.Context, *connect.Re
 
 func (UnimplementedQuorumServiceHandler) PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.QuorumService.PromoteLearner is not implemented"))
+}
+
+func (UnimplementedQuorumServiceHandler) RemoveCaller(context.Context, *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.controller.v1.QuorumService.RemoveCaller is not implemented"))
 }
 
 // RepositoryServiceClient is a client for the cirrus.controller.v1.RepositoryService service.
