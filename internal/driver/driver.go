@@ -172,12 +172,14 @@ type BuildSpec struct {
 	UsesH2C bool
 	// BootTimeout bounds the boot, and separately the warm-up. Zero selects the driver's default.
 	BootTimeout time.Duration
+	// ShutdownTimeout is as in RestoreSpec. It applies to each instance of the build that has the real network.
+	ShutdownTimeout time.Duration
 	// StartMode is StartAuto if empty. With StartClone, state that cannot be saved fails the build.
 	StartMode StartMode
 	// BootReason, if set, is the StartDecision.Reason for the mode StartBoot.
 	BootReason string
 	// OfferInstance, if set, may be called in the mode StartBoot with an instance that has
-	// had only the requests in this spec. The build kills it unless the call suspends it.
+	// had only the requests in this spec. The build stops it unless the call suspends it.
 	OfferInstance func(Suspender, RestoreSpec)
 
 	Log LogSink // optional
@@ -204,6 +206,8 @@ type RestoreSpec struct {
 	Log               LogSink // optional
 	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
 	OnCreated func(CPUController)
+	// ShutdownTimeout is the grace period of an app that ran, but whose start failed. Zero selects DefaultGracePeriod.
+	ShutdownTimeout time.Duration
 	// IsBackground means that no request waits for the instance, so that it yields the CPUs to wakes.
 	IsBackground bool
 }

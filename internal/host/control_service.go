@@ -89,6 +89,7 @@ func (s *controlService) prepareSnapshot(ctx context.Context, request snapshotRe
 	}
 	if build, isBuild := request.(*hostv1.BuildSnapshotRequest); isBuild {
 		filesRequest.OfferInstance = s.suspensions.NewBuildCallback(build)
+		filesRequest.ShutdownTimeout = build.ShutdownTimeout.AsDuration()
 	}
 	files, err := s.provisioner.Acquire(ctx, filesRequest)
 	if provision.IsDiskFull(err) {

@@ -56,11 +56,10 @@ func TestSlowBackgroundBootStopsYieldingToWakes(t *testing.T) {
 	t.Parallel()
 	plan := &bootPlan{Command: []string{"sleep", "1000"}, BootTimeout: time.Second}
 	spec := driver.RestoreSpec{ArtifactDirectory: copyTestApp(t, "ticks", "true"), IsBackground: true}
-	booted, upper, err := startDriver(t, Config{}).bootInstance(t.Context(), plan, spec, func(_ context.Context, app *instance) error {
+	booted, err := startDriver(t, Config{}).bootInstance(t.Context(), plan, spec, restoreOptions{}, func(_ context.Context, app *instance) error {
 		assert.Eventually(t, func() bool { return app.stopYielding.Load() == nil }, testTimeout, pollInterval)
 		return nil
 	})
 	require.NoError(t, err)
-	upper.Close()
 	booted.killAndWait()
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -26,26 +25,22 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 	if err != nil {
 		return nil, err
 	}
-	booted, upper, err := d.bootInstance(ctx, plan, spec, plan.waitUntilServing)
+	booted, err := d.bootInstance(ctx, plan, spec, restoreOptions{}, plan.waitUntilServing)
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](err); isAppFailure {
 		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, appFailure.Cause)
-	} else if err != nil {
-		return nil, err
 	}
-	upper.Close()
-	return booted, nil
+	return booted, err
 }
 
 // bootInstance runs the app's command and then prepare, whose context ends if
-// the app exits. upper receives the app's changes to its directory, and the
-// caller closes it. A failure of the app is a *driver.BuildError. spec has no
-// SnapshotPath in the boot from which a build makes the snapshot.
-func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec,
+// the app exits. A failure of the app is a *driver.BuildError, and follows the app's
+// shutdown. spec has no SnapshotPath in the boot from which a build makes the snapshot.
+func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.RestoreSpec, options restoreOptions,
 	prepare func(context.Context, *instance) error,
-) (booted *instance, upper *os.Root, err error) {
+) (*instance, error) {
 	pool, err := d.admitSandbox()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	limits := applyDefaultLimits(spec.Limits)
 	var box *sandbox.Sandbox
@@ -55,13 +50,15 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		box, err = pool.Acquire(ctx, limits)
 	}
 	if err != nil {
-		return nil, nil, classifyError(err)
+		return nil, classifyError(err)
 	}
-	if upper, err = box.MountApp(ctx, []string{spec.ArtifactDirectory}); err != nil {
+	upper, err := box.MountApp(ctx, []string{spec.ArtifactDirectory})
+	if err != nil {
 		box.Discard()
-		return nil, nil, classifyError(err)
+		return nil, classifyError(err)
 	}
-	booted = d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, restoreOptions{})
+	upper.Close()
+	booted := d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
 	var bootError error
 	go booted.supervise(func() error {
 		if spec.IsBackground {
@@ -69,6 +66,10 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		}
 		if bootError = box.Boot(ctx, plan.Command, buildEnvironment(plan.Environment, limits)); bootError == nil {
 			bootError = booted.completeBoot(ctx, prepare)
+			if bootError != nil && options.hasNetwork() { // An app can take jobs without ever being ready.
+				booted.Stop(booted.getShutdownTimeout())
+				_ = booted.waitForSandbox() // bootError is the cause
+			}
 		}
 		return bootError
 	})
@@ -77,10 +78,9 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	case <-booted.exited:
 	}
 	if bootError != nil {
-		upper.Close()
-		return nil, nil, attributeToApp(bootError)
+		return nil, attributeToApp(bootError)
 	}
-	return booted, upper, nil
+	return booted, nil
 }
 
 func (i *instance) completeBoot(ctx context.Context, prepare func(context.Context, *instance) error) error {

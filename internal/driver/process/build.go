@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -37,10 +36,12 @@ type build struct {
 	hazard         error // see reportHazard
 	// bootDuration is the time until the latest boot could have received a request.
 	bootDuration time.Duration
-	// isTrialUnavailable means that the tested instance answered defaultProbePath with status 503.
-	isTrialUnavailable bool
-	// isAppIsolated means that saveCheckpoint has closed the outbound connections of the running app.
-	isAppIsolated bool
+	// unavailablePath is the result of findUnavailablePath.
+	unavailablePath string
+	// hasBootTraffic means that the first boot used the network.
+	hasBootTraffic bool
+	// stopping has the instances that stopInstance has sent SIGTERM.
+	stopping []*instance
 }
 
 // BuildSnapshot implements driver.Driver.
@@ -65,9 +66,9 @@ func (d *Driver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error
 	}
 
 	b := newBuild("")
-	if err = b.createSnapshot(ctx); err == nil && b.isTrialUnavailable {
+	if err = b.createSnapshot(ctx); err == nil && b.unavailablePath != "" {
 		// The app was waiting for a timer, which looks like quiescence. Only its responses show the end of its boot.
-		b = newBuild(defaultProbePath)
+		b = newBuild(b.unavailablePath)
 		if err = b.createSnapshot(ctx); errors.Is(err, errNotLoading) {
 			err = nil // the first snapshot is still in place
 		}
@@ -128,30 +129,27 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	app, upper, err := b.bootWithOptionalPreload(ctx)
+	app, err := b.bootWithOptionalPreload(ctx)
 	releaseMemory()
 	if err != nil {
 		return err
 	}
-	defer upper.Close()
-	defer app.killAndWait()
+	defer b.waitForStops()
+	defer b.stopInstance(app)
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
 	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
-		if err := b.checkRunningAppSleep(ctx, app, upper); err != nil {
+		if err := b.checkRunningAppSleep(ctx, app); err != nil {
 			return err
-		}
-		if b.isAppIsolated {
-			return b.writeBootOutput(ctx, nil, hazard)
 		}
 		return b.writeBootOutput(ctx, app, hazard)
 	}
-	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, upper, nil))
-	app.killAndWait()
+	err = attributeToApp(b.saveCheckpoint(ctx, app.sandbox, nil, b.findPatches))
+	b.stopInstance(app)
 	if hazard := b.reportHazard(nil); hazard != nil {
 		if err := b.checkBootedAppSleep(ctx, err); err != nil {
 			return err
 		}
-		return b.writeBootOutput(ctx, nil, hazard)
+		return b.writeBootOutput(ctx, app, hazard)
 	}
 	if err == nil {
 		err = b.writeOutput(ctx, b.checkpointPath)
@@ -160,37 +158,60 @@ func (b *build) createSnapshot(ctx context.Context) error {
 		err = b.measureWake(ctx)
 	}
 	if err != nil && b.canFallBackToBoot(ctx, err) {
-		return b.writeBootOutput(ctx, nil, err)
+		return b.writeBootOutput(ctx, app, err)
 	}
 	return err
 }
 
-func (b *build) bootApp(ctx context.Context) (*instance, *os.Root, error) {
-	spec := driver.RestoreSpec{Project: b.spec.Project, ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.logChunk, IsBackground: true}
+// stopInstance starts the shutdown of an instance that has the real network, and so may hold
+// a job, a lock or buffered writes. A build kills only instances that never had that network.
+func (b *build) stopInstance(app *instance) {
+	app.Stop(app.getShutdownTimeout())
+	b.stopping = append(b.stopping, app)
+}
+
+// waitForStops precedes each further boot, and each change of an image that an instance may still read.
+func (b *build) waitForStops() {
+	for _, app := range b.stopping {
+		<-app.exited
+	}
+}
+
+func (b *build) bootApp(ctx context.Context) (*instance, error) {
+	spec := b.newTrialSpec("")
+	spec.Log = b.logChunk
 	return b.bootWithOptionalAgent(ctx, spec, b.prepareApp)
 }
 
 // bootWithOptionalAgent is Driver.bootInstance with the Java agent, if the app needs it and can load it.
-func (b *build) bootWithOptionalAgent(ctx context.Context, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, *os.Root, error) {
+func (b *build) bootWithOptionalAgent(ctx context.Context, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, error) {
 	if needsJavaAgent(&b.spec) {
 		planWithAgent := b.plan
 		planWithAgent.Command = addJavaAgent(b.spec.Command)
-		app, upper, err := b.driver.bootInstance(ctx, &planWithAgent, spec, prepare)
+		app, err := b.driver.bootInstance(ctx, &planWithAgent, spec, restoreOptions{}, prepare)
 		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
-			return app, upper, err
+			return app, err
 		}
 		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
 	}
-	return b.driver.bootInstance(ctx, &b.plan, spec, prepare)
+	return b.driver.bootInstance(ctx, &b.plan, spec, restoreOptions{}, prepare)
 }
 
-// saveCheckpoint writes b.checkpointPath despite any hazard, since the trial of a long sleep
-// needs the image in both start modes. It kills the app if suspension is nil.
-func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper *os.Root, suspension *checkpoint.Suspension) error {
+// patchFinder is checkpoint.Options.WhileStopped with a context.
+type patchFinder func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error)
+
+// saveCheckpoint writes b.checkpointPath despite any hazard, since trials need the image in both
+// start modes. The app keeps running, but cannot be saved again if suspension is nil.
+func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspension *checkpoint.Suspension, findPatches patchFinder) error {
 	initPID, err := box.ReadInitPID()
 	if err != nil {
 		return err
 	}
+	upper, err := box.OpenUpperDirectory()
+	if err != nil {
+		return err
+	}
+	defer upper.Close()
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
 	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
 	return checkpoint.Save(ctx, checkpoint.Options{
@@ -202,19 +223,15 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, upper 
 		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,
 		Suspension:         suspension,
-		LeavesRunning:      suspension != nil,
+		LeavesRunning:      true,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
-			if suspension != nil && findOpenConnection(box) != nil {
-				box.IsolateEgress()
-				b.isAppIsolated = true
-			}
 			manifest.PIDs = nil // of an attempt that a TransientError ended
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
 			}
 			// A timer may have opened a connection since the app was quiescent.
 			_ = b.reportHazard(findOpenConnection(box))
-			return b.findPatches(ctx, processes)
+			return findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
 			manifest.IsLayerConfidential = len(b.spec.Secrets) > 0 && !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)

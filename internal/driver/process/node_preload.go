@@ -47,10 +47,10 @@ func disableMemoryReducer(environment map[string]string) {
 }
 
 // bootWithOptionalPreload boots again if the files in nodeDirectory are refused, as under Node's permission model.
-func (b *build) bootWithOptionalPreload(ctx context.Context) (*instance, *os.Root, error) {
-	app, upper, err := b.bootApp(ctx)
+func (b *build) bootWithOptionalPreload(ctx context.Context) (*instance, error) {
+	app, err := b.bootApp(ctx)
 	if err == nil || !strings.Contains(b.output.String()+err.Error(), nodeDirectory+"/") {
-		return app, upper, err
+		return app, err
 	}
 	b.logChunk([]byte("cirrus: this app cannot use " + nodeDirectory + "; starting it again with " + nodePreloadVariable + "=false\n"))
 	b.plan.Environment = append(slices.Clip(b.plan.Environment), nodePreloadVariable+"=false")

@@ -35,7 +35,7 @@ var errLongPoll = errors.New("as in a long poll")
 
 var errAnsweringUnavailable = errors.New("answering with status 503")
 
-// errNotLoading means that a trial got the status 503 only because it had no outbound traffic.
+// errNotLoading means that only a trial got the status 503.
 var errNotLoading = errors.New("the app is available as soon as it listens")
 
 // prepareApp takes a booting app to the state in which it is saved: ready,
@@ -44,6 +44,7 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	if err := b.waitUntilLoaded(ctx, app); err != nil {
 		return err
 	}
+	b.hasBootTraffic = app.sandbox.ReadEgressActivity().EventCount > 0 // The first boot has a new network namespace.
 	ctx, cancel := b.plan.applyBootTimeout(ctx)
 	defer cancel()
 	b.plan.IsForkingServer = app.detectForkingServer(ctx)

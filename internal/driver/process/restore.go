@@ -28,6 +28,9 @@ type restoreOptions struct {
 	connections     *egress.KeptConnections
 }
 
+// hasNetwork reports whether the instance can reach other machines.
+func (o restoreOptions) hasNetwork() bool { return !o.disablesEgress && !o.isolatesEgress }
+
 // Restore implements driver.Driver.
 func (d *Driver) Restore(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
 	restored, err := d.restoreInstance(ctx, spec, restoreOptions{})
@@ -58,7 +61,11 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 	}
 	go d.finishWake(restored, releaseMemory)
 	restored.waitForLoadingWork(ctx)
-	if err := restored.runAfterRestoreHook(ctx); err != nil {
+	if err := restored.runAfterRestoreHook(ctx); err != nil && options.hasNetwork() { // The hook may need the network.
+		if isClosed(restored.restored) {
+			restored.Stop(restored.getShutdownTimeout())
+			<-restored.exited
+		}
 		restored.Stop(0)
 		if !errors.Is(err, driver.ErrRestoreFailed) {
 			err = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, err)

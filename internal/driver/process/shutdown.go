@@ -3,10 +3,13 @@
 package process
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
 )
 
 // maxListedFiles bounds the paths in the notice about discarded files.
@@ -36,6 +39,10 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 		})
 	}
 	i.isStopping = true
+}
+
+func (i *instance) getShutdownTimeout() time.Duration {
+	return cmp.Or(i.origin.spec.ShutdownTimeout, driver.DefaultGracePeriod)
 }
 
 // readFileClock returns the clock of files' modification times, which lags time.Now by up to one kernel tick.

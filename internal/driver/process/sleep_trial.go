@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"os"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -57,23 +56,32 @@ func (b *build) checkLongSleep(ctx context.Context) error {
 }
 
 // checkRunningAppSleep is checkBootedAppSleep for a copy of app. An app with outbound connections
-// loses them and is killed first, because it may hold a lock for which a wake waits. Any other keeps running.
-func (b *build) checkRunningAppSleep(ctx context.Context, app *instance, upper *os.Root) error {
+// is stopped first, because it may hold a lock for which a wake waits. Any other keeps running.
+func (b *build) checkRunningAppSleep(ctx context.Context, app *instance) error {
 	if b.spec.StartMode == driver.StartBoot && b.spec.BootReason == "" {
 		return nil // The user chose this mode, which turns automatic suspension off.
 	}
-	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, VerifyConnection: func(_, _ netip.AddrPort, _ []byte) error { return nil }}
-	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
-	defer cancel()
-	var saveError error
-	pollUntil(retries, func() bool {
-		saveError = b.saveCheckpoint(ctx, app.sandbox, upper, suspension)
-		return !isTransient(saveError)
-	})
-	if b.isAppIsolated {
-		app.killAndWait()
+	saveError := b.saveCopy(ctx, app, b.findPatches)
+	if saveError != nil || app.HasOutboundConnection() {
+		b.stopInstance(app)
 	}
 	return b.checkBootedAppSleep(ctx, saveError)
+}
+
+// saveCopy is saveCheckpoint for an app that may have connections. Only an isolated trial may restore the image.
+func (b *build) saveCopy(ctx context.Context, app *instance, findPatches patchFinder) (err error) {
+	awaited := make(chan struct{})
+	if app.HasOutboundConnection() {
+		close(awaited) // A wake may be waiting for the app's locks.
+	}
+	suspension := &checkpoint.Suspension{CheckAbort: ctx.Err, Awaited: awaited, VerifyConnection: func(_, _ netip.AddrPort, _ []byte) error { return nil }}
+	retries, cancel := context.WithTimeout(ctx, trialSaveTimeout)
+	defer cancel()
+	pollUntil(retries, func() bool {
+		err = b.saveCheckpoint(ctx, app.sandbox, suspension, findPatches)
+		return !isTransient(err)
+	})
+	return err
 }
 
 // checkBootedAppSleep sets b.plan.FailsAfterSleep for an app that boots, and so sleeps as a suspended

@@ -7,7 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -52,25 +52,27 @@ func (b *build) canFallBackToBoot(ctx context.Context, cloneError error) bool {
 	return b.spec.StartMode != driver.StartClone && !isHostFailure
 }
 
-// writeBootOutput writes the boot plan and tests it. app is the build's instance, or nil if that has ended.
+// writeBootOutput writes the boot plan and tests it. app is the build's first instance, which may be stopping.
 func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error) (err error) {
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](reason); isAppFailure {
 		reason = appFailure.Cause
 	}
 	b.plan.Reason = reason.Error()
+	// Without a probe path, a wake sends its first request earlier in the boot than app can show.
+	needsBoot := slices.Contains(b.stopping, app) || !b.plan.hasProbePath()
+	if needsBoot {
+		b.stopInstance(app)
+		b.waitForStops()
+	}
 	if err := writeBootPlan(b.spec.OutputPath, b.spec.EncryptionKey, &b.plan); err != nil {
 		return err
 	}
-	if app != nil && !b.plan.hasProbePath() {
-		// A wake sends its first request earlier in the boot than app can show.
-		app.killAndWait()
-		app = nil
-	}
-	if app == nil {
-		if app, err = b.driver.startFromBootPlan(ctx, b.newTrialSpec(b.spec.OutputPath)); err != nil {
-			return attributeToApp(err)
+	spec := b.newTrialSpec(b.spec.OutputPath)
+	if needsBoot {
+		if app, err = b.bootWithOptionalAgent(ctx, spec, b.plan.waitUntilServing); err != nil {
+			return err
 		}
-		defer app.killAndWait()
+		defer b.stopInstance(app)
 		b.bootDuration = time.Since(app.createTime)
 	}
 	if b.spec.OnWakeMeasured != nil {
@@ -79,59 +81,19 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := app.runAfterRestoreHook(ctx); err != nil {
 		return attributeToApp(err)
 	}
-	b.isTrialUnavailable = !b.plan.hasProbePath() && b.probeUnavailable(ctx, app)
-	if b.spec.OfferInstance != nil && !b.isTrialUnavailable && !b.plan.FailsAfterSleep {
-		b.offerInstance(ctx, app)
+	b.unavailablePath = ""
+	canSave := b.plan.hasProbePath() || b.probeBootedApp(ctx, app)
+	if b.spec.OfferInstance == nil || !canSave || b.unavailablePath != "" || b.plan.FailsAfterSleep {
+		return ctx.Err()
 	}
-	return nil
-}
-
-// offerInstance takes the build's last instance. It replaces one that probeUnavailable has
-// used, which could otherwise flush the effects of that request after it is resumed.
-func (b *build) offerInstance(ctx context.Context, app *instance) {
-	spec := b.newTrialSpec(b.spec.OutputPath)
-	if !b.plan.hasProbePath() {
-		app.sandbox.DisableEgress() // A blocked upload would keep its connection open.
-		app.killAndWait()
-		booted, upper, err := b.bootWithOptionalAgent(ctx, spec, b.prepareOfferedInstance)
-		if err != nil {
-			return // The first wake boots, and reports its own failure.
+	if needsBoot && b.spec.StartMode != driver.StartBoot {
+		// These warm-ups run no code of the app, and the first resume would otherwise wait for them.
+		if !hasConfiguredRequest(&b.spec) {
+			app.newClient().warmUpNodeServer(ctx)
 		}
-		upper.Close()
-		app = booted
-		defer app.killAndWait()
-		if app.runAfterRestoreHook(ctx) != nil {
-			return
-		}
+		runJavaAgent(ctx, app.sandbox)
 	}
 	spec.Log = b.spec.Log
 	b.spec.OfferInstance(app, spec)
-}
-
-// prepareOfferedInstance adds the warm-ups that run no code of the app, which its first resume would otherwise wait for.
-func (b *build) prepareOfferedInstance(ctx context.Context, app *instance) error {
-	if err := b.plan.waitUntilServing(ctx, app); err != nil || b.spec.StartMode == driver.StartBoot {
-		return err
-	}
-	app.newClient().warmUpNodeServer(ctx)
-	runJavaAgent(ctx, app.sandbox)
 	return nil
-}
-
-// probeUnavailable reports whether app answers defaultProbePath with status 503.
-// The user did not ask for this request, so it must have no effect outside the sandbox.
-func (b *build) probeUnavailable(ctx context.Context, app *instance) bool {
-	ctx, cancel := context.WithTimeout(ctx, recordingTimeout)
-	defer cancel()
-	app.sandbox.BlockUploads()
-	eventCount := app.sandbox.ReadEgressActivity().EventCount
-	// A handler that uses a connection has accepted the request, and will get no reply.
-	// But unless the instance has waited for quiescence, that traffic can belong to its boot.
-	if b.plan.QuiescenceTimeout > 0 {
-		go func() {
-			pollUntil(ctx, func() bool { return app.sandbox.ReadEgressActivity().EventCount != eventCount })
-			cancel()
-		}()
-	}
-	return errors.Is(app.newClient().sendRequest(ctx, http.MethodGet, defaultProbePath), errUnavailable)
 }

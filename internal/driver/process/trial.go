@@ -40,7 +40,7 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	if err != nil {
 		return err
 	}
-	err = b.runTrial(ctx, b.spec.OutputPath, restoreOptions{}, func(trial *instance) error {
+	err = b.runTrial(ctx, b.spec.OutputPath, restoreOptions{isolatesEgress: b.spec.AfterRestorePath == ""}, func(trial *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, trialQuiescenceTimeout)
 		defer cancel()
 		_ = waitUntilQuiescent(ctx, trial.sandbox, shortIdleSampleCount) // only an exit fails the trial
@@ -105,19 +105,15 @@ func (b *build) recordOverdueTimers(ctx context.Context, checkpointPath string, 
 }
 
 func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths []string, recorder *workingset.Recorder) error {
+	// The user did not ask for a default request, so it must have no effect outside the trial.
+	options, isUnavailable := restoreOptions{mode: plan.Recording, disablesEgress: !hasConfiguredRequest(&b.spec)}, false
 	// As in a wake, the first request is sent during the restore, so it reaches the same worker.
-	return b.startTrial(ctx, checkpointPath, restoreOptions{mode: plan.Recording}, func(trial *instance) error {
+	err := b.startTrial(ctx, checkpointPath, options, func(trial *instance) error {
 		requestContext, cancel := context.WithTimeout(ctx, recordingTimeout)
 		defer cancel()
-		if !hasConfiguredRequest(&b.spec) {
-			// The user did not ask for this request, so it must have no effect outside the trial.
-			trial.sandbox.DisableEgress()
-		}
 		for _, path := range paths {
 			err := trial.newClient().sendRequest(requestContext, http.MethodGet, path) // a failed request touches pages too
-			if errors.Is(err, errUnavailable) && !hasConfiguredRequest(&b.spec) {
-				b.isTrialUnavailable = true
-			}
+			isUnavailable = isUnavailable || errors.Is(err, errUnavailable)
 		}
 		if err := waitUntilResumed(ctx, trial); err != nil {
 			return err
@@ -131,6 +127,10 @@ func (b *build) recordInstance(ctx context.Context, checkpointPath string, paths
 		}
 		return err
 	})
+	if err == nil && isUnavailable && options.disablesEgress {
+		return b.probeCheckpoint(ctx) // A failed connection may have caused that status.
+	}
+	return err
 }
 
 func describeTrialExit(trial *instance) error {
@@ -146,6 +146,7 @@ func (b *build) newTrialSpec(snapshotPath string) driver.RestoreSpec {
 	return driver.RestoreSpec{
 		Project: b.spec.Project, SnapshotPath: snapshotPath, EncryptionKey: b.spec.EncryptionKey,
 		ArtifactDirectory: b.spec.ArtifactDirectory, Limits: b.spec.Limits, Log: b.output.writeChunk, IsBackground: true,
+		ShutdownTimeout: b.spec.ShutdownTimeout,
 	}
 }
 
@@ -160,7 +161,7 @@ func waitUntilResumed(ctx context.Context, trial *instance) error {
 	}
 }
 
-// runTrial restores the snapshot at path, calls inspect and kills the instance.
+// runTrial restores the snapshot at path, calls inspect and ends the instance.
 func (b *build) runTrial(ctx context.Context, path string, options restoreOptions, inspect func(*instance) error) error {
 	return b.startTrial(ctx, path, options, func(trial *instance) error {
 		if err := waitUntilResumed(ctx, trial); err != nil {
@@ -184,6 +185,10 @@ func (b *build) startTrial(ctx context.Context, path string, options restoreOpti
 	if err != nil {
 		return attributeToApp(err)
 	}
-	defer trial.killAndWait()
+	if options.hasNetwork() {
+		defer b.stopInstance(trial)
+	} else {
+		defer trial.killAndWait()
+	}
 	return inspect(trial)
 }

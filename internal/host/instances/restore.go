@@ -60,6 +60,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		ArtifactDirectory: i.files.Artifact.Path,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
+		ShutdownTimeout:   i.shutdownTimeout,
 		OnCreated:         i.sampler.beginRestore(),
 	})
 	if err != nil {

@@ -40,6 +40,9 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 		defer p.config.BeginBoot(request.ServiceKey)()
 	}
 
+	if settings, exists := p.config.Catalog.FindRevision(request.ServiceKey, request.Revision); exists {
+		request.ShutdownTimeout = settings.ShutdownTimeout
+	}
 	redactor := logs.NewRedactor(secrets)
 	output := p.config.Logs.NewWriter(naming.FormatIdentity(request.ServiceKey, spec.ServiceId), request.Revision, logs.BootSource, redactor)
 	defer output.Close()
@@ -66,6 +69,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			AfterRestorePath:  spec.AfterRestorePath,
 			UsesH2C:           spec.UsesH2C,
 			BootTimeout:       spec.BootTimeout.AsDuration(),
+			ShutdownTimeout:   request.ShutdownTimeout,
 			StartMode:         driver.StartMode(spec.StartMode),
 			BootReason:        spec.BootReason,
 			Log:               output.WriteChunk,

@@ -98,6 +98,8 @@ type Request struct {
 	// Spec and Sources are set for a deploy, whose revision has no record yet.
 	Spec    *hostv1.BootSpec
 	Sources []*hostv1.Peer
+	// ShutdownTimeout applies to the instances of a build, unless the revision has a record.
+	ShutdownTimeout time.Duration
 	// OfferInstance is driver.BuildSpec.OfferInstance. The artifact stays until the call of releaseFiles.
 	OfferInstance func(process driver.Suspender, spec driver.RestoreSpec, redactor logs.Redactor, releaseFiles func())
 	// OnWakeMeasured is as in driver.BuildSpec. It can be called after a canceled Acquire has returned.

@@ -37,7 +37,7 @@ func (m *Manager) NewBuildCallback(request *hostv1.BuildSnapshotRequest) func(dr
 	}
 }
 
-// saveBuildEntry adds e to the table only when it is complete, because the build kills a process that still runs.
+// saveBuildEntry adds e to the table only when it is complete, because the build stops a process that still runs.
 func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 	suspended, err := m.suspendBuildProcess(e, process)
 	if errors.Is(err, driver.ErrSuspensionAborted) {

@@ -3,7 +3,6 @@
 package egress
 
 import (
-	"context"
 	"io"
 	"net/netip"
 	"slices"
@@ -35,7 +34,6 @@ type activityTracker struct {
 	mutex               sync.Mutex
 	transfers           map[*trackedTransfer]struct{}
 	eventCount          uint64
-	isUploadBlocked     bool
 	longestPossiblePoll time.Duration
 }
 
@@ -86,11 +84,6 @@ func (t *activityTracker) findOldestPossiblePollLocked() (age time.Duration) {
 	return age
 }
 
-// BlockUploads stops relaying what the app sends, until Close. The app's connections stay open.
-func (e *Endpoint) BlockUploads() {
-	e.activity.recordEvent(func() { e.activity.isUploadBlocked = true })
-}
-
 // recordEvent calls update under the mutex.
 func (t *activityTracker) recordEvent(update func()) {
 	t.mutex.Lock()
@@ -132,9 +125,8 @@ func (t *trackedTransfer) recordConnected(timeout time.Duration) {
 }
 
 // recordData must precede the write of the data, because the receiver's reply
-// could otherwise be recorded first. After BlockUploads, an upload fails when ctx ends.
-func (t *trackedTransfer) recordData(ctx context.Context, data []byte, isUpload bool) error {
-	var isBlocked bool
+// could otherwise be recorded first.
+func (t *trackedTransfer) recordData(data []byte, isUpload bool) {
 	isQuery := isUpload && !isLongPoll(data)
 	t.tracker.recordEvent(func() {
 		if t.lastDataTime.IsZero() {
@@ -142,21 +134,13 @@ func (t *trackedTransfer) recordData(ctx context.Context, data []byte, isUpload 
 		}
 		t.recordWaitLocked()
 		t.isAwaitingReply, t.greetingDeadline = isQuery || isUpload && t.isAwaitingReply, time.Time{}
-		isBlocked = isUpload && t.tracker.isUploadBlocked
 	})
-	if isBlocked {
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	return nil
 }
 
 // trackWrites returns a writer that calls recordData before each write to destination.
-func (t *trackedTransfer) trackWrites(ctx context.Context, destination io.Writer, isUpload bool) io.Writer {
+func (t *trackedTransfer) trackWrites(destination io.Writer, isUpload bool) io.Writer {
 	return writerFunc(func(data []byte) (int, error) {
-		if err := t.recordData(ctx, data, isUpload); err != nil {
-			return 0, err
-		}
+		t.recordData(data, isUpload)
 		return destination.Write(data)
 	})
 }

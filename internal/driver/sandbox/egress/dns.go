@@ -21,6 +21,9 @@ const HostName = "host.cirrus.internal"
 // hostAddress is the address of HostName: the dummy address of RFC 7600, which no machine has.
 var hostAddress = netip.MustParseAddr("192.0.0.8")
 
+// isolatedAddress is the address of every name under Tenant.IsIsolated. RFC 5737 reserves it.
+var isolatedAddress = netip.MustParseAddr("203.0.113.1")
+
 const (
 	dnsPort          = 53
 	dnsServerTimeout = 2 * time.Second
@@ -41,10 +44,11 @@ func (e *Endpoint) receiveQuery() {
 	}
 	// A query that is over the limit or unanswered is dropped, and the app's resolver retries.
 	e.startTransfer(func(owner *assignment) {
-		if owner.IsIsolated {
+		defer e.activity.addTransfer(proxyAddress).recordEnd()
+		if owner.IsIsolated { // A thread that waited for a dropped query would look idle to a trial.
+			_, _ = e.nameServer.WriteTo(answerQuery(query[:length], isolatedAddress, func(string) bool { return true }), client)
 			return
 		}
-		defer e.activity.addTransfer(proxyAddress).recordEnd()
 		if response := e.proxy.resolveQuery(owner.dialContext, "udp", query[:length]); response != nil {
 			_, _ = e.nameServer.WriteTo(response, client)
 		}
@@ -90,13 +94,18 @@ func (p *Proxy) resolveQuery(ctx context.Context, network string, query []byte) 
 
 // answerHostQuery returns nil unless query is for HostName or a name below localhost.
 func answerHostQuery(query []byte) []byte {
+	return answerQuery(query, hostAddress, func(name string) bool { return name == HostName+"." || strings.HasSuffix(name, ".localhost.") })
+}
+
+// answerQuery resolves the name in query to address, or returns nil if hasName is false for its lowercase form.
+func answerQuery(query []byte, address netip.Addr, hasName func(string) bool) []byte {
 	var parser dnsmessage.Parser
 	header, err := parser.Start(query)
 	if err != nil {
 		return nil
 	}
 	question, err := parser.Question()
-	if name := strings.ToLower(question.Name.String()); err != nil || name != HostName+"." && !strings.HasSuffix(name, ".localhost.") {
+	if err != nil || !hasName(strings.ToLower(question.Name.String())) {
 		return nil
 	}
 	message := dnsmessage.Message{
@@ -106,7 +115,7 @@ func answerHostQuery(query []byte) []byte {
 	if question.Type == dnsmessage.TypeA {
 		message.Answers = []dnsmessage.Resource{{
 			Header: dnsmessage.ResourceHeader{Name: question.Name, Class: dnsmessage.ClassINET},
-			Body:   &dnsmessage.AResource{A: hostAddress.As4()},
+			Body:   &dnsmessage.AResource{A: address.As4()},
 		}}
 	}
 	response, _ := message.Pack() // nil for a name that cannot be encoded

@@ -53,7 +53,7 @@ func TestLongPollIsNotAnOutstandingReply(t *testing.T) {
 		transfer := (&activityTracker{}).addTransfer(netip.AddrPort{})
 		transfer.recordConnected(0)
 		for _, data := range test.writes {
-			_, err := io.WriteString(transfer.trackWrites(t.Context(), io.Discard, true), data)
+			_, err := io.WriteString(transfer.trackWrites(io.Discard, true), data)
 			require.NoError(t, err)
 		}
 		require.Equal(t, test.isAwaited, transfer.isAwaitingReply, "%q", test.writes)
@@ -69,9 +69,9 @@ func TestSlowSQLQueryIsNoPossiblePoll(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			transfer := (&activityTracker{}).addTransfer(netip.AddrPort{})
-			require.NoError(t, transfer.recordData(t.Context(), []byte(firstData), true))
+			transfer.recordData([]byte(firstData), true)
 			time.Sleep(time.Minute)
-			require.NoError(t, transfer.recordData(t.Context(), []byte("reply"), false))
+			transfer.recordData([]byte("reply"), false)
 			require.Equal(t, expected, transfer.tracker.longestPossiblePoll, "%q", firstData)
 		})
 	}

@@ -96,7 +96,7 @@ type Tenant struct {
 	// Kept, if not nil, answers the connect calls with which a restore recreates a suspended app's sockets.
 	Kept *KeptConnections
 	// IsIsolated keeps all traffic on the host: each connection gets a peer that
-	// discards its data and never replies, and DNS queries are dropped.
+	// discards its data and never replies, and every name resolves to a dummy address.
 	IsIsolated bool
 }
 
@@ -179,20 +179,6 @@ func (e *Endpoint) Assign(tenant Tenant) (release func()) {
 	return func() {
 		e.assignment.Store(nil)
 		cancel()
-	}
-}
-
-// Isolate applies Tenant.IsIsolated from now on. It closes the remote side of each established connection, which the app cannot observe.
-func (e *Endpoint) Isolate() {
-	if owner := e.assignment.Load(); owner != nil {
-		isolated := *owner
-		isolated.IsIsolated = true
-		e.assignment.CompareAndSwap(owner, &isolated)
-	}
-	for _, value := range e.relays.Range {
-		r := value.(*relay)
-		r.isIsolated.Store(true)
-		r.remote.Close()
 	}
 }
 

@@ -118,7 +118,6 @@ type relay struct {
 	pauseMutex             sync.RWMutex
 	uploadEnd, downloadEnd streamEnd   // each is written only by the goroutine of its direction
 	isDetached             atomic.Bool // remote belongs to KeptConnections
-	isIsolated             atomic.Bool // Endpoint.Isolate has closed remote
 }
 
 // streamEnd is zero until a read returns an error or the end of its stream.
@@ -140,16 +139,8 @@ func (r *relay) copyStreams() {
 	}
 	defer context.AfterFunc(r.endpoint.context, resetBoth)()
 	copyStream := func(destination, source *net.TCPConn, end *streamEnd) {
-		writer := writerFunc(func(data []byte) (int, error) {
-			if length, err := r.writeData(destination, source, data); !r.isIsolated.Load() {
-				return length, err
-			}
-			return len(data), nil
-		})
-		err := r.copyUntilEOF(r.transfer.trackWrites(r.endpoint.context, writer, source == r.app), source, end)
-		if source == r.remote && r.isIsolated.Load() {
-			return
-		}
+		writer := writerFunc(func(data []byte) (int, error) { return r.writeData(destination, source, data) })
+		err := r.copyUntilEOF(r.transfer.trackWrites(writer, source == r.app), source, end)
 		if err != nil || destination.CloseWrite() != nil {
 			resetBoth()
 		}

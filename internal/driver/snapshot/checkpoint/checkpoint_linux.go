@@ -3,7 +3,7 @@
 // The app is untrusted. It stays stopped from the first read to the last, paths
 // are resolved inside its root directory, every size is bounded, and the result
 // is validated before it is compiled. Saving is destructive (it drains
-// sockets), so the app is killed afterwards. A Suspension is not, until it commits.
+// sockets), so by default the app is killed afterwards. A Suspension is not, until it commits.
 package checkpoint
 
 import (
@@ -69,8 +69,8 @@ type Options struct {
 	WriteAttachment func(io.Writer) error
 	// Suspension, if set, saves a running instance for one later resume.
 	Suspension *Suspension
-	// LeavesRunning requires a Suspension, and aborts it once the image is complete. The image
-	// then duplicates a running app, so only a trial without outbound traffic may restore it.
+	// LeavesRunning lets the app continue, also after an error. With a Suspension, the image then duplicates its
+	// connections, so only a trial without outbound traffic may restore it. Without one, the app cannot be saved again.
 	LeavesRunning bool
 }
 
@@ -218,7 +218,7 @@ func (s *saver) finishImage() error {
 
 // commitImage runs the steps after which the app must not continue.
 func (s *saver) commitImage() error {
-	if s.LeavesRunning {
+	if s.LeavesRunning && s.Suspension != nil {
 		return nil
 	}
 	for _, process := range s.processes {
@@ -238,7 +238,8 @@ func (s *saver) commitImage() error {
 }
 
 func (s *saver) releaseResources() {
-	if s.Suspension != nil && !s.isCommitted {
+	if s.LeavesRunning || s.Suspension != nil && !s.isCommitted {
+		s.refillSocketPairs()
 		s.resumeTree()
 	}
 	for _, process := range s.processes {

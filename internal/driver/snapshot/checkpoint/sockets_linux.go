@@ -122,9 +122,11 @@ func (s *saver) checkSocketPath(directory, name string) error {
 func (s *saver) drainSocket(open *openFile, file *image.File) error {
 	// With SO_PASSCRED every message has credentials, which tells an empty one
 	// from the end of the stream. Anything more is a descriptor.
-	if err := unix.SetsockoptInt(open.descriptor, unix.SOL_SOCKET, unix.SO_PASSCRED, 1); err != nil {
+	passesCredentials, err := unix.GetsockoptInt(open.descriptor, unix.SOL_SOCKET, unix.SO_PASSCRED)
+	if err := errors.Join(err, unix.SetsockoptInt(open.descriptor, unix.SOL_SOCKET, unix.SO_PASSCRED, 1)); err != nil {
 		return fmt.Errorf("setsockopt SO_PASSCRED: %w", err)
 	}
+	defer func() { _ = unix.SetsockoptInt(open.descriptor, unix.SOL_SOCKET, unix.SO_PASSCRED, passesCredentials) }()
 	message, credentials := make([]byte, 1<<20), make([]byte, unix.CmsgSpace(unix.SizeofUcred))
 	for {
 		size, credentialsSize, flags, _, err := unix.Recvmsg(open.descriptor, message, credentials, unix.MSG_DONTWAIT)
@@ -142,6 +144,19 @@ func (s *saver) drainSocket(open *openFile, file *image.File) error {
 		}
 		if err := s.appendToQueue(file, message[:size]); err != nil {
 			return err
+		}
+	}
+}
+
+// refillSocketPairs reverts drainSocket for each socket whose peer is known and can still send.
+func (s *saver) refillSocketPairs() {
+	files := s.state.Files
+	for index, file := range files {
+		if file.Kind != image.FileSocketPair || file.Peer == image.NoIndex || files[file.Peer].Peer != index {
+			continue
+		}
+		for _, message := range file.Queue {
+			_ = unix.Send(s.openFiles[file.Peer].descriptor, message, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 		}
 	}
 }

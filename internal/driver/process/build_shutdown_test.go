@@ -1,0 +1,62 @@
+//go:build linux
+
+package process
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+)
+
+func TestBuildStopsConnectedInstancesGracefullyAndSendsThemNoProbe(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	var queries sync.Map
+	sandboxtest.AddRemoteMachine(t, func() { serveDatabase(t, &queries) })
+	d, directory := startDriver(t, Config{}), copyTestApp(t, "consumer", "true")
+	for name, test := range map[string]struct {
+		option        string
+		spec          driver.BuildSpec
+		expectedError string
+	}{
+		"clone":                    {},
+		"clone with a warm-up":     {spec: driver.BuildSpec{WarmupPaths: []string{"/a", "/b"}}},
+		"open connection":          {option: "connected"},
+		"connection and readiness": {option: "connected", spec: driver.BuildSpec{ReadinessPath: "/"}},
+		"requested boot":           {option: "connected", spec: driver.BuildSpec{StartMode: driver.StartBoot}},
+		"hazard in memory":         {option: "hazard"},
+		"failed checkpoint":        {option: "unsupported"},
+		"failed boot":              {option: "never-ready", spec: driver.BuildSpec{BootTimeout: 10 * time.Second}, expectedError: "did not listen"},
+		"failed hook":              {spec: driver.BuildSpec{AfterRestorePath: "/hook"}, expectedError: "after-restore hook"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec := test.spec
+			spec.ArtifactDirectory, spec.Command = directory, []string{"python3", "app.py", test.option}
+			spec.Environment = []string{"DATABASE_ADDRESS=" + databaseAddress, "NAME=" + name}
+			spec.OfferInstance, spec.OnWakeMeasured = func(driver.Suspender, driver.RestoreSpec) {}, func(time.Duration) {}
+			if err := d.BuildSnapshot(t.Context(), completeSpec(t, spec)); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+			instancesByEvent := map[string][]string{}
+			for query := range queries.Range {
+				if fields := strings.Split(query.(string), "|"); fields[0] == name {
+					instancesByEvent[fields[2]] = append(instancesByEvent[fields[2]], fields[1])
+				}
+			}
+			require.NotEmpty(t, instancesByEvent["start"])
+			require.Subset(t, instancesByEvent["stop"], append(instancesByEvent["start"], instancesByEvent["request"]...))
+			require.Equal(t, hasConfiguredRequest(&spec), len(instancesByEvent["request"]) > 0)
+		})
+	}
+}
