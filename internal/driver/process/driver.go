@@ -32,8 +32,8 @@ import (
 
 const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
-	// change to the sandbox, the attachment or reseeding invalidates snapshots.
-	sandboxVersion = 4
+	// change to the sandbox, the restore program, the attachment or the choice of the start mode invalidates snapshots.
+	sandboxVersion = 5
 	// reservePercent of a host's dormant services wake in the largest expected burst, on average.
 	reservePercent = 7
 	// descriptorsPerReserved keeps the reserve, at six descriptors a sandbox,
