@@ -23,7 +23,7 @@ func TestRestoreResumesWithoutBooting(t *testing.T) {
 	spec := buildSnapshot(t, d, driver.BuildSpec{Log: bootOutput.writeChunk})
 	spec.Log = instanceOutput.writeChunk
 	restored := restoreSnapshot(t, d, spec)
-	require.Equal(t, bootOutput.String(), "booted "+callApp(t, restored, "/", "")+"\n")
+	require.Equal(t, bootOutput.String(), "booted "+callApp(t, restored, "/", "")+"\nreceived SIGTERM\n")
 	<-restored.Restored()
 	require.False(t, restored.IsCrashing())
 
