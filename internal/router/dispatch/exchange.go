@@ -2,7 +2,9 @@ package dispatch
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"time"
 
 	"cirrus.example/cirrus/internal/model/failure"
@@ -107,6 +109,9 @@ func (e *Exchange) Start() {
 		e.refuse(failure.Unavailable)
 	case e.service == "":
 		e.refuse(failure.ServiceNotFound)
+	case len(e.pending.request.head.Text) > session.MaxHeadSize:
+		e.RejectBody(rewrite.NewInvalidRequest(http.StatusRequestHeaderFieldsTooLarge,
+			fmt.Sprintf("the request head exceeds the maximum of %d bytes once the forwarding fields are added", session.MaxHeadSize)))
 	case !e.pending.reserveBuffer():
 		e.refuse(failure.QueueFull)
 	default:
@@ -115,7 +120,7 @@ func (e *Exchange) Start() {
 }
 
 // WriteBody takes all of data. If it returns false, the caller must stop reading
-// from its client, after the input at hand (at most reactor.ReadSize bytes), until OnWritable.
+// from its client, after the input at hand (at most reactor.MaxInputSize bytes), until OnWritable.
 func (e *Exchange) WriteBody(data []byte) (mayContinue bool) {
 	e.dispatcher.counters.requestBytes += uint64(len(data))
 	if e.logEntry != nil {

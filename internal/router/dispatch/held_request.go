@@ -12,7 +12,7 @@ const (
 	// pauseThreshold is the body size at which a request without a lease stops
 	// being read. The rest waits in the client and in socket buffers.
 	pauseThreshold  = 4 << 10
-	maxHeldBodySize = pauseThreshold + reactor.ReadSize
+	maxHeldBodySize = pauseThreshold + reactor.MaxInputSize
 	// maxPooledHeadSize keeps one large head from enlarging a pooled buffer for good.
 	maxPooledHeadSize = 8 << 10
 )
@@ -40,7 +40,7 @@ func (h *heldRequest) initialize(request Request, id *session.RequestID) {
 
 // computeMaxSize returns the size that the copy can reach before the next lease.
 func (h *heldRequest) computeMaxSize() int64 {
-	bodySize := int64(max(h.body.Len(), pauseThreshold) + reactor.ReadSize)
+	bodySize := int64(max(h.body.Len(), pauseThreshold) + reactor.MaxInputSize)
 	switch {
 	case h.isEnded:
 		bodySize = int64(h.body.Len() + len(h.trailers))

@@ -41,7 +41,7 @@ type pendingRequest struct {
 	reservedSize     int64 // in the activator buffer; zero while the request has a lease
 	isAwaited        bool
 	isPinnedPageLoad bool // rewrite.IsPageLoad, on a pinned connection
-	isClientPaused   bool // WriteBody returned false
+	isClientPaused   bool // WriteBody returned false, and OnWritable is due
 	isStreamBlocked  bool // the stream's Write returned false
 }
 
@@ -169,7 +169,7 @@ func (p *pendingRequest) moveToService(service string) {
 
 func (p *pendingRequest) writeBody(data []byte) (mayContinue bool) {
 	e := p.exchange
-	if e.isSent && p.request.body.Len()+len(data) > maxHeldBodySize {
+	if p.hasLease() && p.request.body.Len()+len(data) > maxHeldBodySize {
 		p.request.drop()
 	} else if !p.request.isDropped {
 		p.request.body.Append(data)
@@ -177,12 +177,14 @@ func (p *pendingRequest) writeBody(data []byte) (mayContinue bool) {
 	if e.isSent {
 		p.isStreamBlocked = !e.stream.Write(data)
 	}
-	p.isClientPaused = !p.acceptsBody()
+	p.isClientPaused = p.isClientPaused || !p.acceptsBody()
 	return !p.isClientPaused
 }
 
+func (p *pendingRequest) hasLease() bool { return p.exchange.isSent && p.reservedSize == 0 }
+
 func (p *pendingRequest) acceptsBody() bool {
-	if hasLease := p.exchange.isSent && p.reservedSize == 0; hasLease {
+	if p.hasLease() {
 		return !p.isStreamBlocked
 	}
 	return p.request.body.Len() < pauseThreshold

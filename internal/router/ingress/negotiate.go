@@ -42,8 +42,10 @@ func (i *Ingress) negotiateSocket(ctx context.Context, socket *os.File, fd int, 
 		if err != nil {
 			return fmt.Errorf("read PROXY header: %w", err)
 		}
+		// The load balancer's own trust never passes to its client, even to one without an address.
+		peer.IsTrusted, peer.IsProxyTLS = i.config.isTrusted(header.source), header.isTLS
 		if header.source.IsValid() {
-			peer.Address, peer.IsTrusted, peer.IsProxyTLS = header.source, i.config.isTrusted(header.source), header.isTLS
+			peer.Address = header.source
 		}
 	}
 	if !peer.IsTLS {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"cirrus.example/cirrus/internal/transport/http1"
+	"cirrus.example/cirrus/internal/transport/session"
 )
 
 // appendForwardingFields appends the fields that describe the client. Frameworks read
@@ -44,11 +45,17 @@ func appendListElements(output []byte, head *http1.Head, kind http1.FieldKind) [
 }
 
 // appendConvertedElements appends a Forwarded element and a comma for each element of X-Forwarded-For.
+// Each repeats host, so it stops once output is too large to be sent.
 func appendConvertedElements(output []byte, head *http1.Head, host []byte, scheme string) []byte {
 	for index := range head.Fields {
 		if field := &head.Fields[index]; field.Kind == http1.FieldXForwardedFor && len(field.Value) > 0 {
 			for element := range bytes.SplitSeq(field.Value, []byte(",")) {
-				output = append(appendForwardedElement(output, parseNode(string(bytes.TrimSpace(element))), host, scheme), ", "...)
+				if len(output) > session.MaxHeadSize {
+					return output
+				}
+				if node := bytes.TrimSpace(element); len(node) > 0 {
+					output = append(appendForwardedElement(output, parseNode(string(node)), host, scheme), ", "...)
+				}
 			}
 		}
 	}

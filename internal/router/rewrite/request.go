@@ -26,6 +26,7 @@ func SelectFraming(request *http1.Request) session.BodyFraming {
 }
 
 // AppendAppHead appends the head that the app receives for request.
+// A result above session.MaxHeadSize may be incomplete, and must be refused.
 func AppendAppHead(output []byte, request *http1.Request, peer *Peer, id *session.RequestID) []byte {
 	output = http1.AppendRequestLine(output, request.Method, request.Target)
 	output = http1.AppendField(output, "Host", request.Host)

@@ -42,6 +42,12 @@ func (c *Conn) processInput() {
 		c.reportPeerClose()
 		return
 	}
+	// Retained input goes first and alone. With a read, it would grow by ReadSize each time
+	// that a handler resumes, consumes a little and pauses again.
+	if c.has(flagRedeliver) && c.input.Len() > 0 {
+		c.deliverAndContinue(nil)
+		return
+	}
 	data, isEnd := c.readSocket()
 	if c.tls != nil {
 		var err error
@@ -55,12 +61,8 @@ func (c *Conn) processInput() {
 		}
 	}
 	switch {
-	case len(data) > 0 || c.has(flagRedeliver) && c.input.Len() > 0:
-		c.flags &^= flagRedeliver
-		c.deliver(data)
-		if c.has(flagReadable) {
-			c.queueRead()
-		}
+	case len(data) > 0:
+		c.deliverAndContinue(data)
 	case isEnd && c.errno != 0:
 		c.fail(c.errno)
 	case isEnd && !c.has(flagEOFReported):
@@ -69,6 +71,14 @@ func (c *Conn) processInput() {
 	case !isEnd && c.has(flagReadable):
 		// The read completed no TLS record with content. Events are edge-triggered,
 		// so none will report the input or the FIN that is still in the socket.
+		c.queueRead()
+	}
+}
+
+func (c *Conn) deliverAndContinue(data []byte) {
+	c.flags &^= flagRedeliver
+	c.deliver(data)
+	if c.has(flagReadable) {
 		c.queueRead()
 	}
 }

@@ -11,7 +11,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxRecordSize = 16 << 10
+const (
+	maxRecordSize = 16 << 10
+	// MaxInputSize is the most new input in one OnData: one read, and the TLS record that it completes.
+	MaxInputSize = ReadSize + maxRecordSize
+	// maxUnsentReplySize bounds the replies to KeyUpdate messages, about 2,400, which no handler can hold back.
+	maxUnsentReplySize = 64 << 10
+)
 
 // errNoInput is a temporary net.Error, after which crypto/tls keeps a partial record and can read again.
 var errNoInput error = unix.EAGAIN
@@ -25,6 +31,7 @@ type tlsTransport struct {
 	input        []byte    // ciphertext, during decrypt
 	output       *Buffer   // ciphertext, during decrypt and encrypt
 	plaintext    Buffer    // written and not yet encrypted
+	replySize    int       // bytes that decrypt has added to the output since it was last empty
 	isPeerClosed bool      // close_notify has arrived
 }
 
@@ -104,7 +111,14 @@ func (c *Conn) decrypt(ciphertext []byte) ([]byte, error) {
 		return nil, fmt.Errorf("read TLS record: %w", err)
 	}
 	c.loop.plainBuffer = plaintext
+	if outputLength == 0 {
+		c.tls.replySize = 0
+	}
 	if c.output.Len() > outputLength { // the answer to a key update
+		c.tls.replySize += c.output.Len() - outputLength
+		if c.tls.replySize > maxUnsentReplySize {
+			return nil, fmt.Errorf("peer has left more than %d bytes of replies to its TLS key updates unread", maxUnsentReplySize)
+		}
 		c.queueFlush()
 	}
 	return plaintext, nil

@@ -16,6 +16,8 @@ const (
 	frameHeaderSize   = 8
 	maxPayloadSize    = 128 << 10
 	maxHeadPrefixSize = 2 * binary.MaxVarintLen64
+	// MaxHeadSize is the largest Text of a RequestHead or ResponseHead.
+	MaxHeadSize = maxPayloadSize - maxHeadPrefixSize
 )
 
 type frameType uint8
@@ -221,6 +223,6 @@ func (h *ResponseHead) decode(payload []byte) (ok bool) {
 
 // IsValid reports whether the peer accepts h. An invalid head ends the session.
 func (h *ResponseHead) IsValid() bool {
-	return len(h.Text) > 0 && len(h.Text) <= maxPayloadSize-maxHeadPrefixSize &&
+	return len(h.Text) > 0 && len(h.Text) <= MaxHeadSize &&
 		100 <= h.Status && h.Status <= 999 && h.BodyLength >= UnknownLength
 }

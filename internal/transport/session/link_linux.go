@@ -129,6 +129,9 @@ func (l *link) isCongested() bool {
 // dropped, because it may have been sent before the peer knew.
 func (l *link) dispatch(received frame) (ok bool) {
 	target := l.streams[received.streamID]
+	if target != nil && target.hasFailed {
+		return true
+	}
 	reader := payloadReader{rest: received.payload}
 	switch received.kind {
 	case framePing:

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/binary"
+	"log/slog"
 
 	"cirrus.example/cirrus/internal/model/failure"
 )
@@ -12,6 +13,9 @@ import (
 const (
 	initialWindow = 96 << 10
 	maxWindow     = 384 << 10
+	// maxUnconsumedSize is where a receiver resets a stream whose sender ignores the window. The
+	// largest legitimate Write is the rest of an answered HTTP/2 upload, 3 MiB.
+	maxUnconsumedSize = 4 << 20
 )
 
 // stream is the part of a stream that both sides share.
@@ -31,6 +35,7 @@ type stream struct {
 	acceptsData     bool // between the head and the END that this side receives
 	isBlocked       bool // Write returned false, and OnWritable is due
 	isCongested     bool // in link.congested
+	hasFailed       bool // RESET has been sent, and OnReset is due
 }
 
 // Write sends all of data. If it returns false, the caller must stop reading
@@ -42,7 +47,7 @@ func (s *stream) Write(data []byte) (mayContinue bool) {
 	s.sendCredit -= int32(len(data))
 	for len(data) > 0 {
 		size := min(len(data), maxPayloadSize)
-		s.link.writeFrame(frameData, s.id, nil, data[:size])
+		s.writeFrame(frameData, nil, data[:size])
 		data = data[size:]
 	}
 	s.isBlocked = s.isBlocked || !s.checkWritable()
@@ -66,13 +71,33 @@ func (s *stream) Consume(byteCount int) {
 }
 
 func (s *stream) writeFrame(kind frameType, prefix, suffix []byte) {
-	if s.handler != nil {
+	switch {
+	case s.handler == nil || s.hasFailed:
+	case len(prefix)+len(suffix) > maxPayloadSize: // the peer would end the whole session
+		s.fail("frame payload is too large", len(prefix)+len(suffix))
+	default:
 		s.link.writeFrame(kind, s.id, prefix, suffix)
 	}
 }
 
-func (s *stream) reset(code failure.Code) {
+// fail resets the stream on both sides, and leaves the session's other streams open.
+func (s *stream) fail(cause string, byteCount int) {
+	slog.Warn("resetting a session stream", "cause", cause, "bytes", byteCount)
+	s.writeReset(failure.HostLost)
+	s.hasFailed = true
+	s.link.loop.Defer(func() {
+		if handler := s.finishStream(); handler != nil {
+			handler.OnReset(failure.HostLost)
+		}
+	})
+}
+
+func (s *stream) writeReset(code failure.Code) {
 	s.writeFrame(frameReset, binary.AppendUvarint(s.link.scratch, uint64(code)), nil)
+}
+
+func (s *stream) reset(code failure.Code) {
+	s.writeReset(code)
 	s.finishStream()
 }
 
@@ -94,7 +119,11 @@ func (s *stream) receiveData(data []byte) (ok bool) {
 		return false
 	}
 	s.unconsumedBytes += int32(len(data))
-	s.handler.OnData(data)
+	if s.unconsumedBytes > maxUnconsumedSize {
+		s.fail("peer has exceeded the flow-control window", int(s.unconsumedBytes))
+	} else {
+		s.handler.OnData(data)
+	}
 	return true
 }
 
