@@ -36,7 +36,7 @@ func RecoverCluster(ctx context.Context, dataDir string) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, unlock()) }()
-	if !quorum.HasLog(dataDir) {
+	if !quorum.HasStore(dataDir) {
 		return fmt.Errorf("--data-dir %s has no store; use another controller's directory, or cirrus restore", dataDir)
 	}
 	return updateStandaloneStore(ctx, dataDir, config.Name, func(s *store.Store) error { return s.ReplaceClusterID(ctx) })

@@ -152,9 +152,15 @@ func (s *installation) createJoinToken(role pki.Role) (secret string) {
 	return secret
 }
 
-func (s *installation) joinNode(role pki.Role, name string) *machine {
+// createJoinedMachine returns a node that has not started yet.
+func (s *installation) createJoinedMachine(role pki.Role, name string) *machine {
 	m := s.newMachine(role, name)
 	s.runCommand("join", string(role), s.listAPIURLs()[0], "--token", s.createJoinToken(role), "--name", name, "--data-dir", m.dataDir)
+	return m
+}
+
+func (s *installation) joinNode(role pki.Role, name string) *machine {
+	m := s.createJoinedMachine(role, name)
 	m.startProcess()
 	m.waitUntilReady()
 	if role == pki.RoleController {

@@ -32,6 +32,8 @@ type checksum struct {
 	// Index was applied, and stays valid as long as only transactions follow that entry.
 	Index       uint64 `json:"index"`
 	MetadataSum uint64 `json:"metadata_sum"`
+	// UnsyncedCount is the number of entries up to Index that the log may not have had on disk yet.
+	UnsyncedCount uint64 `json:"unsynced_count,omitempty"`
 	// ClusterID and MemberID are a second copy of the header of the log.
 	ClusterID uint64 `json:"cluster_id"`
 	MemberID  uint64 `json:"member_id"`

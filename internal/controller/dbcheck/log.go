@@ -24,6 +24,13 @@ func (l *raftLog) getLastIndex() uint64 {
 	return l.start.GetIndex() + uint64(len(l.entries))
 }
 
+func (l *raftLog) getLastTerm() uint64 {
+	if len(l.entries) == 0 {
+		return l.start.GetTerm()
+	}
+	return l.entries[len(l.entries)-1].GetTerm()
+}
+
 // readLogSuffix returns the part of the log that etcd reads at its start.
 func readLogSuffix(directory string) (*raftLog, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(directory))
@@ -53,4 +60,19 @@ func writeLog(directory string, log *raftLog) error {
 		return err
 	}
 	return errors.Join(writer.SaveSnapshot(log.start), writer.Save(log.state, log.entries), writer.Close())
+}
+
+// appendToLog adds state and entries to the log in directory, whose last snapshot record is start.
+func appendToLog(directory string, start *walpb.Snapshot, state *raftpb.HardState, entries []*raftpb.Entry) error {
+	if !wal.Repair(zap.NewNop(), datadir.ToWALDir(directory)) { // It removes a record that a crash left incomplete.
+		return fmt.Errorf("cannot open the last file in %s for writing", datadir.ToWALDir(directory))
+	}
+	writer, err := wal.Open(zap.NewNop(), datadir.ToWALDir(directory), start)
+	if err != nil {
+		return err
+	}
+	if _, _, _, err = writer.ReadAll(); err == nil {
+		err = writer.Save(state, entries)
+	}
+	return errors.Join(err, writer.Close())
 }

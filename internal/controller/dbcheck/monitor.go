@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -18,6 +19,8 @@ import (
 
 const (
 	saveInterval = time.Second
+	// logSyncTimeout bounds the wait of one save for the log.
+	logSyncTimeout = 250 * time.Millisecond
 	// scrubRangeCount is the number of reads in a scrub. It bounds the rows in memory.
 	scrubRangeCount = 256
 )
@@ -149,10 +152,23 @@ func (m *Monitor) applyEvents(events []*clientv3.Event) (isApplied bool) {
 	return true
 }
 
+// waitForLogSync returns nil once the log has every applied entry on disk. etcd applies an entry while it
+// still writes it, and its Raft loop answers a linearizable read only after that write.
+func (m *Monitor) waitForLogSync() error {
+	ctx, cancel := context.WithTimeout(context.Background(), logSyncTimeout)
+	defer cancel()
+	_, err := m.Server.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+	return err
+}
+
 func (m *Monitor) saveCurrent() {
 	appliedIndex := m.Server.AppliedIndex()
-	if m.current.Revision == m.saved.Revision && appliedIndex == m.saved.Index {
+	if m.current.Revision == m.saved.Revision && appliedIndex == m.saved.Index && m.saved.UnsyncedCount == 0 {
 		return
+	}
+	syncedIndex := m.saved.Index - m.saved.UnsyncedCount
+	if m.waitForLogSync() == nil {
+		syncedIndex = appliedIndex
 	}
 	err := m.useBackend(func(database backend.Backend) error {
 		database.ForceCommit() // Only a commit writes the applied index.
@@ -165,6 +181,7 @@ func (m *Monitor) saveCurrent() {
 		}
 		database.ForceCommit() // The file must not describe rows that a crash can lose.
 		m.current.Index, m.current.MetadataSum = min(appliedIndex, result.appliedIndex), result.metadataSum
+		m.current.UnsyncedCount = m.current.Index - min(m.current.Index, syncedIndex)
 		return nil
 	})
 	m.current.ClusterID, m.current.MemberID = uint64(m.Server.Cluster().ID()), uint64(m.Server.MemberID())

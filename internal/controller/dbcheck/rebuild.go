@@ -34,27 +34,32 @@ func RebuildDatabase(directory, discardedDirectory string) error {
 	return replaceDirectory(directory, discardedDirectory, func(output string) error { return writeLog(output, log) })
 }
 
-// RebuildLog gives a stopped member an empty log that continues its database. That forgets the
-// entries which the database lacks, so the member must become the only one of a new cluster.
-// The old files move to discardedDirectory.
+// RebuildLog gives a stopped member an empty log that continues its database. Unless Verify has returned
+// ErrLogBehind, that forgets the entries which the database lacks, so the member must become the only
+// one of a new cluster. The old files move to discardedDirectory.
 func RebuildLog(directory, discardedDirectory string) error {
 	expected := loadChecksum(directory)
-	if expected.MemberID == 0 {
-		return fmt.Errorf("%s is missing or corrupt", getChecksumPath(directory))
-	}
 	result, err := scanFile(datadir.ToBackendFileName(directory), expected)
 	if err != nil {
 		return wrapCorruption(err)
 	}
-	log := &raftLog{
-		state: &raftpb.HardState{Term: &result.appliedTerm, Commit: &result.appliedIndex},
-		start: &walpb.Snapshot{Index: &result.appliedIndex, Term: &result.appliedTerm, ConfState: &raftpb.ConfState{Voters: result.memberIDs}},
+	log, err := readLogSuffix(directory)
+	if err != nil {
+		if expected.MemberID == 0 {
+			return fmt.Errorf("%s is missing or corrupt", getChecksumPath(directory))
+		}
+		log = &raftLog{}
+		if log.header, err = proto.Marshal(&etcdserverpb.Metadata{NodeID: &expected.MemberID, ClusterID: &expected.ClusterID}); err != nil {
+			return err
+		}
 	}
-	if log.header, err = proto.Marshal(&etcdserverpb.Metadata{NodeID: &expected.MemberID, ClusterID: &expected.ClusterID}); err != nil {
-		return err
+	if log.state.GetTerm() < result.appliedTerm || log.state == nil { // Otherwise the member keeps its vote.
+		log.state = &raftpb.HardState{Term: &result.appliedTerm}
 	}
+	log.state.Commit, log.entries = &result.appliedIndex, nil
+	log.start = &walpb.Snapshot{Index: &result.appliedIndex, Term: &result.appliedTerm, ConfState: &raftpb.ConfState{Voters: result.voterIDs, Learners: result.learnerIDs}}
 	return replaceDirectory(directory, discardedDirectory, func(output string) error {
-		return errors.Join(writeLog(output, log), os.Link(datadir.ToBackendFileName(directory), datadir.ToBackendFileName(output)))
+		return errors.Join(writeLog(output, log), saveChecksum(output, expected), os.Link(datadir.ToBackendFileName(directory), datadir.ToBackendFileName(output)))
 	})
 }
 

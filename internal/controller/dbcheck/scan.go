@@ -29,8 +29,9 @@ type scan struct {
 	expected checksum
 
 	// revision is that of the last version so far, and recordSum is the RecordSum there.
-	revision  int64
-	recordSum uint64
+	revision    int64
+	recordSum   uint64
+	lastVersion *mvccpb.KeyValue
 	// recordHashes has the terms of recordSum, by the hash of the record's key.
 	recordHashes map[uint64]uint64
 	// sumAtExpected is the RecordSum at expected.Revision.
@@ -39,8 +40,10 @@ type scan struct {
 	// exist. Only compaction may cause either.
 	lastGap int64
 
-	metadataSum uint64
-	memberIDs   []uint64
+	metadataSum          uint64
+	voterIDs, learnerIDs []uint64
+	// removedIDs has the hexadecimal IDs of former members.
+	removedIDs []string
 	// appliedIndex and appliedTerm identify the last log entry that the database includes.
 	appliedIndex, appliedTerm uint64
 	// Superseded versions up to compactedRevision are gone, and those up to compactingRevision may be.
@@ -80,7 +83,13 @@ func (s *scan) addRow(bucket string, key, value []byte) error {
 		if err := json.Unmarshal(value, &member); err != nil || member.ID.String() != string(key) {
 			return fmt.Errorf("member %.40q has the invalid description %.200q", key, value)
 		}
-		s.memberIDs = append(s.memberIDs, uint64(member.ID))
+		if member.IsLearner {
+			s.learnerIDs = append(s.learnerIDs, uint64(member.ID))
+		} else {
+			s.voterIDs = append(s.voterIDs, uint64(member.ID))
+		}
+	case bucket == schema.MembersRemoved.String():
+		s.removedIDs = append(s.removedIDs, string(key))
 	}
 	s.metadataSum += hashRow(xxhash.Sum64String(bucket), key, value)
 	return nil
@@ -143,6 +152,7 @@ func (s *scan) addVersion(key, value []byte) error {
 		s.recordHashes[keyHash] = hashRecord(pair)
 	}
 	s.revision, s.recordSum = revision, s.recordSum-previousHash+s.recordHashes[keyHash]
+	s.lastVersion = pair
 	if revision <= s.expected.Revision {
 		s.sumAtExpected = s.recordSum
 	}

@@ -1,6 +1,7 @@
 package dbcheck
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -21,13 +22,17 @@ import (
 // ErrCorruptLog means that the Raft log is unreadable or has lost entries that the database includes.
 var ErrCorruptLog = errors.New("the controller's Raft log is corrupt")
 
+// ErrLogBehind means that a crash came between the commit of entries to the database and their write to the log.
+// The member has acknowledged none of them, so after RebuildLog it has forgotten nothing and may vote.
+var ErrLogBehind = errors.New("the controller's database is ahead of its Raft log")
+
 // Verify checks the files of a stopped member, after it has installed a database that the
-// leader sent. Its error wraps store.ErrCorrupt or ErrCorruptLog.
+// leader sent. Its error wraps store.ErrCorrupt, ErrCorruptLog or ErrLogBehind.
 func Verify(directory string) error {
 	expected := loadChecksum(directory)
 	log, err := readLogSuffix(directory)
-	if err == nil && log.getLastIndex() < expected.Index {
-		err = fmt.Errorf("it ends at index %d, expected at least %d", log.getLastIndex(), expected.Index)
+	if minIndex := expected.Index - expected.UnsyncedCount; err == nil && log.getLastIndex() < minIndex {
+		err = fmt.Errorf("it ends at index %d, expected at least %d", log.getLastIndex(), minIndex)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
@@ -38,6 +43,9 @@ func Verify(directory string) error {
 	result, err := scanFile(datadir.ToBackendFileName(directory), expected)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil // etcd creates the file and applies the log, which checkProgress allows if that loses nothing.
+	}
+	if err == nil && result.isAheadOf(log) {
+		return fmt.Errorf("%w: it has applied index %d, and the log ends at index %d", ErrLogBehind, result.appliedIndex, log.getLastIndex())
 	}
 	if err == nil {
 		err = result.checkProgress(log)
@@ -73,6 +81,30 @@ func scanFile(path string, expected checksum) (*scan, error) {
 		return result, err
 	}
 	return result, result.checkRecords()
+}
+
+// isAheadOf reports whether the database includes entries after the end of log. appliedIndex has no checksum,
+// so a second value must confirm it. None does if all those entries are transactions that wrote nothing.
+func (s *scan) isAheadOf(log *raftLog) bool {
+	expected, lastIndex := s.expected, log.getLastIndex()
+	if s.appliedIndex <= lastIndex || s.appliedIndex < expected.Index {
+		return false
+	}
+	if expected.Index > lastIndex || s.appliedTerm > log.getLastTerm() {
+		return true
+	}
+	uncheckedCount := lastIndex - expected.Index
+	if count := uint64(len(log.entries)); expected.Index > 0 && uncheckedCount <= count && s.metadataSum != expected.MetadataSum &&
+		!slices.ContainsFunc(log.entries[count-uncheckedCount:], mayChangeMetadata) {
+		return true
+	}
+	if s.revision <= max(expected.Revision, 1) {
+		return false
+	}
+	// An entry creates at most one revision.
+	return uint64(s.revision-expected.Revision) > uncheckedCount || !slices.ContainsFunc(log.entries, func(entry *raftpb.Entry) bool {
+		return bytes.Contains(entry.Data, s.lastVersion.Key) && bytes.Contains(entry.Data, s.lastVersion.Value)
+	})
 }
 
 // checkProgress checks the rows other than records. With a wrong appliedIndex, etcd would skip or repeat log entries.

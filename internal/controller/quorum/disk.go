@@ -43,7 +43,13 @@ func getDiscardedDirectory(dataDir string) string {
 	return filepath.Join(dataDir, "store-discarded")
 }
 
-// HasLog reports whether dataDir has a store.
+// HasStore reports whether dataDir has a Raft log or a database.
+func HasStore(dataDir string) bool {
+	_, err := os.Stat(datadir.ToBackendFileName(getStoreDirectory(dataDir)))
+	return err == nil || HasLog(dataDir)
+}
+
+// HasLog reports whether dataDir has a Raft log.
 func HasLog(dataDir string) bool {
 	return wal.Exist(getLogDirectory(dataDir))
 }

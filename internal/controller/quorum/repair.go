@@ -22,6 +22,10 @@ func (m *Member) repairStore(ctx context.Context) error {
 	if defect == nil {
 		return nil
 	}
+	if errors.Is(defect, dbcheck.ErrLogBehind) {
+		slog.Info("continuing the Raft log from the database", "cause", defect)
+		return dbcheck.RebuildLog(getStoreDirectory(dataDir), getDiscardedDirectory(dataDir))
+	}
 	slog.Error("repairing the store", "cause", defect, "previous_store", getDiscardedDirectory(dataDir))
 	rebuildDatabase := sync.OnceValue(func() error {
 		if errors.Is(defect, dbcheck.ErrCorruptLog) {
@@ -40,7 +44,8 @@ func (m *Member) repairStore(ctx context.Context) error {
 	})
 }
 
-// salvageStore rebuilds the corrupt half, if any, of a store that is about to become a new cluster's only member.
+// salvageStore rebuilds the corrupt half, if any, of a store that is about to become a new cluster's only member,
+// and commits its log.
 func salvageStore(dataDir string) (err error) {
 	defect := dbcheck.Verify(getStoreDirectory(dataDir))
 	if errors.Is(defect, store.ErrCorrupt) {
@@ -49,7 +54,12 @@ func salvageStore(dataDir string) (err error) {
 		err = dbcheck.RebuildLog(getStoreDirectory(dataDir), getDiscardedDirectory(dataDir))
 	}
 	if err != nil {
-		return fmt.Errorf("%w; %w; use another controller's directory, or cirrus restore", defect, err)
+		err = fmt.Errorf("%w; %w", defect, err)
+	} else {
+		err = dbcheck.CommitLog(getStoreDirectory(dataDir))
+	}
+	if err != nil {
+		return fmt.Errorf("%w; use another controller's directory, or cirrus restore", err)
 	}
 	return nil
 }

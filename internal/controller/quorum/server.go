@@ -85,11 +85,8 @@ func startServer(config *embed.Config) (*Server, error) {
 // StartStandalone serves the store in dataDir without a listener, with name as its only
 // member. It creates the store if there is none, and removes all other members from an existing one.
 func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error) {
-	if err := os.RemoveAll(getPeerStatePath(dataDir)); err != nil {
-		return nil, err
-	}
 	config := newEtcdConfig(dataDir, name, "127.0.0.1:0") // Member.Start corrects the address.
-	config.ForceNewCluster = HasLog(dataDir)
+	config.ForceNewCluster = HasStore(dataDir)
 	if config.ForceNewCluster {
 		if err := salvageStore(dataDir); err != nil {
 			return nil, err
@@ -99,7 +96,7 @@ func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error)
 	// the progress of its former cluster until it has loaded its new cluster ID.
 	config.InitialClusterToken = rand.Text()
 	if config.ForceNewCluster {
-		if err := progress.Reset(ctx, dataDir); err != nil {
+		if err := errors.Join(os.RemoveAll(getPeerStatePath(dataDir)), progress.Reset(ctx, dataDir)); err != nil {
 			return nil, err
 		}
 	}
