@@ -3,7 +3,6 @@ package domains
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -25,6 +24,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/model/keypair"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -143,9 +143,9 @@ func parseKeyPair(name string, certificatePEM, keyPEM []byte) (chainPEM []byte, 
 	if size := len(certificatePEM) + len(keyPEM); size > maxKeyPairSize {
 		return nil, fmt.Errorf("certificate_pem and private_key_pem have %d bytes, above the maximum of %d", size, maxKeyPairSize)
 	}
-	pair, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	pair, err := keypair.Parse(certificatePEM, keyPEM)
 	if err != nil {
-		return nil, fmt.Errorf("certificate_pem and private_key_pem are not a key pair: %w", err)
+		return nil, err
 	}
 	if err := pair.Leaf.VerifyHostname(name); err != nil {
 		return nil, fmt.Errorf("certificate_pem: %w", err)

@@ -12,6 +12,7 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ type Store struct {
 	table         *routing.Table
 	files         []*keyPairFile
 	acme          *acmeClient // nil if ACME is disabled
+	signing       *signingLimiter
 	getSelfSigned func() (*tls.Certificate, error)
 }
 
@@ -46,7 +48,7 @@ func NewStore(options Options, table *routing.Table, storage certmagic.Storage, 
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{table: table, files: files, getSelfSigned: sync.OnceValues(createSelfSigned)}
+	store := &Store{table: table, files: files, signing: newSigningLimiter(max(1, runtime.GOMAXPROCS(0)/2)), getSelfSigned: sync.OnceValues(createSelfSigned)}
 	if options.ACMEEmail != "" {
 		if store.acme, err = newACMEClient(options, table, storage, tlsListener); err != nil {
 			return nil, err
@@ -74,7 +76,11 @@ func (s *Store) BuildTLSConfig() *tls.Config {
 func (s *Store) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	domain := s.table.GetDomain(routing.NormalizeHost(hello.ServerName))
 	if domain != nil && domain.GetCertificate != nil {
-		return domain.GetCertificate()
+		certificate, err := domain.GetCertificate()
+		if err != nil {
+			return nil, err
+		}
+		return s.signing.limitCertificate(certificate, domain.GetProject()), nil
 	}
 	for _, file := range s.files {
 		if certificate := file.getCertificate(time.Now()); hello.SupportsCertificate(certificate) == nil {

@@ -12,6 +12,7 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/model/keypair"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -52,12 +53,17 @@ type Domain struct {
 	GetCertificate func() (*tls.Certificate, error)
 }
 
+// GetProject returns the project that owns the domain.
+func (d *Domain) GetProject() string {
+	project, _ := naming.SplitKey(d.service)
+	return project
+}
+
 func newDomain(record *clusterv1.DomainRecord) *Domain {
 	domain := &Domain{name: record.GetName(), service: record.GetServiceKey()}
 	if len(record.GetCertificatePem()) > 0 {
 		domain.GetCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
-			certificate, err := tls.X509KeyPair(record.GetCertificatePem(), record.GetPrivateKeyPem())
-			return &certificate, err
+			return keypair.Parse(record.GetCertificatePem(), record.GetPrivateKeyPem())
 		})
 	}
 	return domain
