@@ -20,6 +20,8 @@ import (
 // OnResponseEnd, OnRefused and OnAborted is the last call, unless Cancel came
 // first. Only Start and RejectBody invoke a callback before they return.
 type Client interface {
+	// OnPending reports that a host has taken the request, and has no instance for it yet. It may repeat.
+	OnPending(wait HostWait)
 	// OnLeased reports that the revision is chosen, for Pins.Add. It may repeat.
 	OnLeased()
 	// OnWritable reports that WriteBody may be called again after it returned false.
@@ -39,6 +41,12 @@ type Client interface {
 	OnAborted(cause *rewrite.Refusal)
 }
 
+// HostWait describes a request's wait on a host. The zero value means that no host has reported one.
+type HostWait struct {
+	Timeout  time.Duration // session.Leased.WaitTimeout
+	IsQueued bool          // the service has a queue_timeout
+}
+
 // Request is what a client protocol knows when a request head has arrived.
 type Request struct {
 	Head  *http1.Request
@@ -50,6 +58,10 @@ type Request struct {
 	IsAwaited bool
 	// PinWaitDuration is how long the request has waited for another one's OnLeased.
 	PinWaitDuration time.Duration
+	// PinWait is what hosts have reported to the requests for which this one has waited.
+	PinWait HostWait
+	// ReceiveWindow is how much of the body the client protocol buffers while WriteBody is paused.
+	ReceiveWindow int64
 	// Refusal, if set, is the answer: the request failed while it waited for a pin.
 	Refusal failure.Code
 }

@@ -24,6 +24,7 @@ type heldRequest struct {
 	body          reactor.Buffer
 	trailers      []byte
 	contentLength int64
+	receiveWindow int64
 	isEnded       bool
 	// isDropped means that the body outgrew the copy, after a lease was granted.
 	isDropped bool
@@ -35,12 +36,12 @@ func (h *heldRequest) initialize(request Request, id *session.RequestID) {
 		Framing:      rewrite.SelectFraming(request.Head),
 		IsHeadMethod: request.Head.IsHead(),
 	}
-	h.contentLength = max(request.Head.ContentLength, 0)
+	h.contentLength, h.receiveWindow = max(request.Head.ContentLength, 0), request.ReceiveWindow
 }
 
 // computeMaxSize returns the size that the copy can reach before the next lease.
 func (h *heldRequest) computeMaxSize() int64 {
-	bodySize := int64(max(h.body.Len(), pauseThreshold) + reactor.MaxInputSize)
+	bodySize := int64(max(h.body.Len(), pauseThreshold)+reactor.MaxInputSize) + h.receiveWindow
 	switch {
 	case h.isEnded:
 		bodySize = int64(h.body.Len() + len(h.trailers))

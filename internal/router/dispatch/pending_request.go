@@ -50,6 +50,7 @@ func newPendingRequest(exchange *Exchange, request Request) *pendingRequest {
 	p.exchange, p.refusalCode, p.isAwaited = exchange, request.Refusal, request.IsAwaited
 	p.domain, p.clientConnectionID = request.Route.Domain, request.Peer.GetConnectionID()
 	p.isPinnedPageLoad = exchange.isPinned() && rewrite.IsPageLoad(request.Head, request.Peer)
+	p.scheduled.InheritWaitTimeout(request.PinWait.Timeout)
 	p.request.initialize(request, &exchange.id)
 	exchange.dispatcher.load.unansweredRequests.Add(1)
 	return p
@@ -118,6 +119,7 @@ func (p *pendingRequest) handleLease(leased *session.Leased) {
 		p.sendRequest()
 	}
 	if leased.IsPending() {
+		e.client.OnPending(HostWait{Timeout: leased.WaitTimeout, IsQueued: leased.IsQueued})
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod

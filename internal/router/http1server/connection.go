@@ -76,6 +76,9 @@ type connection struct {
 	isEOF        bool
 	isHalfClosed bool  // a FIN has arrived, possibly behind unread input
 	probeLength  uint8 // bytes of the next response head that have been written as probes
+	// chunkProbeCount counts the leading zeros of the next chunk size that have been written as probes.
+	chunkProbeCount uint8
+	resetsOnClose   bool
 }
 
 // requestFlags are the properties of the current request that its response depends on.
@@ -135,7 +138,7 @@ func (c *connection) OnTimer() {
 	case stateAwaitingResponse:
 		c.writeProbe()
 	case stateResponding:
-		c.abortIfIdle()
+		c.checkHalfClosedClient()
 	}
 }
 
@@ -173,7 +176,7 @@ func (c *connection) OnError(error) { c.abort() }
 // also waits for the client's FIN.
 func (c *connection) closeGracefully(expectsInput bool) {
 	var onSent func()
-	if c.framing == framingCloseDelimited {
+	if c.resetsOnClose {
 		onSent = func() { c.setResetOnClose(false) }
 	}
 	c.releaseCharges()
@@ -183,6 +186,7 @@ func (c *connection) closeGracefully(expectsInput bool) {
 
 // abort resets the connection, unless it is closed already, and releases everything.
 func (c *connection) abort() {
+	c.invalidateChunkProbes()
 	c.conn.Abort()
 	c.exchange.Cancel()
 	c.releaseCharges()

@@ -14,10 +14,10 @@ const (
 	// probeInterval is multiplied by 4 with each probe.
 	probeInterval = 2 * time.Millisecond
 
-	// During a response only the app's data can probe. A client counts as gone if
-	// none follows its FIN within firstDataTimeout, or later within nextDataTimeout.
-	firstDataTimeout = 50 * time.Millisecond
-	nextDataTimeout  = 5 * time.Second
+	// In a chunked response, the probes are leading zeros of the next chunk size.
+	maxChunkProbeCount = 4
+	// In any other response only the app's data can probe. A client counts as gone after nextDataTimeout without any.
+	nextDataTimeout = 5 * time.Second
 )
 
 func (c *connection) OnHangup() {
@@ -25,8 +25,12 @@ func (c *connection) OnHangup() {
 	switch c.isHalfClosed = true; {
 	case c.state == stateAwaitingResponse && c.probeLength == 0:
 		c.writeProbe()
-	case c.state == stateResponding && !wasHalfClosed:
-		c.startTimer(firstDataTimeout)
+	case c.state != stateResponding || wasHalfClosed:
+	case c.framing == framingChunked:
+		c.setResetOnClose(true) // see invalidateChunkProbes
+		c.writeChunkProbe()
+	default:
+		c.extendHalfCloseTimer()
 	}
 }
 
@@ -38,16 +42,40 @@ func (c *connection) writeProbe() {
 	}
 }
 
+func (c *connection) writeChunkProbe() {
+	c.writeString("0")
+	c.chunkProbeCount++
+	c.extendHalfCloseTimer()
+}
+
+func (c *connection) isProbingChunk() bool {
+	return c.chunkProbeCount > 0 && c.chunkProbeCount < maxChunkProbeCount
+}
+
+// invalidateChunkProbes precedes an abort. A lenient client would take zeros at the end of its input for the last chunk.
+func (c *connection) invalidateChunkProbes() {
+	if c.chunkProbeCount > 0 && !c.conn.IsClosed() {
+		c.writeString("1")
+		c.conn.Flush()
+	}
+}
+
 func (c *connection) extendHalfCloseTimer() {
-	if c.isHalfClosed {
+	switch {
+	case c.isProbingChunk():
+		c.startTimer(probeInterval << (2 * c.chunkProbeCount))
+	case c.isHalfClosed:
 		c.startTimer(nextDataTimeout)
 	}
 }
 
-func (c *connection) abortIfIdle() {
-	if c.conn.Buffered() > 0 {
+func (c *connection) checkHalfClosedClient() {
+	switch {
+	case c.isProbingChunk():
+		c.writeChunkProbe()
+	case c.conn.Buffered() > 0:
 		c.extendHalfCloseTimer()
-	} else {
+	default:
 		c.abort()
 	}
 }

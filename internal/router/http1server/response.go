@@ -5,10 +5,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/session"
 )
+
+func (*connection) OnPending(dispatch.HostWait) {}
 
 func (c *connection) OnLeased() {
 	c.pins.Add(&c.exchange)
@@ -78,6 +81,7 @@ func (c *connection) shouldCloseAfterResponse() bool {
 // setResetOnClose has the kernel reset the connection if this process dies. Its
 // usual FIN would make a truncated close-delimited body look complete.
 func (c *connection) setResetOnClose(isEnabled bool) {
+	c.resetsOnClose = isEnabled
 	var linger unix.Linger
 	if isEnabled {
 		linger.Onoff = 1
@@ -86,6 +90,9 @@ func (c *connection) setResetOnClose(isEnabled bool) {
 }
 
 func (c *connection) OnResponseData(data []byte) {
+	if len(data) > 0 {
+		c.chunkProbeCount = 0
+	}
 	c.extendHalfCloseTimer()
 	c.restartUploadTimer()
 	c.unconsumedBytes += int32(len(data))
@@ -98,10 +105,18 @@ func (c *connection) OnResponseData(data []byte) {
 	}
 }
 
+func (c *connection) writeLastChunk(trailers []byte) {
+	c.chunkProbeCount = 0
+	c.conn.Write(http1.AppendLastChunk(c.worker.Scratch, trailers))
+}
+
 func (c *connection) OnEarlyResponseEnd(trailers []byte) {
-	if c.framing == framingChunked {
-		c.conn.Write(http1.AppendLastChunk(c.worker.Scratch, trailers))
+	switch c.framing {
+	case framingChunked:
+		c.writeLastChunk(trailers)
 		c.framing = framingIdentity
+	case framingCloseDelimited:
+		c.conn.CloseWrite()
 	}
 	// A client may close as soon as it has the response, with its body still unread in the socket.
 	c.state = stateUploading
@@ -111,7 +126,7 @@ func (c *connection) OnEarlyResponseEnd(trailers []byte) {
 func (c *connection) OnResponseEnd(trailers []byte) {
 	c.finishUpload()
 	if c.framing == framingChunked {
-		c.conn.Write(http1.AppendLastChunk(c.worker.Scratch, trailers))
+		c.writeLastChunk(trailers)
 	}
 	c.unconsumedBytes = 0
 	if c.request.closesConnection || c.isEOF {

@@ -54,6 +54,7 @@ type connection struct {
 	sendWindow, initialSendWindow int64
 	// sendQueue holds the streams that wait for sendWindow or for the socket, in round-robin order.
 	sendQueue []*stream
+	backlog   backlog
 
 	// The last selectionCount streams all selected selectedLoop.
 	selectedLoop   *reactor.Loop
@@ -79,6 +80,7 @@ func (c *connection) attach() {
 	for _, open := range c.streams {
 		open.startTimer()
 	}
+	c.updateBacklogTimer()
 	if c.goAway == goAwayAnnounced {
 		c.startGoAwayTimer()
 	}
@@ -94,6 +96,7 @@ func (c *connection) detach() {
 	c.worker.Loop.StopTimer(&c.idleTimer)
 	c.worker.Loop.StopTimer(&c.headTimer)
 	c.worker.Loop.StopTimer(&c.goAwayTimer)
+	c.worker.Loop.StopTimer(&c.backlog.timer)
 	for _, open := range c.streams {
 		c.worker.Loop.StopTimer(&open.timer)
 	}

@@ -134,6 +134,7 @@ func (s *stream) writeDataFrame(data []byte) int {
 	size := min(int64(len(data)), maxFrameSize, s.sendWindow, c.sendWindow)
 	s.sendWindow -= size
 	c.sendWindow -= size
+	c.backlog.sentSize += uint64(size)
 	_ = c.getFramer().WriteData(s.id, false, data[:size])
 	s.relay.consume(int(size))
 	return int(size)

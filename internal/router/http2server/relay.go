@@ -120,6 +120,14 @@ func (r *relay) cancel() {
 	}
 }
 
+func (r *relay) OnPending(wait dispatch.HostWait) {
+	if r.isRemote {
+		r.postToStream(func() { r.stream.recordHostWait(wait) })
+	} else {
+		r.stream.recordHostWait(wait)
+	}
+}
+
 func (r *relay) OnLeased() {
 	if !r.isRemote {
 		r.stream.handleLease(&r.exchange)

@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/router/rewrite"
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // The protocol's initial values.
@@ -40,12 +41,22 @@ const (
 	lingerTimeout = 10 * time.Second
 )
 
+// Config configures a Server.
+type Config struct {
+	httpserver.Config
+	// MaxBacklogSize is the memory that projects share for the unread parts of ended responses.
+	MaxBacklogSize int64
+	// BacklogInterval is the period over which a connection with such a response is checked for progress.
+	BacklogInterval time.Duration
+}
+
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.
 type Server struct {
 	httpserver.WorkerGroup[*connection]
-	config  httpserver.Config
-	closer  linger.Closer
-	workers []*worker
+	config   Config
+	backlogs *quota.Pool
+	closer   linger.Closer
+	workers  []*worker
 }
 
 type worker struct {
@@ -70,8 +81,8 @@ func (w *worker) resetFramer() {
 }
 
 // New returns a server for connections on loops.
-func New(loops []*reactor.Loop, config httpserver.Config) *Server {
-	server := &Server{config: config, closer: linger.Closer{
+func New(loops []*reactor.Loop, config Config) *Server {
+	server := &Server{config: config, backlogs: quota.NewPool(config.MaxBacklogSize), closer: linger.Closer{
 		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, OnClosed: config.OnClosed,
 	}}
 	for _, loop := range loops {

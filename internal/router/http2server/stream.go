@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/dispatch"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/internal/router/uploads"
 	"cirrus.example/cirrus/internal/transport/reactor"
@@ -35,7 +36,11 @@ type stream struct {
 	arrivalTime time.Duration
 
 	// waitingHead is the request head while the stream is in connection.waitingStreams.
-	waitingHead     []byte
+	waitingHead  []byte
+	reservedSize int64             // in the activator buffer, while waitingHead is set
+	refusalCode  failure.Code      // the answer of an exchange that has yet to start
+	hostWait     dispatch.HostWait // of this stream and those for which it has waited
+
 	requestData     reactor.Buffer // bounded by receiveWindow
 	requestTrailers []byte
 	receiveWindow   receiveWindow
@@ -51,7 +56,8 @@ type stream struct {
 	responseData     reactor.Buffer // bounded by the session's flow control
 	responseTrailers []byte
 	sendWindow       int64
-	unreportedBytes  int // sent, and not yet reported to an exchange on another loop
+	backlogSize      int64 // the memory of responseData once the exchange has ended
+	unreportedBytes  int   // sent, and not yet reported to an exchange on another loop
 
 	response         responseState
 	isEndEarly       bool // the response is complete, and the exchange still takes the request body
@@ -108,6 +114,10 @@ func (s *stream) close() {
 	s.requestData.Reset()
 	s.windowCharge.Release()
 	s.responseData.Reset()
+	s.setBacklogSize(0)
+	if len(c.waitingStreams) > 0 {
+		c.mailbox.post(c.dispatchWaitingStreams)
+	}
 	c.checkIdle()
 }
 

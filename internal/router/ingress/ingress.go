@@ -30,6 +30,8 @@ import (
 const (
 	DefaultUploadStallTimeout = time.Minute
 	DefaultMaxStalledUploads  = 1024
+	defaultMaxBacklogSize     = 256 << 20
+	defaultBacklogInterval    = 10 * time.Second
 )
 
 // Options are the settings that an operator chooses.
@@ -42,6 +44,9 @@ type Options struct {
 	UploadStallTimeout time.Duration
 	// MaxStalledUploads limits such requests for each project.
 	MaxStalledUploads int64
+	// MaxBacklogSize and BacklogInterval are those of http2server.Config. They have no flag.
+	MaxBacklogSize  int64
+	BacklogInterval time.Duration
 	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
 	// Without ProxyProtocol they are HTTP proxies, whose connections are not pinned to a revision.
 	TrustedProxies []netip.Prefix
@@ -98,7 +103,11 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		ChargeConnection: config.Connections.chargeConnection,
 		OnClosed:         config.Connections.remove,
 	}
-	i.http2Server = http2server.New(config.Loops.Loops(), serverConfig)
+	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
+		Config:          serverConfig,
+		MaxBacklogSize:  cmp.Or(config.MaxBacklogSize, defaultMaxBacklogSize),
+		BacklogInterval: cmp.Or(config.BacklogInterval, defaultBacklogInterval),
+	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
 		Config:             serverConfig,
 		UploadStallTimeout: cmp.Or(config.UploadStallTimeout, DefaultUploadStallTimeout),

@@ -48,6 +48,7 @@ type Request struct {
 
 	sequenceNumber                             uint64
 	arrivalTime, deadline, sendTime, retryTime time.Duration
+	inheritedTimeout                           time.Duration // see InheritWaitTimeout
 	// silenceTime is when the stream's session became silent, or zero while it is not.
 	silenceTime time.Duration
 
@@ -71,18 +72,20 @@ func (s *Scheduler) Submit(request *Request, serviceKey string, handler Handler,
 	request.dispatchOrQueue()
 }
 
+// InheritWaitTimeout precedes Submit for a request that has waited behind another, whose host reported waitTimeout.
+func (r *Request) InheritWaitTimeout(waitTimeout time.Duration) { r.inheritedTimeout = waitTimeout }
+
 // SubmitToHost is Submit with a given first host, whatever its window. It lets a simulation stand in for any stale routing table.
 func (s *Scheduler) SubmitToHost(request *Request, serviceKey string, handler Handler, host *routing.Host) {
 	s.addRequest(request, serviceKey, handler, s.environment.Now())
 	request.sendAcquire(request.service.ensureWindow(host), false)
-	s.scheduleTick(retryInterval) // host may already be silent.
 }
 
 func (s *Scheduler) addRequest(request *Request, serviceKey string, handler Handler, arrivalTime time.Duration) {
 	s.sequenceNumber++
 	request.handler, request.sequenceNumber, request.arrivalTime = handler, s.sequenceNumber, arrivalTime
 	s.joinService(request, serviceKey)
-	request.deadline = request.arrivalTime + request.service.waitTimeout
+	request.deadline = request.arrivalTime + max(request.service.waitTimeout, request.inheritedTimeout)
 }
 
 func (s *Scheduler) joinService(request *Request, serviceKey string) {
@@ -238,6 +241,9 @@ func (r *Request) sendAcquire(target *window, mayRejectFull bool) {
 	}
 	s.arrivalCount, s.queuedTime = 0, 0
 	r.handler.OpenStream(target.host, acquire)
+	if _, isSilent := r.handler.InspectStream(); isSilent { // no HandleSilenceStart will follow
+		s.scheduler.scheduleTick(retryInterval)
+	}
 }
 
 func (r *Request) refuse(code failure.Code) {

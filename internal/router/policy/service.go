@@ -119,7 +119,8 @@ func (s *service) drainQueue() {
 // selectRefusal returns failure.None if request may still be sent.
 func (s *service) selectRefusal(request *Request, now time.Duration) failure.Code {
 	switch {
-	case request.arrivalTime < s.saturationTime && request.sendTime == 0: // A request that was sent may itself have filled the cap.
+	// A request that was sent may itself have filled the cap. One with an inherited timeout may still queue on its host.
+	case request.arrivalTime < s.saturationTime && request.sendTime == 0 && request.inheritedTimeout == 0:
 		return failure.ConcurrencyLimit
 	case now < s.overloadEndTime && now-request.arrivalTime >= overloadWaitTimeout:
 		return failure.NoCapacity

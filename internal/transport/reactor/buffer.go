@@ -25,6 +25,9 @@ type Buffer struct {
 // Len returns the number of queued bytes.
 func (b *Buffer) Len() int { return len(b.array) - b.offset }
 
+// Cap returns the size of the memory that the queue holds.
+func (b *Buffer) Cap() int { return cap(b.array) }
+
 // Bytes returns the queued bytes. They are valid until the next change.
 func (b *Buffer) Bytes() []byte { return b.array[b.offset:] }
 

@@ -1,0 +1,90 @@
+package http2server
+
+import (
+	"bytes"
+	"slices"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/router/dispatch"
+	"cirrus.example/cirrus/internal/transport/http1"
+)
+
+// dispatchRequest starts the exchange for head, which is parsed from text, or makes
+// the stream wait. If refusalCode is set, the exchange answers with it.
+func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode failure.Code) {
+	s.arrivalTime, s.refusalCode = s.connection.worker.Loop.Now(), refusalCode
+	if s.mustWait() {
+		if s.startWaiting(text) {
+			return
+		}
+		s.refusalCode = failure.QueueFull
+	}
+	s.startExchange(head, text)
+}
+
+func (s *stream) mustWait() bool {
+	return s.refusalCode == failure.None && (s.awaitsPin() || s.isThrottled())
+}
+
+// startWaiting returns false if the activator buffer has no room for the head and the body that may follow it.
+func (s *stream) startWaiting(text []byte) bool {
+	c, size := s.connection, int64(len(text))
+	switch {
+	case s.remainingLength >= 0:
+		size += min(s.remainingLength, defaultWindow)
+	case !s.isRequestEnded:
+		size += defaultWindow
+	}
+	if !c.worker.Dispatcher.GetBuffer().Reserve(s.route.Service, size) {
+		return false
+	}
+	s.waitingHead, s.reservedSize = bytes.Clone(text), size
+	c.waitingStreams = append(c.waitingStreams, s)
+	c.updateBacklogTimer()
+	return true
+}
+
+func (s *stream) stopWaiting() {
+	if c := s.connection; s.waitingHead != nil {
+		c.worker.Dispatcher.GetBuffer().Release(s.route.Service, s.reservedSize)
+		c.waitingStreams, s.waitingHead = removeStream(c.waitingStreams, s), nil
+		c.updateBacklogTimer()
+	}
+}
+
+// dispatchWaitingStreams must not run within a callback of an exchange.
+func (c *connection) dispatchWaitingStreams() {
+	for _, waiting := range slices.Clone(c.waitingStreams) {
+		if text := waiting.waitingHead; text != nil && !waiting.mustWait() {
+			waiting.stopWaiting()
+			waiting.startExchange(parseValidHead(text), text)
+		}
+	}
+}
+
+func (s *stream) startExchange(head *http1.Request, text []byte) {
+	c := s.connection
+	if s.refusalCode == failure.None && s.needsPin() {
+		s.isFirst = true
+		c.pinningServices = append(c.pinningServices, s.route.Service)
+	}
+	request := dispatch.Request{
+		Head: head, Peer: &c.peer, Route: s.route, Revision: c.pins.Get(s.route), IsAwaited: s.isFirst, Refusal: s.refusalCode,
+		PinWaitDuration: max(0, c.worker.Loop.Now()-s.arrivalTime), PinWait: s.hostWait, ReceiveWindow: defaultWindow,
+	}
+	s.acceptsBody = head.HasBody()
+	dispatcher := c.selectDispatcher(s.route.Service)
+	s.relay = relay{stream: s, loop: dispatcher.GetLoop(), isRemote: dispatcher != c.worker.Dispatcher}
+	if s.relay.isRemote {
+		request.Head = parseValidHead(bytes.Clone(text))
+	}
+	if s.relay.start(dispatcher, request); s.response == responseOpen {
+		s.forwardBody()
+	}
+}
+
+func parseValidHead(text []byte) *http1.Request {
+	head := &http1.Request{}
+	_, _ = head.Parse(text) // it has been parsed before
+	return head
+}
