@@ -1,9 +1,12 @@
 package driver
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Inspector is the part of Instance that tells how the app treats its connections.
-// Except for ForksPerConnection, its methods are too slow for the request path.
+// Only its methods that do not block are fast enough for the request path.
 type Inspector interface {
 	// CountConnections counts the connections to the app's port.
 	CountConnections() (ConnectionCounts, error)
@@ -24,13 +27,18 @@ type Inspector interface {
 	// DetectServerModel returns ServerUnknown if the instance has exited.
 	DetectServerModel() ServerModel
 
-	// ForksPerConnection reports whether the app seems to start a process for each
-	// connection, and to reap it before IsCrashing could see its status. It does not block.
+	// CountUnreadBytes returns the bytes that wait in the app's socket of the connection from client. It does not block.
+	CountUnreadBytes(client netip.AddrPort) (int, error)
+
+	// WatchForCrash must precede a request on the connection from client. It does not block.
+	WatchForCrash(client netip.AddrPort) CrashWatch
+
+	// ForksPerConnection reports whether WaitForWorker must precede each request, because the app seems
+	// to start a process for each connection, which a CrashWatch could otherwise miss. It does not block.
 	ForksPerConnection() bool
 
-	// FindWorker returns the process that holds the connection from clientPort, or nil.
-	// If waitsForFork, it first gives the app time to accept the connection and fork.
-	FindWorker(clientPort int, waitsForFork bool) Worker
+	// WaitForWorker gives the app time to accept the connection from client and to fork.
+	WaitForWorker(client netip.AddrPort)
 }
 
 // ConnectionCounts describes the app's side of the connections to its port.
@@ -54,9 +62,12 @@ const (
 	ServerWorkerPool
 )
 
-// Worker is a handle on one process of an app.
-type Worker interface {
-	// HasCrashed reports whether the process is ending, or has ended, with a signal or a non-zero status.
-	HasCrashed() bool
+// CrashWatch tells a whole close-delimited response from one whose writer has died.
+type CrashWatch interface {
+	// BeginBody reports the head of a close-delimited response. It does not block.
+	BeginBody()
+	// HasCrashed is called at most once, when the app has closed the connection after receivedBytes in total. It blocks briefly.
+	HasCrashed(receivedBytes int64) bool
+	// Close may be called repeatedly, and during HasCrashed. It does not block.
 	Close()
 }

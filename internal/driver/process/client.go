@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox"
+	"cirrus.example/cirrus/internal/driver/sockdiag"
 )
 
 const (
@@ -143,8 +144,7 @@ func (c appClient) probeListener(ctx context.Context, onConnected func(clientPor
 			return err
 		}
 		err = raw.Control(func(socket uintptr) {
-			local, _ := unix.Getsockname(int(socket))
-			onConnected(getPort(local))
+			onConnected(int(sockdiag.ReadLocalAddress(int(socket)).Port()))
 			_, err := unix.Getpeername(int(socket))
 			isListening = err == nil && unix.Shutdown(int(socket), unix.SHUT_WR) == nil
 		})

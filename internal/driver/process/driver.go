@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/crashwatch"
 	"cirrus.example/cirrus/internal/driver/residency"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
@@ -67,6 +68,8 @@ type Driver struct {
 	layers     *layerStore
 	system     systemScanner
 
+	processMonitor *crashwatch.Monitor // nil if the kernel reports no process events
+
 	residency           *residency.Cache
 	stopResidency       context.CancelFunc
 	isSamplingResidency atomic.Bool
@@ -105,6 +108,9 @@ func (d *Driver) initialize(config Config) error {
 		d.addGap("a separate user ID for each instance", "the host does not run as root", "run it as root")
 	}
 	var err error
+	if d.processMonitor, err = crashwatch.StartMonitor(); err != nil {
+		d.poolConfig.Logger.Warn("the host can miss the crash of a short-lived worker, because it is not in the machine's initial namespaces", "error", err)
+	}
 	if d.poolConfig.Cgroups, err = cgroup.NewTree(); err != nil {
 		d.addGap("memory, CPU and process limits", err.Error(), "run the host as root, or in a systemd unit with Delegate=yes")
 	}
@@ -223,6 +229,7 @@ func (d *Driver) Close() (err error) {
 	if pool := d.pool.Load(); pool != nil {
 		pool.Close()
 	}
+	d.processMonitor.Close()
 	if d.poolConfig.Cgroups != nil {
 		err = d.poolConfig.Cgroups.Close()
 	}

@@ -19,12 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
-// Field numbers of proc_pid_stat(5).
-const (
-	flagsField          = 9
-	ignoredSignalsField = 33
-	exitCodeField       = 52
-)
+const ignoredSignalsField = 33 // of proc_pid_stat(5)
 
 // appProcess is one process of an app, with its pid in the host's namespace.
 type appProcess struct {
@@ -51,13 +46,6 @@ func visitProcesses(box *sandbox.Sandbox, visit func(appProcess) bool) {
 	}
 }
 
-// isPoolWorker reports whether the process runs the same executable as its parent.
-func (p appProcess) isPoolWorker() bool {
-	own, ownError := os.Stat(procfs.FormatPath(p.pid, "exe"))
-	parent, parentError := os.Stat(procfs.FormatPath(p.parentPID, "exe"))
-	return ownError == nil && parentError == nil && os.SameFile(own, parent)
-}
-
 // isGoProgram looks for the header of the ELF note with Go's build ID, which linkers put in the first page.
 func (p appProcess) isGoProgram() bool {
 	const noteTypeAndName = "\x04\x00\x00\x00Go\x00\x00"
@@ -74,7 +62,7 @@ func (p appProcess) isGoProgram() bool {
 func (i *instance) DetectServerModel() (model driver.ServerModel) {
 	visitProcesses(i.sandbox, func(process appProcess) bool {
 		switch {
-		case !process.hasChildren && process.isPoolWorker():
+		case !process.hasChildren && procfs.HaveSameExecutable(process.pid, process.parentPID):
 			model = driver.ServerWorkerPool
 		case !process.hasSocket():
 		case !process.isGoProgram():

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/crashwatch"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
@@ -39,6 +40,8 @@ type instance struct {
 	waitForSandbox func() error
 	wakeEndOnce    sync.Once
 	workers        workerHistory
+	crashes        *crashwatch.Tracker
+	sockets        *sandbox.SocketInspector
 	stopYielding   atomic.Pointer[context.CancelFunc] // see setBackground
 
 	mutex         sync.Mutex
@@ -53,11 +56,13 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	reportCreated(box, spec)
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
-	return &instance{
+	created := &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
+	created.trackCrashes(d.processMonitor)
+	return created
 }
 
 // supervise owns the sandbox until its release. completeStart returns the result of the restore or boot.
@@ -71,10 +76,16 @@ func (i *instance) supervise(completeStart func() error) {
 	readyTime := readFileClock()
 	if restoreError == nil {
 		close(i.restored)
+		if !i.crashes.SeesEveryProcess() {
+			i.crashes.DiscoverProcesses()
+		}
 	} else {
 		i.sandbox.SendSignal(unix.SIGKILL)
 	}
 	exitError := i.waitForSandbox()
+	i.sandbox.SetFailureObserver(nil)
+	i.crashes.Close()
+	i.sockets.Close()
 	waitForOutput()
 	if restoreError == nil && !i.origin.isSuspended.Load() {
 		i.reportDiscardedFiles(readyTime)

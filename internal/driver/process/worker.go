@@ -4,6 +4,8 @@ package process
 
 import (
 	"context"
+	"errors"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,16 +14,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/crashwatch"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/sockdiag"
 )
 
 const (
-	// forkTimeout bounds the delay of a request for which FindWorker waits.
+	// forkTimeout bounds the delay of a request for which WaitForWorker waits.
 	forkTimeout         = time.Second
 	minForkPollInterval = 100 * time.Microsecond
-	// A worker that was forked for a connection is among the newest processes, and has few descriptors.
-	maxSearchedProcesses   = 64
-	maxSearchedDescriptors = 64
+	// A worker that was forked for a connection is among the newest processes.
+	maxSearchedProcesses = 64
 )
 
 // detectForkingServer reports whether the app can reap a worker before the host has seen its
@@ -45,7 +48,6 @@ func (i *instance) detectForkingServer(ctx context.Context) (isFound bool) {
 		pollUntil(ctx, func() bool { return !i.IsBusy() })
 		if holder := i.waitForHolder(clientPort, deadline, i.isSettled); holder != nil {
 			isFound = isFound || !slices.Contains(earlierPIDs, holder.pid)
-			holder.Close()
 		}
 	})
 	return isFound
@@ -60,27 +62,49 @@ type workerHistory struct {
 
 // ForksPerConnection implements driver.Inspector.
 func (i *instance) ForksPerConnection() bool {
-	return i.snapshot.manifest.IsForkingServer && !i.workers.hasLongLivedWorker.Load()
+	return i.snapshot.manifest.IsForkingServer && !i.crashes.SeesEveryProcess() && !i.workers.hasLongLivedWorker.Load()
 }
 
-// FindWorker implements driver.Inspector.
-func (i *instance) FindWorker(clientPort int, waitsForFork bool) driver.Worker {
-	var deadline time.Time
-	if waitsForFork {
-		deadline = time.Now().Add(forkTimeout)
-	}
-	holder := i.waitForHolder(clientPort, deadline, func() bool { return isClosed(i.restored) && i.isSettled() })
-	if holder == nil {
-		return nil
-	}
-	if i.workers.lastPID.Swap(int64(holder.pid)) == int64(holder.pid) {
+// WaitForWorker implements driver.Inspector.
+func (i *instance) WaitForWorker(client netip.AddrPort) {
+	holder := i.waitForHolder(int(client.Port()), time.Now().Add(forkTimeout), func() bool { return isClosed(i.restored) && i.isSettled() })
+	if holder != nil && i.workers.lastPID.Swap(int64(holder.pid)) == int64(holder.pid) {
 		i.workers.hasLongLivedWorker.Store(true)
 	}
-	return holder
+	i.crashes.DiscoverProcesses()
+}
+
+// WatchForCrash implements driver.Inspector.
+func (i *instance) WatchForCrash(client netip.AddrPort) driver.CrashWatch {
+	return i.crashes.StartWatch(client)
+}
+
+// trackCrashes must precede the start of the app.
+func (i *instance) trackCrashes(monitor *crashwatch.Monitor) {
+	initPID, err := i.sandbox.ReadInitPID()
+	if err != nil {
+		monitor = nil // The sandbox has ended, so the start fails.
+	}
+	i.sockets = i.sandbox.NewSocketInspector()
+	i.crashes = crashwatch.NewTracker(monitor, crashwatch.App{InitPID: initPID, Port: appPort, ReadSocketState: i.readSocketState})
+	i.sandbox.SetFailureObserver(i.crashes.RecordFailure)
+}
+
+func (i *instance) readSocketState(client netip.AddrPort) (sockdiag.State, error) {
+	return i.sockets.ReadState(i.address, client)
+}
+
+// CountUnreadBytes implements driver.Inspector.
+func (i *instance) CountUnreadBytes(client netip.AddrPort) (int, error) {
+	state, err := i.readSocketState(client)
+	if errors.Is(err, sockdiag.ErrNotFound) {
+		return 0, nil
+	}
+	return state.UnreadBytes, err
 }
 
 // waitForHolder is findHolder once the app can make no further progress with the connection from clientPort.
-func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettled func() bool) *worker {
+func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettled func() bool) *appProcess {
 	// One search misses a connection that a parent passes to a new child during it.
 	wasSettled := false
 	for interval := minForkPollInterval; ; interval += interval / 2 {
@@ -93,9 +117,7 @@ func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettle
 		if isSettled && wasSettled {
 			return nil
 		}
-		if wasSettled = isSettled; holder != nil {
-			holder.Close()
-		}
+		wasSettled = isSettled
 		time.Sleep(interval)
 	}
 }
@@ -120,13 +142,11 @@ func isClosed(signal <-chan struct{}) bool {
 }
 
 // findHolder returns the newest process that holds the connection from clientPort, or nil.
-func (i *instance) findHolder(clientPort int) (holder *worker) {
+func (i *instance) findHolder(clientPort int) (holder *appProcess) {
 	searchedCount := 0
 	visitProcesses(i.sandbox, func(process appProcess) bool {
-		if candidate := openWorker(process); candidate != nil && candidate.holdsConnection(clientPort) {
-			holder = candidate
-		} else if candidate != nil {
-			candidate.Close()
+		if crashwatch.HoldsConnection(process.pid, appPort, clientPort) {
+			holder = &process
 		}
 		searchedCount++
 		return holder == nil && searchedCount < maxSearchedProcesses
@@ -134,70 +154,13 @@ func (i *instance) findHolder(clientPort int) (holder *worker) {
 	return holder
 }
 
-// worker implements driver.Worker.
-type worker struct {
-	appProcess
-	pidfd int
-}
-
-func openWorker(process appProcess) *worker {
-	pidfd, err := unix.PidfdOpen(process.pid, 0)
-	if err != nil {
-		return nil
-	}
-	return &worker{appProcess: process, pidfd: pidfd}
-}
-
 // sleepsWithConnection follows holdsConnection, and repeats it because a
 // parent sleeps both before it accepts a connection and after it closes it.
-func (w *worker) sleepsWithConnection(clientPort int) bool {
-	if stat, err := procfs.ReadStat(w.pid); err != nil || stat.State != 'S' {
+func (p appProcess) sleepsWithConnection(clientPort int) bool {
+	if stat, err := procfs.ReadStat(p.pid); err != nil || stat.State != 'S' {
 		return false
 	}
 	// A process that runs wait4 has that state too, even with WNOHANG. In a page fault, the call's number is -1.
-	call, err := procfs.ReadText(w.pid, "syscall")
-	return err == nil && !strings.HasPrefix(call, "running") && !strings.HasPrefix(call, "-1") && w.holdsConnection(clientPort)
+	call, err := procfs.ReadText(p.pid, "syscall")
+	return err == nil && !strings.HasPrefix(call, "running") && !strings.HasPrefix(call, "-1") && crashwatch.HoldsConnection(p.pid, appPort, clientPort)
 }
-
-func (w *worker) holdsConnection(clientPort int) bool {
-	descriptors, _ := procfs.ListNumbers(w.pid, "fd") // fails if the process has ended
-	return len(descriptors) <= maxSearchedDescriptors && slices.ContainsFunc(descriptors, func(descriptor int) bool {
-		return w.isSocket(descriptor) && w.readPeerPort(descriptor) == clientPort
-	})
-}
-
-// readPeerPort returns -1 unless descriptor is a connected IP socket.
-func (w *worker) readPeerPort(descriptor int) int {
-	socket, err := unix.PidfdGetfd(w.pidfd, descriptor, 0)
-	if err != nil {
-		return -1
-	}
-	defer unix.Close(socket)
-	peer, _ := unix.Getpeername(socket)
-	return getPort(peer)
-}
-
-// getPort returns -1 unless address is an IP address.
-func getPort(address unix.Sockaddr) int {
-	switch address := address.(type) {
-	case *unix.SockaddrInet4:
-		return address.Port
-	case *unix.SockaddrInet6:
-		return address.Port
-	}
-	return -1
-}
-
-// HasCrashed reads /proc first, since the pidfd has the status only after the process
-// is reaped. Before Linux 6.15 it has none, and a reaped process counts as successful.
-func (w *worker) HasCrashed() bool {
-	const exitingFlag = 0x4 // PF_EXITING
-	stat, err := procfs.ReadStat(w.pid)
-	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	if unix.IoctlPidfdInfo(w.pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
-		return info.Exit_code != 0
-	}
-	return err == nil && stat.Numbers[flagsField]&exitingFlag != 0 && stat.Numbers[exitCodeField] != 0
-}
-
-func (w *worker) Close() { unix.Close(w.pidfd) }

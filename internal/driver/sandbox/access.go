@@ -20,7 +20,7 @@ const (
 
 // namespaceAccess performs the operations on a slot that need CAP_SYS_ADMIN.
 type namespaceAccess interface {
-	// openSocket returns a stream socket of the network namespace of member.
+	// openSocket returns a stream socket, or for AF_NETLINK a sock_diag socket, of the network namespace of member.
 	openSocket(member pidfd, family int) (int, error)
 	// openLayer returns a detached, read-only mount of a host directory, in
 	// which the host's files belong to the slot's user.
@@ -44,7 +44,8 @@ func (directAccess) openSocket(member pidfd, family int) (int, error) {
 	if err := unix.Setns(int(member), unix.CLONE_NEWNET); err != nil {
 		return -1, fmt.Errorf("enter the sandbox's network namespace: %w", err)
 	}
-	socket, err := unix.Socket(family, streamSocketType, 0)
+	socketType, protocol := selectSocketKind(family)
+	socket, err := unix.Socket(family, socketType, protocol)
 	if err := unix.Setns(hostNetwork, unix.CLONE_NEWNET); err != nil {
 		// The thread would open the host's own connections in a tenant's namespace.
 		panic(fmt.Errorf("return to the host's network namespace: %w", err))
@@ -82,7 +83,8 @@ func (a delegatedAccess) openSocket(member pidfd, family int) (int, error) {
 	program.Store(socket, program.Try("enter the network namespace", unix.SYS_SETNS, syscallvm.Received(0), unix.CLONE_NEWNET))
 	addClose(program, syscallvm.Received(0))
 	program.JumpIfNotEqual(socket.Load(), 0, done)
-	program.Store(socket, program.Try("create a socket", unix.SYS_SOCKET, family, streamSocketType, 0))
+	socketType, protocol := selectSocketKind(family)
+	program.Store(socket, program.Try("create a socket", unix.SYS_SOCKET, family, socketType, protocol))
 	program.Bind(done)
 	return a.supervisor.openInWatchdog(program, socket.Load(), nil, int(member))
 }

@@ -25,3 +25,15 @@ func (*Instance) RecordUnavailableStart() {}
 
 // ReadDiskTime implements driver.Inspector.
 func (*Instance) ReadDiskTime() time.Duration { return 0 }
+
+// CrashWatch is a driver.CrashWatch with a fixed verdict.
+type CrashWatch bool
+
+// BeginBody implements driver.CrashWatch.
+func (CrashWatch) BeginBody() {}
+
+// HasCrashed implements driver.CrashWatch.
+func (w CrashWatch) HasCrashed(int64) bool { return bool(w) }
+
+// Close implements driver.CrashWatch.
+func (CrashWatch) Close() {}

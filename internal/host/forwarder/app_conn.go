@@ -1,9 +1,11 @@
 package forwarder
 
 import (
+	"net/netip"
 	"syscall"
 	"time"
 
+	"cirrus.example/cirrus/internal/driver/sockdiag"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -27,6 +29,10 @@ type upstream interface {
 	sendData(data []byte)
 	sendEnd(trailers []byte)
 	resumeResponse()
+	// countUnreadBytes returns the bytes of the request that the host has and the app has not taken.
+	countUnreadBytes() int
+	// endUpload completes an exchange whose response has ended, whatever the app has read.
+	endUpload()
 	// abort makes the app see a failure before it returns. No report to the exchange follows.
 	abort()
 }
@@ -37,6 +43,7 @@ type appConn struct {
 	conn          *reactor.Conn
 	upstream      upstream  // embeds this appConn
 	exchange      *exchange // nil while the connection is idle
+	localAddress  netip.AddrPort
 	evictionTimer reactor.Timer
 	idleSince     time.Duration // the time of the dial, until the first exchange completes
 	// clientConnectionID is that of every exchange on the connection. It is set when the first one completes.
@@ -60,7 +67,7 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 	} else {
 		connection = newHTTP1Conn()
 	}
-	connection.pool, connection.idleSince = pool, loop.Now()
+	connection.pool, connection.idleSince, connection.localAddress = pool, loop.Now(), sockdiag.ReadLocalAddress(fd)
 	if connection.conn, err = loop.Adopt(fd, connection.upstream); err != nil {
 		return nil, err
 	}

@@ -1,8 +1,9 @@
 package forwarder
 
 import (
-	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // crashExitTimeout ends the wait for an instance of which only a worker has crashed.
@@ -19,42 +20,22 @@ func waitForCrashedInstance(instance Instance) {
 	}
 }
 
-// watchWorker obtains a handle on the process that serves the exchange, which keeps
-// its exit status readable after it is reaped. It then calls onWatched on the loop.
-// A goroutine owns the handle until the release closes crashQueries.
-func (e *exchange) watchWorker(waitsForFork bool, onWatched func()) {
-	instance, port, queries := e.endpoint.instance, readLocalPort(e.connection.conn.FD()), make(chan func(bool), 1)
-	e.crashQueries = queries
+// checkForCrash follows the app's FIN, and calls onResult on the loop. An exchange calls it at most once.
+func (e *exchange) checkForCrash(onResult func(hasCrashed bool)) {
+	var receivedBytes int64
+	if info, err := unix.GetsockoptTCPInfo(e.connection.conn.FD(), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		receivedBytes = int64(info.Bytes_received) - 1 // The FIN counts as one.
+	}
+	watch := e.crashWatch
 	go func() {
-		worker := instance.FindWorker(port, waitsForFork)
-		if worker != nil {
-			defer worker.Close()
-		}
-		e.postToLoop(onWatched)
-		for report := range queries {
-			report(worker != nil && worker.HasCrashed() || instance.IsCrashing())
-		}
+		hasCrashed := watch.HasCrashed(receivedBytes)
+		e.postToLoop(func() { onResult(hasCrashed) })
 	}()
 }
 
-// checkForCrash calls onResult on the loop. An exchange calls it at most once.
-func (e *exchange) checkForCrash(onResult func(hasCrashed bool)) {
-	report := func(hasCrashed bool) { e.postToLoop(func() { onResult(hasCrashed) }) }
-	if instance := e.endpoint.instance; e.crashQueries == nil {
-		go func() { report(instance.IsCrashing()) }()
-	} else {
-		e.crashQueries <- report
+func (e *exchange) closeCrashWatch() {
+	if e.crashWatch != nil {
+		e.crashWatch.Close()
+		e.crashWatch = nil
 	}
-}
-
-// readLocalPort returns zero unless fd is a TCP socket.
-func readLocalPort(fd int) int {
-	address, _ := syscall.Getsockname(fd)
-	switch address := address.(type) {
-	case *syscall.SockaddrInet4:
-		return address.Port
-	case *syscall.SockaddrInet6:
-		return address.Port
-	}
-	return 0
 }

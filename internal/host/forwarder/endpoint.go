@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,9 @@ type Instance interface {
 	IsCrashing() bool
 	DetectServerModel() driver.ServerModel
 	ForksPerConnection() bool
-	FindWorker(clientPort int, waitsForFork bool) driver.Worker
+	WaitForWorker(client netip.AddrPort)
+	WatchForCrash(client netip.AddrPort) driver.CrashWatch
+	CountUnreadBytes(client netip.AddrPort) (int, error)
 }
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.

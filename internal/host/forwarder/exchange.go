@@ -3,8 +3,10 @@ package forwarder
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"time"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -34,8 +36,10 @@ type exchange struct {
 	endpoint   *Endpoint
 	connection *appConn
 	early      *earlyRequest
-	// crashQueries is set once watchWorker has been called.
-	crashQueries chan func(hasCrashed bool)
+	// crashWatch is set while an HTTP/1 response may be close-delimited.
+	crashWatch driver.CrashWatch
+	// upload is set if the response ended before the app had read the request.
+	upload *answeredUpload
 	// timer sends HOLD and a deferred LEASED, reports the answer, and enforces the deadline.
 	timer     reactor.Timer
 	leased    session.Leased
@@ -45,11 +49,12 @@ type exchange struct {
 	charge    quotaCharge
 
 	clientConnectionID uint64
+	requestBodyBytes   int64 // received from the router
 	interimHeadBytes   int32
 
 	state           exchangeState
 	hasResponse     bool // the final head has been forwarded
-	hasEndedEarly   bool // the response ended before the request was delivered
+	hasErrorStatus  bool
 	hasRequestEnded bool
 	// isProtocolOverridden means that the request does not use the protocol of the service.
 	isProtocolOverridden bool
@@ -195,7 +200,11 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 	// Until it has the request, the new worker cannot answer, crash and be reaped unobserved.
 	e.state = stateAwaitingWorker
 	e.holdHead(head)
-	e.watchWorker(true, func() { e.sendRequest(&e.early.head) })
+	instance, client := e.endpoint.instance, e.connection.localAddress
+	go func() {
+		instance.WaitForWorker(client)
+		e.postToLoop(func() { e.sendRequest(&e.early.head) })
+	}()
 }
 
 // sendRequest sends head and whatever has arrived of the body.
@@ -241,6 +250,7 @@ func (e *exchange) OnHead(head *session.RequestHead) {
 }
 
 func (e *exchange) OnData(data []byte) {
+	e.requestBodyBytes += int64(len(data))
 	if e.state == stateRelaying {
 		e.connection.upstream.sendData(data)
 		return
@@ -263,10 +273,8 @@ func (e *exchange) OnReset(code failure.Code) {
 	switch {
 	case code == failure.HostLost:
 		e.release(OutcomeSessionLost)
-	case e.hasEndedEarly && e.hasRequestEnded:
-		// The client has left after a complete exchange, and the end of its request is still buffered here.
-		e.deadline = e.router.loop.Now() - e.startTime + min(e.getRemainingTime(), answeredUploadTimeout)
-		e.startTimer()
+	case e.upload != nil && e.hasRequestEnded:
+		// The client has left after a complete exchange, and the app has yet to read the end of the request.
 	default:
 		e.release(OutcomeCanceled)
 	}
@@ -300,7 +308,7 @@ func (e *exchange) forwardHead(head *session.ResponseHead) error {
 		}
 	}
 	if !head.IsInterim() {
-		e.hasResponse = true
+		e.hasResponse, e.hasErrorStatus = true, head.Status >= http.StatusBadRequest
 		e.endpoint.RecordStatus(head.Status)
 		e.isAnswerUnreported = true
 		e.startTimer()

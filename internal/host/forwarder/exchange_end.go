@@ -109,8 +109,9 @@ func (e *exchange) release(outcome Outcome) {
 	if e.connection != nil && !e.connection.isClosed {
 		e.connection.upstream.abort()
 	}
-	if e.crashQueries != nil {
-		close(e.crashQueries)
+	e.closeCrashWatch()
+	if e.upload != nil {
+		e.router.loop.StopTimer(&e.upload.timer)
 	}
 	if e.early != nil {
 		e.early.body.Reset()
@@ -119,7 +120,7 @@ func (e *exchange) release(outcome Outcome) {
 	if e.lease != nil {
 		e.lease.Release(outcome, e.hasResponse)
 	}
-	e.connection, e.early, e.lease, e.crashQueries = nil, nil, nil, nil
+	e.connection, e.early, e.lease = nil, nil, nil
 	e.router.outcomeCounts[outcome].Add(1)
 }
 

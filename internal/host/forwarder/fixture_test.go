@@ -3,9 +3,11 @@ package forwarder
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +21,8 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sockdiag"
+	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -42,6 +46,7 @@ type fakeInstance struct {
 	listener         net.Listener
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
+	hidesSockets     atomic.Bool
 	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
 }
@@ -53,8 +58,28 @@ func (i *fakeInstance) IsCrashing() bool          { return i.isCrashing.Load() }
 func (i *fakeInstance) DetectServerModel() driver.ServerModel {
 	return driver.ServerModel(i.serverModel.Load())
 }
-func (*fakeInstance) ForksPerConnection() bool           { return false }
-func (*fakeInstance) FindWorker(int, bool) driver.Worker { return nil }
+func (*fakeInstance) ForksPerConnection() bool     { return false }
+func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
+
+func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
+	return fakedriver.CrashWatch(i.isCrashing.Load())
+}
+
+func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {
+	if i.hidesSockets.Load() {
+		return 0, errors.ErrUnsupported
+	}
+	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(socket)
+	state, err := sockdiag.ReadState(socket, netip.MustParseAddrPort(i.listener.Addr().String()), client)
+	if errors.Is(err, sockdiag.ErrNotFound) {
+		return 0, nil
+	}
+	return state.UnreadBytes, err
+}
 
 func (i *fakeInstance) Connect() (int, error) {
 	i.connectCount.Add(1)

@@ -207,6 +207,16 @@ func (c *h2cConn) OnError(err error) {
 	}
 }
 
+func (c *h2cConn) countUnreadBytes() int { return c.requestBody.Len() + c.conn.Buffered() }
+
+func (c *h2cConn) endUpload() {
+	if !c.isRequestClosed {
+		c.cancelStream()
+	}
+	c.mayEndConnection = true
+	c.finishExchange()
+}
+
 func (c *h2cConn) finishExchange() {
 	if c.isEndReported && c.hasRequestEnded {
 		c.startLingering()

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -43,6 +45,8 @@ type http1Relay struct {
 	isSuccessful     bool // the status is 2xx
 	isAcknowledging  bool
 	mustClose        bool
+	hasAppClosed     bool
+	isWriteClosed    bool
 }
 
 func newHTTP1Conn() *appConn {
@@ -52,7 +56,7 @@ func newHTTP1Conn() *appConn {
 }
 
 func (c *http1Conn) beginExchange(owner *exchange) {
-	c.exchange = owner
+	c.exchange, owner.crashWatch = owner, c.pool.endpoint.instance.WatchForCrash(c.localAddress)
 	c.conn.ClearSent()
 }
 
@@ -183,16 +187,34 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
 	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
-	// A WebSocket has its own close frame, and a handle would cost each open one a goroutine.
-	if c.body.IsCloseDelimited() && c.framing != session.BodyUpgrade && c.exchange.crashQueries == nil {
-		c.exchange.watchWorker(false, func() {})
+	if c.body.IsCloseDelimited() {
+		c.exchange.crashWatch.BeginBody()
+	} else {
+		c.exchange.closeCrashWatch()
 	}
 }
 
 func (c *http1Conn) isUploading() bool {
 	hasBody := c.framing == session.BodySized || c.framing == session.BodyChunked
-	return hasBody && (!c.hasRequestEnded || c.conn.Buffered() > 0)
+	return hasBody && (!c.hasRequestEnded || c.countUnreadBytes() > 0)
 }
+
+// countUnreadBytes includes both sockets' buffers, which the instance would lose if it were stopped as idle.
+func (c *http1Conn) countUnreadBytes() int {
+	unsentBytes, _ := unix.IoctlGetUint32(c.conn.FD(), unix.SIOCOUTQNSD) // a broken connection has no queues
+	queuedBytes, err := c.pool.endpoint.instance.CountUnreadBytes(c.localAddress)
+	if err != nil && c.hasRequestEnded && !c.hasAppClosed {
+		// Only the app's close can show that it has finished, and it closes once it has read the FIN.
+		queuedBytes = 1
+		if !c.isWriteClosed {
+			c.isWriteClosed = true
+			c.conn.CloseWrite()
+		}
+	}
+	return c.conn.Buffered() + int(unsentBytes) + queuedBytes
+}
+
+func (c *http1Conn) endUpload() { c.finishExchange(nil) }
 
 func (c *http1Conn) endResponse() {
 	if !c.isUploading() {
@@ -219,9 +241,11 @@ func (c *http1Conn) finishExchange(trailers []byte) {
 func (c *http1Conn) OnHangup() {}
 
 func (c *http1Conn) OnEOF() {
+	c.hasAppClosed = true
 	switch {
 	case c.phase == phaseUpload && c.isSuccessful:
 		// The app may have closed only its sending side. If not, the next write fails.
+		c.finishIfUploaded()
 	case c.phase == phaseUpload:
 		c.finishExchange(nil)
 	case c.body.IsCloseDelimited():

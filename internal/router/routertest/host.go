@@ -3,6 +3,7 @@ package routertest
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -68,8 +70,16 @@ func (*ScriptedHost) DetectServerModel() driver.ServerModel { return driver.Serv
 // ForksPerConnection implements forwarder.Instance.
 func (*ScriptedHost) ForksPerConnection() bool { return false }
 
-// FindWorker implements forwarder.Instance.
-func (*ScriptedHost) FindWorker(int, bool) driver.Worker { return nil }
+// WaitForWorker implements forwarder.Instance.
+func (*ScriptedHost) WaitForWorker(netip.AddrPort) {}
+
+// WatchForCrash implements forwarder.Instance.
+func (*ScriptedHost) WatchForCrash(netip.AddrPort) driver.CrashWatch {
+	return fakedriver.CrashWatch(false)
+}
+
+// CountUnreadBytes implements forwarder.Instance.
+func (*ScriptedHost) CountUnreadBytes(netip.AddrPort) (int, error) { return 0, nil }
 
 // Restored returns a closed channel.
 func (h *ScriptedHost) Restored() <-chan struct{} {

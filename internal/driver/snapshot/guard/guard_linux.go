@@ -34,6 +34,8 @@ type Guard struct {
 	done     chan struct{}
 	machine  atomic.Pointer[Machine]
 
+	failureObserver atomic.Pointer[func(threadID int)]
+
 	mutex               sync.Mutex // held from the receipt of a call until its completion
 	lastReservingThread uint32
 }
@@ -124,6 +126,10 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	call := &blockedCall{listener: listener}
 	// The ioctl fails if a signal has interrupted the app's call.
 	if events&unix.POLLIN == 0 || issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
+		return events
+	}
+	if call.number == unix.SYS_EXIT_GROUP {
+		g.reportFailure(call)
 		return events
 	}
 	if call.isMachineQuery() {

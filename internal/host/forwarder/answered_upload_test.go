@@ -1,0 +1,79 @@
+package forwarder
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+)
+
+// answerBeforeReading returns the app's end of an exchange that its client has completed and left.
+func (f *fixture) answerBeforeReading(t *testing.T, bodySize int) (net.Conn, *exchange) {
+	upload := f.startCall("queued", chunkedHead)
+	waiter := <-f.waiters
+	f.routerLoop.Call(func() {
+		upload.stream.Write(make([]byte, bodySize))
+		upload.stream.End(nil)
+	})
+	f.waitForPong()
+	waiter.Deliver(f.grant)
+	conn, err := f.instance.listener.Accept()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	_, err = io.ReadFull(conn, make([]byte, len(chunkedHead.Text)))
+	require.NoError(t, err)
+	_, _ = io.WriteString(conn, okResponse)
+	require.True(t, upload.waitUntil(func(r result) bool { return r.hasEndedEarly || r.hasEnded }).hasEndedEarly)
+	f.routerLoop.Call(upload.stream.Reset)
+	f.waitForPong()
+	return conn, waiter.(*exchange)
+}
+
+func TestLeaseLastsUntilTheAppHasReadAnAnsweredUpload(t *testing.T) {
+	for _, hidesSockets := range []bool{false, true} {
+		f := newFixture(t, ProtocolHTTP1)
+		f.instance.hidesSockets.Store(hidesSockets)
+		conn, answered := f.answerBeforeReading(t, 0x4000)
+		require.Never(t, func() bool { return f.leaseCount.Load() == 0 }, 100*time.Millisecond, 10*time.Millisecond)
+		var deadline time.Duration
+		answered.router.loop.Call(func() { deadline = answered.deadline })
+		require.Equal(t, f.grant.Deadline, deadline, "the client's departure shortened the deadline")
+		body, err := io.ReadAll(conn)
+		require.NoError(t, err)
+		require.Len(t, body, 0x4000+len("4000\r\n\r\n0\r\n\r\n"))
+		if hidesSockets {
+			require.NoError(t, conn.Close())
+		}
+		f.requireOutcome(OutcomeCompleted)
+	}
+}
+
+func TestAnsweredUploadEndsIfTheAppStopsReading(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	_, answered := f.answerBeforeReading(t, 1000)
+	require.Eventually(t, func() bool {
+		answered.router.loop.Call(func() { answered.upload.stallDuration += answeredUploadTimeout })
+		return f.leaseCount.Load() == 0
+	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, ProtocolH2C)
+	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
+		const indexedStatus400 = 0x8c // RFC 7541, appendix A
+		if frame.Header().Type == http2.FrameHeaders {
+			_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedStatus400}, EndStream: true, EndHeaders: true})
+		}
+	})
+	finished, unfinished := f.startCall("app", chunkedHead), f.startCall("app", chunkedHead)
+	for _, upload := range []*call{finished, unfinished} {
+		upload.writeBody(make([]byte, h2cDefaultWindow+1))
+	}
+	finished.endBody("")
+	finished.waitForEnd().requireComplete(t, "")
+	unfinished.waitForEnd().requireComplete(t, "")
+}
