@@ -6,7 +6,7 @@ import { WebSocketServer } from "ws";
 const PAGE_SIZE = 1000;
 const PAGE_COUNT = 100;
 
-const bootId = randomUUID();
+const bootId = new Date().toISOString();
 const catalog = Array.from({ length: PAGE_SIZE * PAGE_COUNT }, (_, id) => ({
   id,
   digest: createHash("sha256").update(String(id)).digest("hex"),

@@ -86,7 +86,7 @@ func TestIdentifierPackagesRepeatNoValue(t *testing.T) {
 	t.Parallel()
 	const restoreCount, packageCount = 3, 5
 	cluster := harness.StartCluster(t, smallestCluster)
-	cluster.Deploy(t, service, buildApp(t, "test/apps/testdata/identifiers", installCommand), []string{"--idle-timeout=10ms"}, []string{"npm", "start"})
+	cluster.Deploy(t, service, buildApp(t, "test/apps/testdata/identifiers", installCommand), []string{"--idle-timeout=10ms", "--start-mode=clone"}, []string{"npm", "start"})
 	isSeen := map[string]bool{}
 	for range restoreCount {
 		for identifier := range strings.FieldsSeq(cluster.Get(t, service, "/").Body) {

@@ -53,7 +53,8 @@ var testCases = []testCase{
 	{"rust", "boot", nil},
 	{"php", "boot", nil},
 
-	{"express-warm", "clone", []string{warmProbe}},
+	{"express-warm", "boot", []string{warmProbe}}, // The probe calls randomUUID.
+	{"express-warm-forced", "clone", []string{warmProbe, "--start-mode=clone"}},
 	{"django-warm", "clone", []string{warmProbe}},
 	{"java-warm", "clone", []string{warmProbe}},
 	{"go-warm", "clone", []string{warmProbe}},

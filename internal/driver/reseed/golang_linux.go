@@ -68,28 +68,30 @@ func patchGo(space *memory.Space) error {
 	if hasGlobalState && len(threadStates) > 0 {
 		inspectGoProgram(space)
 	}
-	if slices.ContainsFunc(otherStates, func(state uint64) bool { return !isInExitedThread(space, state, threadStates) }) {
+	isOutsideThread := func(state uint64) bool { return !isInExitedThread(space, state, threadStates) }
+	if slices.ContainsFunc(otherStates, isOutsideThread) || len(otherStates) > 0 && canFillChaCha8Buffer(space) {
 		space.ReportHazard("the app created a ChaCha8 generator of math/rand/v2 during boot")
 	}
 	return nil
 }
 
 // isInExitedThread recognizes the state in a freed runtime.m. It is aligned like that of a live
-// thread, and is followed by m.cheaprand where a rand.ChaCha8 has a buffer that is usually zero.
+// thread, and is followed by m.cheaprand where a rand.ChaCha8 has its read buffer.
 func isInExitedThread(space *memory.Space, state uint64, threadStates []uint64) bool {
 	return space.ReadWord(state+chachaSize) != 0 &&
 		slices.ContainsFunc(threadStates, func(live uint64) bool { return live%threadAlignment == state%threadAlignment })
+}
+
+// canFillChaCha8Buffer reports whether isInExitedThread can be true for a rand.ChaCha8.
+func canFillChaCha8Buffer(space *memory.Space) bool {
+	return hasGoFunction(space, "math/rand/v2.(*ChaCha8).Read") || hasGoFunction(space, "math/rand/v2.(*ChaCha8).UnmarshalBinary")
 }
 
 // inspectGoProgram marks the runtime as known if the executable, and not only a
 // library, is written in Go. Its build information lists the modules that it contains.
 func inspectGoProgram(space *memory.Space) {
 	for _, area := range space.Areas {
-		if area.Path != space.Executable {
-			continue
-		}
-		if area.Protection&unix.PROT_WRITE == 0 {
-			findPCG(space, space.ReadArea(area))
+		if area.Path != space.Executable || area.Protection&unix.PROT_WRITE == 0 {
 			continue
 		}
 		if _, buildInfo, found := bytes.Cut(space.ReadArea(area), []byte("\xff Go buildinf:")); found {
@@ -101,15 +103,23 @@ func inspectGoProgram(space *memory.Space) {
 			}
 		}
 	}
+	// The state of each of these is at most 16 arbitrary bytes, and cannot be found.
+	for _, generator := range [][2]string{
+		{"math/rand/v2.(*PCG).next", "a PCG generator of math/rand/v2"},
+		{"golang.org/x/exp/rand.(*PCGSource).Uint64", "a PCG generator of golang.org/x/exp/rand"},
+		{"github.com/valyala/fastrand.(*RNG).Uint32", "a generator of github.com/valyala/fastrand"},
+	} {
+		if hasGoFunction(space, generator[0]) {
+			space.ReportHazard("the app uses %s", generator[1])
+		}
+	}
 	findGoSources(space)
+	patchGoReadBuffer(space)
 }
 
-// findPCG reports a program that can draw from a rand.PCG, whose state is 16 arbitrary bytes and cannot
-// be found. The table of function names omits unused functions, and includes inlined ones even if stripped.
-func findPCG(space *memory.Space, content []byte) {
-	if bytes.Contains(content, []byte("\x00math/rand/v2.(*PCG).next\x00")) {
-		space.ReportHazard("the app uses a PCG generator of math/rand/v2")
-	}
+// hasGoFunction searches the table of function names, which omits unused functions, and includes inlined ones even if stripped.
+func hasGoFunction(space *memory.Space, name string) bool {
+	return hasConstant(space, space.Executable, "\x00"+name+"\x00")
 }
 
 // findGoSources reports a source from math/rand.NewSource, whose seed is often the time.

@@ -1,7 +1,9 @@
 package reseed_test
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,8 +16,10 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 	build := exec.Command("sh", "-ec", `npm ci --no-audit --no-fund --prefer-offline; javac Server.java
 		CGO_ENABLED=0 go build -o server gosource/main.go
 		CGO_ENABLED=0 go build -ldflags=-s -o pcg-server gosource/main.go gosource/pcg.go
+		CGO_ENABLED=0 go build -o reader-server gosource/main.go gosource/reader.go
 		g++ -shared -fPIC -o native.so native.cc; g++ -shared -fPIC -DREENTRANT -o reentrant.so native.cc
 		(cd extension; cargo build --offline --quiet; mv target/debug/libextension.so ../extension.node; rm -r target)
+		mkdir markupsafe; cp native.so markupsafe/_speedups.so; gcc -shared -fPIC -o libsqlite3.so.0 old_sqlite.c
 		cp /usr/lib/x86_64-linux-gnu/libz.so.1 libcrypto.so.99`)
 	build.Dir = base.ArtifactDirectory
 	output, err := build.CombinedOutput()
@@ -23,6 +27,10 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 
 	const loadNative = `import ctypes; native = ctypes.CDLL("./native.so"); `
 	runPython := func(boot, value string) string { return "BOOT='" + boot + "' VALUE='" + value + "' python3 server.py" }
+	runNode := func(boot, value string) string {
+		return "node -e '" + boot + "; http.createServer(async (_, response) => response.end(String(" + value + "))).listen(8080)'"
+	}
+	const startWorker = `const worker = new worker_threads.Worker("require(\"crypto\").randomBytes(8); setInterval(() => {}, 1e9)", `
 	for name, test := range map[string]struct {
 		command string
 		// bootReason is empty if the app must be cloned, and value if every wake must yield a new one.
@@ -32,27 +40,47 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"unknown sidecar":           {"perl -e sleep & " + runPython("import random", "random.random()"), `"perl" cannot be cloned`, ""},
 		"unknown OpenSSL":           {runPython(`import ctypes, random; ctypes.CDLL("./libcrypto.so.99")`, "random.random()"), "is not OpenSSL", ""},
 		"unknown Python layout":     {runPython("import random; del random._inst", "random.random()"), "random module was not found", ""},
-		"Python constant seed":      {runPython("import random; random.seed(42)", "random.random()"), "", "0.6394267984578837"},
-		"Python used constant seed": {runPython("import random; random.seed(42); random.randbytes(400000)", "random.random()"), "", "0.9666234772105508"},
+		"Python constant seed":      {runPython("import random; random.seed(42)", "random.random()"), "the app seeded", "0.6394267984578837"},
+		"Python used constant seed": {runPython("import random; random.seed(42); random.randbytes(400000)", "random.random()"), "the app seeded", "0.9666234772105508"},
 		"Python text seed":          {runPython(`import random; random.seed("a" * 64)`, "random.random()"), "the app seeded", "0.27802844632239254"},
 		"Python time seed":          {runPython("import random, time; random.seed(time.time_ns()); random.random()", "random.random()"), "the app seeded", ""},
 		"Python seed of gunicorn":   {runPython("import random; random.seed(os.urandom(64)); random.random()", "random.random()"), "", ""},
 		"Python subclass":           {runPython(`import random; own = type("Own", (random.Random,), {})()`, "own.random()"), "", ""},
+		"Python indirect subclass":  {runPython(`import random; own = type("C", (type("B", (type("A", (random.Random,), {}),), {}),), {})()`, "own.random()"), "", ""},
+		"Python base class":         {runPython("import random, _random; own = _random.Random()", "own.random()"), "", ""},
+		"Python small random seed":  {runPython("import random; random.seed(os.urandom(1)[0])", "os.urandom(8)"), "the app seeded", ""},
+		"Python long seed":          {runPython(`import random; own = random.Random("k" * 2000)`, "os.urandom(8)"), "the app seeded", ""},
+		"Python cached gauss":       {runPython("import random; random.gauss(0, 1)", "random.gauss(0, 1)"), "random.gauss", ""},
+		"Python consumed gauss":     {runPython("import random; random.gauss(0, 1); random.gauss(0, 1)", "random.gauss(0, 1)"), "", ""},
 		"Python tempfile":           {runPython("import tempfile; tempfile.mktemp()", "tempfile.mktemp()"), "", ""},
 		"NumPy":                     {runPython("import numpy.random", "numpy.random.random()"), "numpy/random", ""},
 		"Python bson":               {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},
 		"Node bson": {`node -e 'const { ObjectId } = require("bson"); new ObjectId();
 			http.createServer((_, response) => response.end(new ObjectId().toString().slice(8))).listen(8080)'`, "bson", ""},
-		"Go source":                {"./server source", "a source of math/rand", ""},
-		"Go ChaCha8":               {"./server chacha8", "a ChaCha8 generator", ""},
-		"Go PCG":                   {"./pcg-server pcg", "a PCG generator", ""},
-		"Go exited threads":        {"./server threads", "", ""},
-		"unused native generators": {runPython(loadNative, "os.urandom(8)"), "", ""},
-		"libc rand":                {runPython(loadNative+"native.seed_rand()", "native.rand()"), "rand or random of the C library", ""},
-		"libc drand48":             {runPython(loadNative+"native.seed_rand48()", "native.lrand48()"), "drand48 of the C library", ""},
-		"std::mt19937":             {runPython(loadNative+"native.seed_twister()", "native.read_twister()"), "std::mt19937", ""},
-		"import of rand_r":         {runPython(`import ctypes; native = ctypes.CDLL("./reentrant.so")`, "native.draw_value()"), "imports rand_r", ""},
-		"Rust in Python":           {runPython(`import ctypes; rust = ctypes.CDLL("./extension.node"); rust.draw_value()`, "rust.draw_value()"), "has Rust code", ""},
+		"Node first use in a request": {runNode(`const { randomUUID } = require("crypto")`, "randomUUID()"), "", ""},
+		"Node pool":                   {runNode(`const a = require("crypto").randomFillSync(Buffer.alloc(64))`, `a.toString("hex")`), `"randomFillSync"`, ""},
+		"Node Web Crypto pool":        {runNode(`const a = require("crypto").getRandomValues(new Uint8Array(64))`, "a"), `"getRandomValues"`, ""},
+		"Node prefix from an import":  {runNode(`const a = import("node:crypto").then(({ randomUUID }) => randomUUID())`, "await a"), `"randomUUID"`, ""},
+		"Node seed in a worker":       {runNode(startWorker+"{ eval: true })", "Math.random()"), `"randomBytes"`, ""},
+		"Node untracked worker":       {runNode(startWorker+"{ eval: true, env: {}, execArgv: [] })", "Math.random()"), "node:crypto", ""},
+		"Node without the preload":    {"NODE_OPTIONS= /usr/bin/" + runNode("", "Math.random()"), "without the preload", ""},
+		"Go used ChaCha8":             {"./reader-server reader $(./reader-server offset)", "a ChaCha8 generator", ""},
+		"Go rand.Read":                {"./server read", "", ""},
+		"Go source":                   {"./server source", "a source of math/rand", ""},
+		"Go ChaCha8":                  {"./server chacha8", "a ChaCha8 generator", ""},
+		"Go PCG":                      {"./pcg-server pcg", "a PCG generator", ""},
+		"Go exited threads":           {"./server threads", "", ""},
+		"unused native generators":    {runPython(`import ctypes; ctypes.CDLL("./markupsafe/_speedups.so")`, "os.urandom(8)"), "", ""},
+		"unlisted library":            {runPython(loadNative+"native.read_wide_twister()", "native.read_wide_twister()"), `the native library "/app/native.so"`, ""},
+		"extracted library": {runPython(`import ctypes, shutil; native = ctypes.CDLL(shutil.copy("native.so", "/tmp")); os.unlink("/tmp/native.so"); native.read_wide_twister()`,
+			"native.read_wide_twister()"), `the native library "/tmp/native.so`, ""},
+		"old SQLite":        {runPython(`import ctypes; sqlite = ctypes.CDLL("./libsqlite3.so.0"); sqlite.draw_value()`, "sqlite.draw_value()"), "SQLite before 3.40", ""},
+		"unused old SQLite": {runPython(`import ctypes; sqlite = ctypes.CDLL("./libsqlite3.so.0")`, "sqlite.draw_value()"), "", ""},
+		"libc rand":         {runPython(loadNative+"native.seed_rand()", "native.rand()"), "rand or random of the C library", ""},
+		"libc drand48":      {runPython(loadNative+"native.seed_rand48()", "native.lrand48()"), "drand48 of the C library", ""},
+		"std::mt19937":      {runPython(loadNative+"native.seed_twister()", "native.read_twister()"), "std::mt19937", ""},
+		"import of rand_r":  {runPython(`import ctypes; native = ctypes.CDLL("./reentrant.so")`, "native.draw_value()"), "imports rand_r", ""},
+		"Rust in Python":    {runPython(`import ctypes; rust = ctypes.CDLL("./extension.node"); rust.draw_value()`, "rust.draw_value()"), "has Rust code", ""},
 		"Rust in Node": {`node -e 'const drawValue = require("./extension.node"); drawValue();
 			http.createServer((_, response) => response.end(String(drawValue()))).listen(8080)'`, "has Rust code", ""},
 		"known Rust extension":    {runPython("import random, cryptography.hazmat.bindings._rust", "random.random()"), "", ""},
@@ -61,6 +89,9 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Java seeded Random":      {"java Server seeded", "java/util/Random", "-1170105035"},
 		"Java seeded SHA1PRNG":    {"java Server sha1", "SHA1PRNG", "-720715128"},
 		"Java unreachable Random": {"java Server garbage", "", ""},
+		"Java Random on a stack":  {"java Server local", "java/util/Random", ""},
+		"Java RandomGenerator":    {"java Server default", "L32X64MixRandom", ""},
+		"Java other provider":     {"java Server provider", "Server$CounterProvider", ""},
 		"Java fixed-rate Timer":   {"java Server timer", "missed ticks", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -79,5 +110,25 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 				require.Equal(t, []string{test.value, test.value}, []string{first, second})
 			}
 		})
+	}
+}
+
+func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
+	programs := filepath.Join(os.Getenv("CIRRUS_TOOLS"), "openjdk/lib/jvm/bin")
+	if _, err := os.Stat(programs); err != nil {
+		t.Skip("needs Java 21 from scripts/setup-test-dependencies, and CIRRUS_TOOLS from scripts/environment")
+	}
+	d, spec := startDriver(t), prepareApp(t, app{directory: "virtual"})
+	build := exec.Command("sh", "-ec", `"$0/javac" Server.java; "$0/jlink" --add-modules jdk.httpserver --output runtime`, programs)
+	build.Dir = spec.ArtifactDirectory
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for variant, expectedMode := range map[string]driver.StartMode{"thread": driver.StartClone, "local": driver.StartBoot} {
+		spec.Command, spec.StartMode = []string{"runtime/bin/java", "Server", variant}, driver.StartAuto
+		built := buildSnapshot(t, d, spec)
+		require.Equal(t, expectedMode, built.Snapshot.GetStartDecision().Mode, built.Snapshot.GetStartDecision().Reason)
+		first, _ := wakeApp(t, d, built)
+		second, _ := wakeApp(t, d, built)
+		require.NotEqual(t, first, second)
 	}
 }

@@ -22,6 +22,10 @@ func (g pythonGenerator) readType(space *memory.Space) uint64 {
 	return space.ReadWord(g.address + g.headerSize - memory.WordSize)
 }
 
+func (g pythonGenerator) readTypeName(space *memory.Space) string {
+	return space.ReadString(space.ReadWord(g.readType(space) + g.headerSize + memory.WordSize))
+}
+
 // readState rejects an object that was freed, or whose state contains pointers, small integers or text.
 func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isValid bool) {
 	if space.ReadWord(g.address) == 0 || space.ReadInteger(g.address+g.headerSize, 4) > twisterWordCount {
@@ -38,11 +42,31 @@ func (g pythonGenerator) readState(space *memory.Space) (state twisterState, isV
 	return state, isPlausibleHighBitCount(highBitCount) && smallWordCount <= 4
 }
 
+// hasCachedGaussValue reports whether the first attribute of the object, which Random.seed makes gauss_next, is a float.
+func (g pythonGenerator) hasCachedGaussValue(space *memory.Space) bool {
+	const word, dictionaryValuesOffset = memory.WordSize, 24
+	hasType := func(object uint64, name string) bool {
+		return space.ReadWord(object) != 0 && pythonGenerator{object, g.headerSize}.readTypeName(space) == name
+	}
+	end := (g.getStateAddress() + 4*twisterWordCount + word - 1) &^ (word - 1)
+	// The values follow the object in 3.14. In 3.11 and 3.12 a pointer to them precedes it, in 3.12 less one.
+	// Otherwise they belong to a dictionary, whose pointer follows the object up to 3.10, and then precedes it.
+	for _, values := range []uint64{end, space.ReadWord(g.address - 4*word), (space.ReadWord(g.address-3*word) + 1) &^ 1, space.ReadWord(end)} {
+		if hasType(values, "dict") {
+			values = space.ReadWord(values + g.headerSize + dictionaryValuesOffset)
+		}
+		if hasType(space.ReadWord(values), "float") || hasType(space.ReadWord(values+word), "float") { // 3.13 adds a header
+			return true
+		}
+	}
+	return false
+}
+
 // patchPython randomizes each Mersenne Twister of CPython's random module that the
-// kernel seeded. One with a small constant seed keeps its state. Any other seed may be a
-// constant or a time, so neither choice is safe.
+// kernel seeded. An explicit seed may be a constant, a time or a process ID, so neither keeping
+// nor replacing its state is safe.
 func patchPython(space *memory.Space) error {
-	const maxGeneratorCount, maxConstantSeed = 64, 1 << 16
+	const maxGeneratorCount = 64
 	if pythonName.MatchString(path.Base(space.Executable)) {
 		space.MarkRuntimeKnown()
 	}
@@ -66,11 +90,13 @@ func patchPython(space *memory.Space) error {
 			space.ReportHazard("it has more than %d instances of random.Random", maxGeneratorCount)
 			break
 		}
-		switch key := state.recoverSeed(); {
-		case key == nil, generator == shared && isSeedFromURandom(key):
+		if key := state.recoverSeed(); key == nil || generator == shared && isSeedFromURandom(key) {
 			space.RandomizeBytes(generator.getStateAddress(), twisterWordCount*4)
-		case len(key) > 1 || key[0] >= maxConstantSeed:
+		} else {
 			space.ReportHazard("the app seeded a generator of Python's random module during boot")
+		}
+		if generator.hasCachedGaussValue(space) {
+			space.ReportHazard("random.gauss has computed its next value during boot")
 		}
 	}
 	return nil
@@ -94,7 +120,7 @@ func findSharedGenerator(space *memory.Space) (generator pythonGenerator, found 
 	for entry := range space.FindPointers(keys) {
 		for _, size := range objectHeaderSizes {
 			generator = pythonGenerator{space.ReadWord(entry + memory.WordSize), size}
-			if typeName := space.ReadString(space.ReadWord(generator.readType(space) + size + memory.WordSize)); typeName == "Random" {
+			if generator.readTypeName(space) == "Random" {
 				if _, isValid := generator.readState(space); isValid {
 					return generator, true
 				}
@@ -104,12 +130,20 @@ func findSharedGenerator(space *memory.Space) (generator pythonGenerator, found 
 	return generator, false
 }
 
-// listGeneratorTypes returns random.Random, and each address that may be a direct subclass of it.
+// listGeneratorTypes returns _random.Random, the base of random.Random, and all of its subclasses.
 func listGeneratorTypes(space *memory.Space, shared pythonGenerator) []uint64 {
-	const baseOffset = 240 // of tp_base, after the object header
-	types := []uint64{shared.readType(space)}
-	for slot := range space.FindPointers(types) {
-		types = memory.AppendResult(space, types, slot-baseOffset-shared.headerSize)
+	const sizeOffset, baseOffset = 16, 240 // of tp_basicsize and tp_base, after the object header
+	const minSize, maxSize = 4 * twisterWordCount, 1 << 16
+	types := []uint64{space.ReadWord(shared.readType(space) + shared.headerSize + baseOffset), shared.readType(space)}
+	for searchedCount := 0; searchedCount < len(types); {
+		bases := types[searchedCount:]
+		searchedCount = len(types)
+		for slot := range space.FindPointers(bases) {
+			subclass, size := slot-baseOffset-shared.headerSize, space.ReadWord(slot-baseOffset+sizeOffset)
+			if size >= minSize && size <= maxSize && !slices.Contains(types, subclass) {
+				types = memory.AppendResult(space, types, subclass)
+			}
+		}
 	}
 	return types
 }

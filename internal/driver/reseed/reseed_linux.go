@@ -2,7 +2,7 @@
 //
 // While an app is stopped for its checkpoint, the package finds the state of each
 // runtime's generators in memory. The result is a list of patches, which every
-// restore applies before any thread resumes. No code is added to the app.
+// restore applies before any thread resumes.
 // It also reports hazards: runtimes, layouts and libraries that the patches do not cover.
 package reseed
 
@@ -39,7 +39,10 @@ const (
 type finder func(space *memory.Space) error
 
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
-var finders = []finder{nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite, findKnownHazards, findNativeGenerators, findRustLibraries}
+var finders = []finder{
+	nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite,
+	findKnownHazards, findNativeGenerators, findRustLibraries, findUnlistedLibraries,
+}
 
 var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.22 or later)")
 

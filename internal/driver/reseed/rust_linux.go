@@ -1,7 +1,6 @@
 package reseed
 
 import (
-	"bytes"
 	"regexp"
 
 	"golang.org/x/sys/unix"
@@ -22,15 +21,9 @@ var runtimeLibrary = regexp.MustCompile(`/lib(node|python|jvm)[\d.]*\.so[\d.]*$`
 // findRustLibraries reports each library with Rust code that is not known to be safe. Its generators
 // are linked statically, and one such as fastrand's is a single word that no search can recognize.
 func findRustLibraries(space *memory.Space) error {
-	isUnknownLibrary := map[string]bool{}
 	for _, area := range space.Areas {
-		if area.Protection&unix.PROT_EXEC != 0 && area.File.Inode != 0 && area.Path != space.Executable {
-			isUnknownLibrary[area.Path] = !safeRustLibrary.MatchString(area.Path) && !runtimeLibrary.MatchString(area.Path)
-		}
-	}
-	for _, area := range space.Areas {
-		isReadOnly := area.Protection&(unix.PROT_READ|unix.PROT_WRITE) == unix.PROT_READ
-		if isUnknownLibrary[area.Path] && isReadOnly && bytes.Contains(space.ReadArea(area), []byte(rustSourcePath)) {
+		isLibrary := area.Protection&unix.PROT_EXEC != 0 && area.File.Inode != 0 && area.Path != space.Executable
+		if isLibrary && !safeRustLibrary.MatchString(area.Path) && !runtimeLibrary.MatchString(area.Path) && hasConstant(space, area.Path, rustSourcePath) {
 			space.ReportHazard("the library %q has Rust code, whose generators cannot be found", area.Path)
 			break
 		}

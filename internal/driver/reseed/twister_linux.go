@@ -9,7 +9,7 @@ type twisterState [twisterWordCount]uint32
 
 // recoverSeed runs the generator backwards, and returns the key that init_by_array
 // was given, least significant word first. It returns nil for a key of more than
-// 300 words, such as the 624 that CPython reads from the kernel, and after 40
+// 616 words, such as the 624 that CPython reads from the kernel, and after 40
 // million outputs.
 func (s twisterState) recoverSeed() []uint32 {
 	const maxTwistCount, initialFirstWord = 1 << 16, 0x80000000
@@ -53,7 +53,7 @@ var twisterBase = func() (base twisterState) {
 // findPeriodicKey inverts both passes of init_by_array. The first adds key[j]+j to
 // each word, repeating a short key, so these terms are periodic only in an initial state.
 func (s *twisterState) findPeriodicKey() []uint32 {
-	const firstIndex, maxKeyLength = 4, 300 // earlier words are mixed again when a pass wraps around
+	const firstIndex, maxKeyLength = 4, 616 // earlier words are mixed again when a pass wraps around
 	undoSecondPass := func(index int) uint32 { return (s[index] + uint32(index)) ^ mixTwisterWord(s[index-1], 1566083941) }
 	var terms twisterState
 	for index := firstIndex; index < twisterWordCount; index++ {

@@ -84,7 +84,7 @@ func (h *heap) patchSeeds() {
 }
 
 // patchThreadLocalRandom randomizes the seed of each thread that has one, and
-// returns the count of all threads.
+// returns the count of platform threads.
 func (h *heap) patchThreadLocalRandom() (threadCount int) {
 	offset, found := h.findFieldOffset(h.classes["java/lang/Thread"], "threadLocalRandomSeed")
 	if !found {
@@ -92,8 +92,19 @@ func (h *heap) patchThreadLocalRandom() (threadCount int) {
 	}
 	threads := h.listThreads()
 	for _, thread := range threads {
-		if h.ReadWord(thread+offset) != 0 {
+		if seed := h.readThreadObject(thread) + offset; h.ReadWord(seed) != 0 {
+			h.RandomizeBytes(seed, 8)
+		}
+	}
+	for thread := range h.findInstances("java/lang/VirtualThread") {
+		if h.ReadWord(thread+offset) == 0 {
+			continue
+		}
+		// Another object may overlap the fields of one that is garbage.
+		if isLive, isComplete := h.getLiveObjects(); isLive[thread] {
 			h.RandomizeBytes(thread+offset, 8)
+		} else if !isComplete {
+			h.ReportHazard("a virtual thread may have a seed among more than %d objects", maxLiveObjectCount)
 		}
 	}
 	return len(threads)

@@ -3,9 +3,12 @@ package hotspot
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
 )
+
+const maxInheritanceDepth = 32
 
 // encoding is a representation of pointers: base + value<<shift, in size bytes.
 type encoding struct {
@@ -32,6 +35,8 @@ type heap struct {
 	start, size uint64 // of the address range reserved for objects
 	// hazardByObject describes the objects that forbid cloning if they are live.
 	hazardByObject map[uint64]string
+	// getLiveObjects caches the result of markLiveObjects.
+	getLiveObjects func() (isLive map[uint64]bool, isComplete bool)
 }
 
 func newHeap(m *machine, flags map[string]bool) *heap {
@@ -49,6 +54,7 @@ func newHeap(m *machine, flags map[string]bool) *heap {
 		h.classOffset, h.classShift = 4, 10
 	}
 	h.indexClasses()
+	h.getLiveObjects = sync.OnceValues(h.markLiveObjects)
 	return h
 }
 
@@ -92,7 +98,6 @@ func (h *heap) readReference(address uint64) uint64 {
 
 // locateField returns the address of a field of object, or 0.
 func (h *heap) locateField(object uint64, name string) uint64 {
-	const maxInheritanceDepth = 32
 	class := h.readClass(object)
 	for depth := 0; class != 0 && depth < maxInheritanceDepth; depth++ {
 		if offset, found := h.findFieldOffset(class, name); found {
@@ -101,6 +106,22 @@ func (h *heap) locateField(object uint64, name string) uint64 {
 		class = h.readMember(class, "Klass::_super")
 	}
 	return 0
+}
+
+// listSupertypes returns class, its superclasses and all of their interfaces. It returns nil for an array class.
+func (h *heap) listSupertypes(class uint64) (supertypes []uint64) {
+	const maxInterfaceCount = 256
+	if int32(h.ReadInteger(class+h.getMember("Klass::_layout_helper"), 4)) < 0 {
+		return nil
+	}
+	interfaces := h.readMember(class, "InstanceKlass::_transitive_interfaces", "Klass::_secondary_supers")
+	for index := range min(h.ReadInteger(interfaces, 4), maxInterfaceCount) {
+		supertypes = append(supertypes, h.ReadWord(interfaces+(1+index)*memory.WordSize))
+	}
+	for depth := 0; class != 0 && depth < maxInheritanceDepth; depth++ {
+		supertypes, class = append(supertypes, class), h.readMember(class, "Klass::_super")
+	}
+	return supertypes
 }
 
 // readMirror returns the java.lang.Class object of class, which contains its static fields.
@@ -130,12 +151,20 @@ func (h *heap) resolvePath(className, staticField string, fields ...string) uint
 // findInstances yields each address in the heap that has the header of an instance
 // of one of classNames. Such an object may be garbage.
 func (h *heap) findInstances(classNames ...string) iter.Seq[uint64] {
+	var classes []uint64
+	for _, name := range classNames {
+		if class := h.classes[name]; class != 0 {
+			classes = append(classes, class)
+		}
+	}
+	return h.findClassInstances(classes)
+}
+
+func (h *heap) findClassInstances(classes []uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		var encodedClasses []uint64
-		for _, name := range classNames {
-			if class := h.classes[name]; class != 0 {
-				encodedClasses = append(encodedClasses, (class-h.classPointers.base)>>h.classPointers.shift)
-			}
+		for _, class := range classes {
+			encodedClasses = append(encodedClasses, (class-h.classPointers.base)>>h.classPointers.shift)
 		}
 		if len(encodedClasses) == 0 {
 			return
@@ -149,21 +178,28 @@ func (h *heap) findInstances(classNames ...string) iter.Seq[uint64] {
 	}
 }
 
-// listThreads returns the java.lang.Thread of each platform thread.
-func (h *heap) listThreads() (objects []uint64) {
-	if h.hasMember("Threads::_thread_list") { // Java 11 has a linked list, and no handles
-		for thread := h.readMember(0, "Threads::_thread_list"); thread != 0 && len(objects) < maxTableLength; {
-			objects = append(objects, h.readMember(thread, "JavaThread::_threadObj"))
-			thread = h.readMember(thread, "JavaThread::_next")
+// listThreads returns the JavaThread of each platform thread.
+func (h *heap) listThreads() (threads []uint64) {
+	if h.hasMember("Threads::_thread_list") { // Java 11 has a linked list
+		for thread := h.readMember(0, "Threads::_thread_list"); thread != 0 && len(threads) < maxTableLength; {
+			threads, thread = append(threads, thread), h.readMember(thread, "JavaThread::_next")
 		}
-		return objects
+		return threads
 	}
 	list := h.readMember(0, "ThreadsSMRSupport::_java_thread_list")
 	for index := range min(h.ReadInteger(list+h.getMember("ThreadsList::_length"), 4), maxTableLength) {
-		thread := h.ReadWord(h.readMember(list, "ThreadsList::_threads") + index*memory.WordSize)
-		objects = append(objects, h.ReadWord(h.readMember(thread, "JavaThread::_threadObj")))
+		threads = append(threads, h.ReadWord(h.readMember(list, "ThreadsList::_threads")+index*memory.WordSize))
 	}
-	return objects
+	return threads
+}
+
+// readThreadObject returns the java.lang.Thread of a JavaThread.
+func (h *heap) readThreadObject(thread uint64) uint64 {
+	object := h.readMember(thread, "JavaThread::_threadObj")
+	if h.hasMember("Threads::_thread_list") { // Java 11 has no handles
+		return object
+	}
+	return h.ReadWord(object)
 }
 
 // locateByteArray returns the address of the content of object, or 0 unless it is a byte[length].

@@ -39,6 +39,7 @@ func PatchGenerators(space *memory.Space) error {
 		return &checkpoint.TransientError{Cause: fmt.Errorf("%w; use Node 18 to 26", err)}
 	}
 	h.patchIsolateGenerators()
+	h.findEntropyUse()
 	return nil
 }
 

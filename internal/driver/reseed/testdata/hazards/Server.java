@@ -1,13 +1,29 @@
 import com.sun.net.httpserver.HttpServer;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.security.SecureRandomSpi;
 import java.util.Random;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 
 /** Creates the state that the argument names, and answers with a random value. */
 public class Server {
+    static class CounterProvider extends SecureRandomSpi {
+        long counter = new SecureRandom().nextLong();
+
+        protected void engineSetSeed(byte[] seed) {}
+
+        protected void engineNextBytes(byte[] output) { ByteBuffer.wrap(output).putLong(counter++); }
+
+        protected byte[] engineGenerateSeed(int size) { return ByteBuffer.allocate(size).putLong(counter++).array(); }
+    }
+
     static Supplier<Object> createGenerator(String variant) throws Exception {
         switch (variant) {
             case "unseeded":
@@ -18,6 +34,22 @@ public class Server {
                 var generator = SecureRandom.getInstance("SHA1PRNG");
                 generator.setSeed(42);
                 return generator::nextInt;
+            case "local":
+                var requests = new LinkedBlockingQueue<CompletableFuture<Long>>();
+                Executors.newSingleThreadExecutor().submit(() -> {
+                    var local = new Random();
+                    while (true) requests.take().complete(local.nextLong());
+                });
+                return () -> {
+                    var result = new CompletableFuture<Long>();
+                    requests.add(result);
+                    return result.join();
+                };
+            case "default":
+                return RandomGenerator.getDefault()::nextLong;
+            case "provider":
+                var provider = new CounterProvider();
+                return () -> ByteBuffer.wrap(provider.engineGenerateSeed(8)).getLong();
             case "timer":
                 new Timer().scheduleAtFixedRate(new TimerTask() { public void run() {} }, 60_000, 60_000);
                 return Math::random;

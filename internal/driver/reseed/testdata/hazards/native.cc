@@ -15,5 +15,9 @@ void seed_rand() { srand(read_clock()); }
 void seed_rand48() { srand48(read_clock()); }
 void seed_twister() { twister = new std::mt19937(read_clock()); }
 int read_twister() { return (*twister)(); }
+int read_wide_twister() {
+  static std::mt19937_64 wide_twister(read_clock());
+  return wide_twister();
+}
 #endif
 }

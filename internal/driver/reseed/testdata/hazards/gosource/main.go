@@ -3,6 +3,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"log"
 	oldrand "math/rand"
@@ -17,6 +18,15 @@ import (
 var constructors = map[string]func() func() uint64{
 	"source":  func() func() uint64 { return oldrand.New(oldrand.NewSource(time.Now().UnixNano())).Uint64 },
 	"chacha8": func() func() uint64 { return rand.NewChaCha8(sha256.Sum256([]byte(time.Now().String()))).Uint64 },
+	"read": func() func() uint64 {
+		readValue := func() uint64 {
+			var value [8]byte
+			oldrand.Read(value[:3])
+			return binary.LittleEndian.Uint64(value[:])
+		}
+		readValue()
+		return readValue
+	},
 	"threads": func() func() uint64 {
 		for range 4 {
 			var threads sync.WaitGroup
