@@ -25,8 +25,7 @@ var hostAddress = netip.MustParseAddr("192.0.0.8")
 var isolatedAddress = netip.MustParseAddr("203.0.113.1")
 
 const (
-	dnsPort          = 53
-	dnsServerTimeout = 2 * time.Second
+	dnsPort = 53
 	// dnsIdleTimeout closes a TCP connection on which the app sends no query.
 	dnsIdleTimeout   = 10 * time.Second
 	maxQueryBytes    = 1232
@@ -79,14 +78,33 @@ func (p *Proxy) resolveQuery(ctx context.Context, network string, query []byte) 
 			return response
 		}
 	}
-	for _, server := range p.resolver.listServers() {
-		response, err := exchangeQuery(ctx, network, server, query)
-		if err != nil {
-			continue
+	config := p.resolver.readConfig()
+	ctx, cancel := context.WithTimeout(ctx, config.timeout)
+	defer cancel()
+	// The app knows one server, so its timeout must cover all of them. A slow server can still answer.
+	servers, responses := config.servers, make(chan []byte, len(config.servers))
+	failoverDelay := config.timeout / time.Duration(len(servers)+1)
+	for pendingCount := 0; len(servers)+pendingCount > 0; {
+		if len(servers) > 0 {
+			go func(server netip.AddrPort) {
+				response, err := exchangeQuery(ctx, network, server, query)
+				if err != nil {
+					response = nil
+				}
+				responses <- response
+			}(servers[0])
+			servers, pendingCount = servers[1:], pendingCount+1
 		}
-		lastResponse = response
-		if header, err := new(dnsmessage.Parser).Start(response); err == nil && !slices.Contains(failoverCodes, header.RCode) {
-			break
+		select {
+		case <-time.After(failoverDelay):
+		case response := <-responses:
+			pendingCount--
+			if response != nil {
+				lastResponse = response
+			}
+			if header, err := new(dnsmessage.Parser).Start(response); err == nil && !slices.Contains(failoverCodes, header.RCode) {
+				return response
+			}
 		}
 	}
 	return lastResponse
@@ -123,7 +141,7 @@ func answerQuery(query []byte, address netip.Addr, hasName func(string) bool) []
 }
 
 func exchangeQuery(ctx context.Context, network string, server netip.AddrPort, query []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, dnsServerTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var dialer net.Dialer
 	connection, err := dialer.DialContext(ctx, network, server.String())

@@ -65,7 +65,7 @@ func FuzzParseResolverConfig(f *testing.F) {
 		config := parseResolverConfig(contents)
 		require.NotEmpty(t, config.servers)
 		inSandbox := parseResolverConfig(string(config.formatSandboxFile()))
-		require.Equal(t, resolverConfig{[]netip.AddrPort{proxyAddress}, config.settings}, inSandbox)
+		require.Equal(t, resolverConfig{[]netip.AddrPort{proxyAddress}, config.timeout, config.settings}, inSandbox)
 	})
 }
 

@@ -4,6 +4,7 @@ package egress
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"strings"
@@ -16,14 +17,21 @@ import (
 // resolverReloadInterval is the longest time for which a query uses an old resolv.conf.
 const resolverReloadInterval = time.Second
 
+// The default and the maximum of the option timeout in resolv.conf(5).
+const (
+	defaultResolverTimeout    = 5 * time.Second
+	maxResolverTimeoutSeconds = 30
+)
+
 // resolverConfig is the contents of a resolv.conf.
 type resolverConfig struct {
 	servers  []netip.AddrPort
-	settings string // the search, domain and options lines
+	timeout  time.Duration // for which an app waits for one response
+	settings string        // the search, domain and options lines
 }
 
 func parseResolverConfig(contents string) resolverConfig {
-	var parsed resolverConfig
+	parsed := resolverConfig{timeout: defaultResolverTimeout}
 	for line := range strings.Lines(contents) {
 		fields := strings.Fields(line)
 		if len(fields) < 2 {
@@ -36,6 +44,12 @@ func parseResolverConfig(contents string) resolverConfig {
 			}
 		case "search", "domain", "options":
 			parsed.settings += strings.Join(fields, " ") + "\n"
+			for _, option := range fields {
+				var seconds int
+				if _, err := fmt.Sscanf(option, "timeout:%d", &seconds); err == nil {
+					parsed.timeout = time.Duration(min(max(seconds, 1), maxResolverTimeoutSeconds)) * time.Second
+				}
+			}
 		}
 	}
 	if len(parsed.servers) == 0 {
@@ -74,12 +88,12 @@ func (p *Proxy) FormatResolverFile() []byte {
 	return p.resolver.config.formatSandboxFile()
 }
 
-// listServers returns the current name servers, or the previous ones if the file is unreadable.
-func (r *resolver) listServers() []netip.AddrPort {
+// readConfig returns the current configuration, or the previous one if the file is unreadable.
+func (r *resolver) readConfig() resolverConfig {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.loadTime) < resolverReloadInterval {
-		return r.config.servers
+		return r.config
 	}
 	r.loadTime = time.Now()
 	if contents, err := os.ReadFile(r.hostPath); err == nil {
@@ -88,5 +102,5 @@ func (r *resolver) listServers() []netip.AddrPort {
 	if r.config.settings != r.sandboxSettings && atomicfile.Write(r.sandboxPath, r.config.formatSandboxFile(), 0o644) == nil {
 		r.sandboxSettings = r.config.settings
 	}
-	return r.config.servers
+	return r.config
 }
