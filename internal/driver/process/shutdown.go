@@ -31,7 +31,7 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 			i.sandbox.LowerCPUWeight(gracePeriod / 10)
 			i.setBackground(true)
 			time.AfterFunc(gracePeriod/4, func() { i.setBackground(false) })
-			i.sandbox.Terminate(appPort, i.exited)
+			i.sandbox.Terminate(appPort, gracePeriod, i.exited)
 		}()
 		i.killTimer = time.AfterFunc(gracePeriod, func() {
 			i.log.writeNotice(fmt.Sprintf("killing the app, which still runs %v after SIGTERM (see --shutdown-timeout)", gracePeriod))

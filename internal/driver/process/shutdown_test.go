@@ -23,14 +23,20 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	d := startDriver(t, Config{})
 	const flushed = "flushed null\n"
 	for name, test := range map[string]struct{ script, expectedOutput string }{
-		"none":                     {"exec node server.js", flushed},
-		"npm":                      {"exec npm start --no-update-notifier", flushed},
-		"shell":                    {"node server.js; true", flushed},
-		"shell that forwards":      {"trap 'kill $!' TERM; node server.js & wait", flushed},
-		"shell with a trap":        {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
-		"restart loop":             {"while true; do node server.js; done", flushed},
-		"pipeline":                 {"node server.js | cat", flushed},
-		"worker beside the server": {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+		"none":                        {"exec node server.js", flushed},
+		"npm":                         {"exec npm start --no-update-notifier", flushed},
+		"shell":                       {"node server.js; true", flushed},
+		"shell that forwards":         {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"shell with a trap":           {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"shell that forwards late":    {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
+		"shell that polls":            {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
+		"shell that calls the server": {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
+		"two shells that forward":     {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
+		"program that forwards late":  {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
+		"GNU timeout":                 {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
+		"restart loop":                {"while true; do node server.js; done", flushed},
+		"pipeline":                    {"node server.js | cat", flushed},
+		"worker beside the server":    {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -64,6 +65,7 @@ type Pool struct {
 	context          context.Context // cancelled, under mutex, by Close
 	cancel           context.CancelFunc
 	slots            sync.WaitGroup // counts each slot from before its creation until its destruction
+	drainingCount    atomic.Int64   // released sandboxes for which waitUntilDrained has not returned
 
 	mutex         sync.Mutex
 	idle          []idleSandbox // oldest first; empty if there are waiters
@@ -223,8 +225,11 @@ func (p *Pool) SetSurvivalDeadline(bootTime time.Duration) error {
 func (p *Pool) HasFailed() bool { return p.supervisor.hasExited() }
 
 // Close kills every sandbox, and returns once their owners have released them.
-// A second call does nothing.
+// It first lets the relays of exited apps finish. A second call does nothing.
 func (p *Pool) Close() {
+	for deadline := time.Now().Add(uploadDrainTimeout); p.drainingCount.Load() > 0 && !p.HasFailed() && time.Now().Before(deadline); {
+		time.Sleep(shutdownPollInterval)
+	}
 	p.mutex.Lock()
 	if p.context.Err() != nil {
 		p.mutex.Unlock()

@@ -187,7 +187,9 @@ func (p *Pool) recycleSlot(exited *Sandbox) {
 		background.YieldUntil(p.context.Done())
 	}
 	exited.close()
-	if !exited.slot.waitUntilDrained(p.context) {
+	isDrained := exited.slot.waitUntilDrained(p.context)
+	p.drainingCount.Add(-1)
+	if !isDrained {
 		p.destroySlot(exited.slot)
 		return
 	}

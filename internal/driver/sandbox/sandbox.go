@@ -198,7 +198,7 @@ func (s *Sandbox) Connect(address netip.AddrPort) (int, error) {
 // EnableEgress attributes the sandbox's outbound traffic to tenant. It must precede Boot or StartRestore.
 func (s *Sandbox) EnableEgress(tenant egress.Tenant) {
 	if s.slot.endpoint != nil {
-		s.releaseEndpoint = s.slot.endpoint.Assign(tenant)
+		s.releaseEndpoint = s.slot.endpoint.Assign(tenant, s.visitSockets)
 	}
 }
 
@@ -262,7 +262,10 @@ func (s *Sandbox) waitForExit() error {
 }
 
 // Release returns the sandbox's slot to the pool, after Wait. It does not block.
-func (s *Sandbox) Release() { go s.pool.recycleSlot(s) }
+func (s *Sandbox) Release() {
+	s.pool.drainingCount.Add(1)
+	go s.pool.recycleSlot(s)
+}
 
 // Discard kills and releases a sandbox for which Wait has not been called.
 func (s *Sandbox) Discard() {

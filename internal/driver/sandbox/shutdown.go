@@ -18,13 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-const (
-	shutdownPollInterval = 10 * time.Millisecond
-	// forwardingTimeout bounds how long servers stay stopped while their wrappers handle SIGTERM.
-	forwardingTimeout = 500 * time.Millisecond
-	// idleWrapperSampleCount consecutive samples without a runnable thread end that wait.
-	idleWrapperSampleCount = 3
-)
+const shutdownPollInterval = 10 * time.Millisecond
 
 // appProcess is one process of an app. Pids of a sandbox are allocated cyclically
 // from their own namespace, so directory does not name another process for a long time.
@@ -41,18 +35,18 @@ type processTree map[int]appProcess
 // with the main process.
 //
 // The servers are the topmost processes that listen on port, and their ancestors
-// are wrappers such as npm or a shell. Both get SIGTERM first. The other processes,
-// such as workers and sidecars, get it once no server needs them.
-func (s *Sandbox) Terminate(port int, exited <-chan struct{}) {
+// are wrappers such as npm or a shell. Both get SIGTERM first, within half of gracePeriod.
+// The other processes, such as workers and sidecars, get it once no server needs them.
+func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan struct{}) {
 	s.SendSignal(syscallvm.ReapAllSignal)
-	tree, closeTree, err := s.openProcessTree()
+	tree, initDirectory, closeTree, err := s.openProcessTree()
 	if err != nil {
 		s.SendSignal(unix.SIGTERM) // needs no descriptor, which the host may lack
 		return
 	}
 	defer closeTree()
 	servers, wrappers := processTree{}, processTree{}
-	for _, pid := range findServers(tree, port) {
+	for _, pid := range findServers(tree, initDirectory, port) {
 		servers[pid] = tree[pid]
 		for _, ancestor := range tree.listAncestors(pid) {
 			wrappers[ancestor] = tree[ancestor]
@@ -61,7 +55,7 @@ func (s *Sandbox) Terminate(port int, exited <-chan struct{}) {
 	if _, isServer := servers[image.RootPID]; !isServer {
 		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
 	}
-	terminateServers(servers, wrappers)
+	(&signalDelivery{initDirectory: initDirectory, port: port, deadline: time.Now().Add(gracePeriod / 2)}).terminateServers(servers, wrappers)
 
 	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
 	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {
@@ -74,43 +68,20 @@ func (s *Sandbox) Terminate(port int, exited <-chan struct{}) {
 	tree.sendSignal(unix.SIGTERM)
 }
 
-// terminateServers delivers SIGTERM once, whether or not a wrapper forwards it:
-// many servers exit at once on a second one. The servers are stopped until the
-// wrappers have reacted, and the kernel merges equal signals that are pending.
-func terminateServers(servers, wrappers processTree) {
-	if len(wrappers) > 0 {
-		deadline := time.Now().Add(forwardingTimeout)
-		servers.sendSignal(unix.SIGSTOP)
-		defer servers.sendSignal(unix.SIGCONT)
-		for servers.hasThreadOutside("T", "Z", "X") && time.Now().Before(deadline) {
-			time.Sleep(time.Millisecond)
-		}
-		wrappers.sendSignal(unix.SIGTERM)
-		for idleCount := 0; idleCount < idleWrapperSampleCount && time.Now().Before(deadline); {
-			time.Sleep(shutdownPollInterval)
-			idleCount++
-			if wrappers.hasThreadOutside("S", "T", "Z", "X") {
-				idleCount = 0
-			}
-		}
-	}
-	servers.sendSignal(unix.SIGTERM)
-}
-
 // openProcessTree lists the app's processes through a descriptor of the sandbox's
 // procfs, so that no directory can name a process of another sandbox.
-func (s *Sandbox) openProcessTree() (tree processTree, closeTree func(), err error) {
+func (s *Sandbox) openProcessTree() (tree processTree, initDirectory string, closeTree func(), err error) {
 	initPID, err := s.ReadInitPID()
 	if err != nil {
-		return nil, nil, err
+		return nil, "", nil, err
 	}
 	root, err := unix.Open(fmt.Sprintf("/proc/%d/root/proc", initPID), unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, nil, err
+		return nil, "", nil, err
 	}
 	if _, err := s.ReadInitPID(); err != nil { // initPID may have been reused before the open
 		unix.Close(root)
-		return nil, nil, err
+		return nil, "", nil, err
 	}
 	directories, _ := filepath.Glob(fmt.Sprintf("/proc/self/fd/%d/[0-9]*", root)) // the pattern is well formed
 	tree = processTree{}
@@ -120,14 +91,18 @@ func (s *Sandbox) openProcessTree() (tree processTree, closeTree func(), err err
 			tree[pid] = appProcess{directory: directory, parentPID: stat.getInteger(parentPIDField)}
 		}
 	}
-	return tree, func() { unix.Close(root) }, nil
+	return tree, fmt.Sprintf("/proc/self/fd/%d/%d", root, image.InitPID), func() { unix.Close(root) }, nil
 }
 
 // findServers returns the processes that have a listening socket on port and no
 // ancestor with one. If there is none, it returns the main process.
-func findServers(tree processTree, port int) (servers []int) {
+func findServers(tree processTree, initDirectory string, port int) (servers []int) {
 	if len(tree) > 1 {
-		sockets, isListening := listListeners(tree[image.RootPID].directory, port), map[int]bool{}
+		var sockets []string
+		for _, listener := range listListeners(initDirectory, port) {
+			sockets = append(sockets, formatSocketLink(listener.Inode))
+		}
+		isListening := map[int]bool{}
 		for pid, process := range tree {
 			isListening[pid] = process.hasAnyDescriptor(sockets)
 		}
@@ -143,22 +118,24 @@ func findServers(tree processTree, port int) (servers []int) {
 	return servers
 }
 
-// listListeners returns the link targets, as in /proc/PID/fd, of the sockets that listen on port.
-//
+func listListeners(processDirectory string, port int) (listeners procfs.NetTCP) {
+	for _, socket := range listTCPSockets(processDirectory) {
+		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(port) {
+			listeners = append(listeners, socket)
+		}
+	}
+	return listeners
+}
+
 //nolint:staticcheck // The replacement of NetTCP needs a netlink socket inside the sandbox.
-func listListeners(processDirectory string, port int) (targets []string) {
+func listTCPSockets(processDirectory string) procfs.NetTCP {
 	filesystem, err := procfs.NewFS(processDirectory)
 	if err != nil {
 		return nil
 	}
 	ipv4Sockets, _ := filesystem.NetTCP()  // fails after the process has exited
 	ipv6Sockets, _ := filesystem.NetTCP6() // also fails without IPv6
-	for _, socket := range append(ipv4Sockets, ipv6Sockets...) {
-		if socket.St == unix.BPF_TCP_LISTEN && socket.LocalPort == uint64(port) {
-			targets = append(targets, fmt.Sprintf("socket:[%d]", socket.Inode))
-		}
-	}
-	return targets
+	return append(ipv4Sockets, ipv6Sockets...)
 }
 
 func (p appProcess) listEntries(pattern string) []string {

@@ -25,6 +25,9 @@ const (
 	maxOpenFiles = 65536
 	// socketDrainTimeout bounds the wait for the sockets of an ended sandbox.
 	socketDrainTimeout = time.Second
+	// uploadDrainTimeout replaces it while a relay forwards what the app wrote before its exit.
+	// Linux keeps a closed socket whose peer does not read for about as long.
+	uploadDrainTimeout = 2 * time.Minute
 	// slotParentExitTimeout applies only if a killed slot parent's pid has been reused.
 	slotParentExitTimeout = 10 * time.Second
 )
@@ -192,14 +195,17 @@ func (s *slot) waitUntilDrained(ctx context.Context) bool {
 	if s.endpoint != nil {
 		expectedCount = egress.EndpointSocketCount
 	}
-	deadline := time.Now().Add(socketDrainTimeout)
-	for delay := time.Millisecond; ctx.Err() == nil && time.Now().Before(deadline); delay = min(2*delay, 50*time.Millisecond) {
+	startTime := time.Now()
+	for delay := time.Millisecond; ctx.Err() == nil && time.Since(startTime) < uploadDrainTimeout; delay = min(2*delay, 50*time.Millisecond) {
 		count, err := readProcField(s.formatProcPath("net/sockstat"), "sockets: used")
-		if err != nil {
+		switch {
+		case err != nil:
 			return false
-		}
-		if count == expectedCount && (s.endpoint == nil || s.endpoint.IsIdle()) {
+		case s.endpoint != nil && !s.endpoint.IsIdle():
+		case count == expectedCount:
 			return true
+		case time.Since(startTime) > socketDrainTimeout:
+			return false
 		}
 		time.Sleep(delay)
 	}

@@ -3,6 +3,7 @@
 package egress
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -22,8 +23,10 @@ import (
 const (
 	// approvalMark is a packet mark, which only a socket's privileged owner can set.
 	approvalMark = 1
-	// acceptTimeout ends the wait for an app that closed its socket while the host was connecting.
-	acceptTimeout = 3 * time.Second
+	// acceptAttemptCount ends the wait for an app that closed its socket while the host was
+	// connecting. It is not one timeout, because a pause of the host must consume only one attempt.
+	acceptAttemptCount   = 3
+	acceptAttemptTimeout = time.Second
 	// synQueueBytes is the raw socket's receive buffer, up to net.core.rmem_max. The app's kernel repeats a SYN that exceeds it.
 	synQueueBytes = 1 << 20
 )
@@ -176,12 +179,19 @@ func (h *handshake) refuse() {
 
 // accept completes the call. It returns nil if the app has closed its socket.
 func (h *handshake) accept() *net.TCPConn {
-	h.sendPacket(h.syn.encodePacket(h.syn.header))
-	select {
-	case app := <-h.accepted:
-		return app
-	case <-time.After(acceptTimeout):
-	case <-h.endpoint.context.Done():
+	return h.acceptWithin(h.endpoint.context, acceptAttemptCount)
+}
+
+// acceptWithin returns nil after attemptCount SYNs, or when ctx ends.
+func (h *handshake) acceptWithin(ctx context.Context, attemptCount int) *net.TCPConn {
+	for ; attemptCount > 0 && ctx.Err() == nil; attemptCount-- {
+		h.sendPacket(h.syn.encodePacket(h.syn.header))
+		select {
+		case app := <-h.accepted:
+			return app
+		case <-time.After(acceptAttemptTimeout):
+		case <-ctx.Done():
+		}
 	}
 	h.discard()
 	return <-h.accepted

@@ -17,6 +17,7 @@ type KeptConnections struct {
 	proxy    *Proxy
 	project  string
 	watchers sync.WaitGroup
+	closed   chan struct{} // nil in the zero value
 
 	mutex       sync.Mutex
 	connections map[flow]*keptConnection // those that have not been resumed or closed
@@ -36,6 +37,7 @@ func (k *KeptConnections) addConnection(key flow, r *relay, unreadData []byte) {
 	k.proxy.config.Descriptors.AddUsage(k.project, descriptorsPerTransfer)
 	k.proxy.heartbeat.addConnections(1)
 	k.proxy.keptTag.applyTo(r.remote)
+	setTimeouts(r.remote, hostKeepAlive, 0)
 }
 
 // ListDestinations returns the sorted remote addresses.
@@ -78,7 +80,8 @@ func (k *KeptConnections) StopWatching() {
 	}
 }
 
-// Close closes the connections that no relay has resumed.
+// Close closes the connections that no relay has resumed. It follows the end of a restore,
+// until which the resumed relays forward no reset.
 func (k *KeptConnections) Close() {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -86,6 +89,9 @@ func (k *KeptConnections) Close() {
 		connection.Close()
 		k.proxy.config.Descriptors.Release(k.project, descriptorsPerTransfer)
 		k.proxy.heartbeat.addConnections(-1)
+	}
+	if k.connections != nil {
+		close(k.closed)
 	}
 	k.connections = nil
 }
@@ -112,7 +118,7 @@ func (e *Endpoint) resumeConnection(pending *handshake) bool {
 	e.runTransfer(owner, func(*assignment) {
 		transfer := e.activity.addTransfer(pending.syn.destination)
 		defer transfer.recordEnd()
-		(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote.TCPConn, unreadData: remote.unreadData}).serveHandshake(pending, 0)
+		(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote.TCPConn, unreadData: remote.unreadData, restoreEnded: owner.Kept.closed}).serveHandshake(pending, 0)
 	})
 	return true
 }

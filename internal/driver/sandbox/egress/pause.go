@@ -102,7 +102,7 @@ func (p *Pause) Cancel() {
 
 // Detach resets the app's side of each verified connection and returns the remote sides.
 func (p *Pause) Detach() *KeptConnections {
-	kept := &KeptConnections{connections: map[flow]*keptConnection{}}
+	kept := &KeptConnections{closed: make(chan struct{}), connections: map[flow]*keptConnection{}}
 	for key, r := range p.relays {
 		unreadData, isVerified := p.unreadData[key]
 		if !isVerified {

@@ -61,6 +61,7 @@ type Config struct {
 type Proxy struct {
 	config          Config
 	resolver        *resolver
+	ports           *portQuota
 	cluster         atomic.Pointer[Cluster]
 	routes, ruleset []byte // netlink requests
 
@@ -75,6 +76,10 @@ func NewProxy(config Config) (proxy *Proxy, err error) {
 	proxy.relayedTag, proxy.keptTag = newSocketTag(), newSocketTag()
 	if proxy.resolver, err = newResolver(config.ResolverPath, config.SandboxResolverPath); err != nil {
 		return nil, err
+	}
+	proxy.ports, err = newPortQuota()
+	if err != nil {
+		return nil, fmt.Errorf("read the range of source ports: %w", err)
 	}
 	proxy.ruleset, err = encodeRuleset()
 	return proxy, err
@@ -104,6 +109,7 @@ type Tenant struct {
 type assignment struct {
 	Tenant
 	noticeLimiter *rate.Limiter
+	visitSockets  SocketVisitor
 	// dialContext ends when the sandbox has exited. Established connections outlive it, to deliver their last data.
 	dialContext context.Context
 }
@@ -129,6 +135,8 @@ type Endpoint struct {
 	goroutines    sync.WaitGroup
 	context       context.Context // cancelled by Close
 	cancel        context.CancelFunc
+
+	isTimeoutCopyScheduled atomic.Bool
 }
 
 // NewEndpoint configures the namespace of sockets, whose loopback device must
@@ -172,10 +180,10 @@ func (p *Proxy) NewEndpoint(sockets Sockets) (*Endpoint, error) {
 }
 
 // Assign attributes the endpoint's traffic to tenant until the call of release.
-func (e *Endpoint) Assign(tenant Tenant) (release func()) {
+func (e *Endpoint) Assign(tenant Tenant, visitSockets SocketVisitor) (release func()) {
 	const noticeInterval, noticeBurst = 10 * time.Second, 5
 	ctx, cancel := context.WithCancel(e.context)
-	e.assignment.Store(&assignment{Tenant: tenant, noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst), dialContext: ctx})
+	e.assignment.Store(&assignment{Tenant: tenant, visitSockets: visitSockets, noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst), dialContext: ctx})
 	return func() {
 		e.assignment.Store(nil)
 		cancel()

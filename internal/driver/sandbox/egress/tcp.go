@@ -5,8 +5,8 @@ package egress
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -26,6 +26,8 @@ const (
 	stallTimeout = time.Second
 )
 
+var errSocketMemory = errors.New("the project has reached its share of the host's socket memory")
+
 // serveConnection connects to the destination of pending, and then accepts or refuses pending.
 func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 	destination := pending.syn.destination
@@ -41,18 +43,34 @@ func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 		}
 		return
 	}
-	remote, err := e.proxy.dialDestination(owner.dialContext, destination)
-	if errors.Is(err, errDenied) {
-		owner.writeNotice("the connection to %s was %v", destination, err)
-	}
-	if os.IsTimeout(err) {
+	e.relayConnection(owner, pending, transfer)
+}
+
+func (e *Endpoint) relayConnection(owner *assignment, pending *handshake, transfer *trackedTransfer) {
+	destination := pending.syn.destination
+	port := portOwner{owner.Project, destination}
+	if !e.proxy.ports.tryAcquire(port) {
+		owner.writeNotice("the connection to %s is delayed: the project has reached its share of the host's source ports", destination)
 		pending.discard()
 		return
-	} else if err != nil {
-		pending.refuse()
-		return
 	}
-	(&relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}).serveHandshake(pending, greetingTimeout)
+	remote, err := e.proxy.dialDestination(owner.dialContext, destination)
+	r := &relay{endpoint: e, owner: owner, transfer: transfer, remote: remote}
+	defer r.releasePort(port)
+	switch {
+	case err == nil:
+		r.serveHandshake(pending, greetingTimeout)
+	case errors.Is(err, unix.EADDRNOTAVAIL):
+		owner.writeNotice("the connection to %s is delayed: the host has no free source port", destination)
+		pending.discard()
+	case os.IsTimeout(err):
+		pending.discard()
+	case errors.Is(err, errDenied):
+		owner.writeNotice("the connection to %s was %v", destination, err)
+		pending.refuse()
+	default:
+		pending.refuse()
+	}
 }
 
 // discardUploads accepts pending, and reads from it until the app or the endpoint closes.
@@ -69,7 +87,11 @@ func (r *relay) serveHandshake(pending *handshake, greetingTimeout time.Duration
 	r.done = make(chan struct{})
 	defer close(r.done)
 	r.endpoint.proxy.relayedTag.applyTo(r.remote)
-	r.app = pending.accept()
+	if r.restoreEnded != nil {
+		r.app = pending.acceptWithin(r.owner.dialContext, math.MaxInt) // a restore never closes its socket
+	} else {
+		r.app = pending.accept()
+	}
 	if r.app != nil {
 		defer r.app.Close()
 		if len(r.unreadData) > 0 {
@@ -78,6 +100,7 @@ func (r *relay) serveHandshake(pending *handshake, greetingTimeout time.Duration
 		r.endpoint.relays.Store(pending.syn.flow, r)
 		defer r.endpoint.relays.CompareAndDelete(pending.syn.flow, r)
 		r.transfer.recordConnected(greetingTimeout)
+		r.endpoint.scheduleTimeoutCopy()
 		r.copyStreams()
 	}
 	if !r.isDetached.Load() {
@@ -91,8 +114,11 @@ func (p *Proxy) dialDestination(ctx context.Context, destination netip.AddrPort)
 	} else if err := p.checkDestination(destination); err != nil {
 		return nil, err
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
-	return dialer.DialTCP(ctx, "tcp", netip.AddrPort{}, destination)
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: hostKeepAlive}
+	// Not DialTCP, which binds first. A bound port is shared with no other destination.
+	connection, err := dialer.DialContext(ctx, "tcp", destination.String())
+	remote, _ := connection.(*net.TCPConn)
+	return remote, err
 }
 
 // checkDestination asks the routing table for every connection, because the host can gain addresses at any time.
@@ -113,6 +139,13 @@ type relay struct {
 	app, remote *net.TCPConn
 	unreadData  []byte        // of a resumed connection: what the app's socket held at the suspension
 	done        chan struct{} // closed when serveHandshake returns
+	// restoreEnded is nil unless the connection is resumed.
+	restoreEnded <-chan struct{}
+	// The end of context resets both sockets.
+	context               context.Context
+	abort                 context.CancelFunc
+	appWrite, remoteWrite writeResult
+	timeoutCheckCount     int // owned by Endpoint.copyTimeouts
 
 	// pauseMutex is held for reading from each read until the end of its write, and for writing by a Pause.
 	pauseMutex             sync.RWMutex
@@ -128,27 +161,54 @@ type streamEnd struct {
 
 func (e streamEnd) isReached() bool { return !e.time.IsZero() }
 
-// copyStreams passes a half-close on as one, and an error as a reset, so that a
-// truncated stream never looks complete.
+// copyStreams passes a half-close on as one, and an error as a reset that follows the
+// data before it, so that a truncated stream never looks complete.
 func (r *relay) copyStreams() {
-	resetBoth := func() {
-		resetConnection(r.app)
-		if !r.isDetached.Load() {
-			resetConnection(r.remote)
-		}
+	r.context, r.abort = context.WithCancel(r.endpoint.context)
+	defer r.abort()
+	defer context.AfterFunc(r.context, r.resetBoth)()
+	var download sync.WaitGroup
+	download.Go(func() { r.copyStream(r.app, r.remote, &r.downloadEnd) })
+	if r.copyStream(r.remote, r.app, &r.uploadEnd) {
+		// After the app's exit, the kernel sends the rest, as for any closed socket.
+		defer context.AfterFunc(r.owner.dialContext, func() { r.remote.Close() })()
 	}
-	defer context.AfterFunc(r.endpoint.context, resetBoth)()
-	copyStream := func(destination, source *net.TCPConn, end *streamEnd) {
-		writer := writerFunc(func(data []byte) (int, error) { return r.writeData(destination, source, data) })
-		err := r.copyUntilEOF(r.transfer.trackWrites(writer, source == r.app), source, end)
-		if err != nil || destination.CloseWrite() != nil {
-			resetBoth()
-		}
+	download.Wait()
+	if r.uploadEnd.isFailure || r.downloadEnd.isFailure {
+		r.resetAfterDelivery()
 	}
-	var upload sync.WaitGroup
-	upload.Go(func() { copyStream(r.remote, r.app, &r.uploadEnd) })
-	copyStream(r.app, r.remote, &r.downloadEnd)
-	upload.Wait()
+}
+
+// copyStream reports whether it has forwarded the end of the stream.
+func (r *relay) copyStream(destination, source *net.TCPConn, end *streamEnd) (isComplete bool) {
+	result := r.getWriteResult(destination)
+	writer := writerFunc(func(data []byte) (length int, err error) {
+		result.mutex.Lock()
+		defer result.mutex.Unlock()
+		length, result.err = r.writeData(destination, source, data)
+		return length, result.err
+	})
+	err := r.copyUntilEOF(r.transfer.trackWrites(writer, source == r.app), source, end)
+	switch {
+	case err == nil:
+		_ = destination.CloseWrite() // fails if destination has ended, which the other direction reads
+		return true
+	case errors.Is(err, errSocketMemory):
+		r.waitForRestore()
+		r.resetBoth()
+	case result.err != nil:
+		r.scheduleReset() // The other direction first forwards what destination has received.
+	default:
+		r.resetAfterDelivery()
+	}
+	return false
+}
+
+func (r *relay) getWriteResult(connection *net.TCPConn) *writeResult {
+	if connection == r.app {
+		return &r.appWrite
+	}
+	return &r.remoteWrite
 }
 
 // copyUntilEOF waits for data without pauseMutex, so all bytes of a paused relay are in its sockets.
@@ -175,6 +235,8 @@ func (r *relay) copyUntilEOF(destination io.Writer, source *net.TCPConn, end *st
 		}
 		if err == nil && length > 0 {
 			_, err = destination.Write(buffer[:length])
+		} else if err == nil {
+			err = r.getWriteResult(source).checkEndOfStream(source)
 		}
 		if err != nil || length == 0 {
 			*end = streamEnd{time.Now(), err != nil}
@@ -199,9 +261,8 @@ func (r *relay) writeData(destination, source *net.TCPConn, data []byte) (int, e
 	memory.AddUsage(r.owner.Project, size)
 	defer memory.Release(r.owner.Project, size)
 	if memory.IsExceeded(r.owner.Project) {
-		err = fmt.Errorf("the stalled connection to %s was reset: the project has reached its share of the host's socket memory", r.transfer.destination)
-		r.owner.writeNotice("%v", err)
-		return length, err
+		r.owner.writeNotice("the stalled connection to %s was reset: %v", r.transfer.destination, errSocketMemory)
+		return length, errSocketMemory
 	}
 	_ = destination.SetWriteDeadline(time.Time{})
 	remainingLength, err := destination.Write(data[length:])
@@ -211,13 +272,6 @@ func (r *relay) writeData(destination, source *net.TCPConn, data []byte) (int, e
 // readBufferSize returns zero for a closed connection.
 func readBufferSize(connection *net.TCPConn, option int) int64 {
 	var size int
-	if socket, err := connection.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { size, _ = unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, option) })
-	}
+	controlSocket(connection, func(descriptor int) { size, _ = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, option) })
 	return int64(size)
-}
-
-func resetConnection(connection *net.TCPConn) {
-	_ = connection.SetLinger(0) // fails only if the connection is already closed
-	connection.Close()
 }

@@ -24,7 +24,7 @@ import (
 
 const (
 	heartbeatInterval = time.Second
-	// heartbeatTimeout exceeds the admission lease by heartbeatInterval, so a host that
+	// heartbeatTimeout exceeds the admission lease, so a host that
 	// misses it has lost its lease, and stops its suspended instances when it continues.
 	heartbeatTimeout = 6 * time.Second
 	// maxScannedDescriptorCount bounds the scan if RLIMIT_NOFILE is huge. The kernel allocates the lowest free descriptor.
@@ -40,11 +40,9 @@ var socketTagCount atomic.Int32
 func newSocketTag() socketTag { return socketTag(math.MaxInt32 - socketTagCount.Add(1)) }
 
 func (t socketTag) applyTo(connection *net.TCPConn) {
-	if socket, err := connection.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { // Both calls fail only for a closed connection.
-			_ = unix.SetsockoptTimeval(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Sec: int64(t)})
-		})
-	}
+	controlSocket(connection, func(descriptor int) {
+		_ = unix.SetsockoptTimeval(descriptor, unix.SOL_SOCKET, unix.SO_RCVTIMEO, &unix.Timeval{Sec: int64(t)}) // the value is valid
+	})
 }
 
 // heartbeat postpones the expiry of a timerfd while any kept connection exists.
@@ -88,7 +86,7 @@ func (h *heartbeat) renewLocked() {
 func (h *heartbeat) armTimerLocked() {
 	var setting unix.ItimerSpec // The zero value disarms the timer.
 	if h.isRunning {
-		setting.Value = unix.NsecToTimespec(heartbeatTimeout.Nanoseconds())
+		setting.Value = unix.NsecToTimespec((heartbeatInterval + heartbeatTimeout).Nanoseconds()) // a pause can begin just before a renewal
 	}
 	_ = unix.TimerfdSettime(int(h.timerFile.Fd()), 0, &setting, nil) // fails only if timerFile is nil
 }

@@ -5,6 +5,7 @@ package egress
 import (
 	"io"
 	"net"
+	"os"
 	"os/exec"
 	"testing"
 	"time"
@@ -51,4 +52,15 @@ func TestWatchdogShutsDownOnlyTheSocketsOfEachCause(t *testing.T) {
 	require.Error(t, watched.Wait())
 	require.ErrorIs(t, readError(relayed, time.Minute), io.EOF)
 	require.NotErrorIs(t, readError(other, 10*time.Millisecond), io.EOF)
+}
+
+func TestHeartbeatCoversAPauseThatBeginsBeforeARenewal(t *testing.T) {
+	timer, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, 0)
+	require.NoError(t, err)
+	h, startTime := heartbeat{isRunning: true}, time.Now()
+	h.replaceTimer(os.NewFile(uintptr(timer), "timer"))
+	defer h.replaceTimer(nil)
+	var remaining unix.ItimerSpec
+	require.NoError(t, unix.TimerfdGettime(timer, &remaining))
+	require.GreaterOrEqual(t, time.Duration(remaining.Value.Nano())+time.Since(startTime), heartbeatInterval+heartbeatTimeout)
 }

@@ -1,0 +1,158 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"cmp"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// blockedWrapperSampleCount consecutive samples prove that a wrapper is blocked, because one is not read atomically.
+const blockedWrapperSampleCount = 3
+
+// signalDelivery gives each wrapper and server SIGTERM once, whether or not a wrapper forwards it:
+// many servers exit at once on a second one. Each stays stopped until the wrappers above
+// it have reacted, so a forwarded signal is visible, and the kernel merges it with an equal one.
+type signalDelivery struct {
+	initDirectory string // in the sandbox's procfs
+	port          int
+	stopped       processTree // the processes that are still to be released
+	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
+	// A signal that it forwards later is the server's second.
+	deadline time.Time
+}
+
+func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
+	if len(wrappers) == 0 {
+		servers.sendSignal(unix.SIGTERM)
+		return
+	}
+	d.stopped = maps.Clone(wrappers)
+	maps.Copy(d.stopped, servers)
+	d.stopProcesses()
+	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
+	for _, pid := range slices.SortedFunc(maps.Keys(wrappers), byDepth) {
+		d.releaseProcess(pid)
+		d.waitForWrapper(processTree{pid: wrappers[pid]})
+	}
+	for pid := range servers {
+		d.releaseProcess(pid)
+	}
+}
+
+func (d *signalDelivery) pollUntil(interval time.Duration, condition func() bool) {
+	for !condition() && time.Now().Before(d.deadline) {
+		time.Sleep(interval)
+	}
+}
+
+func (d *signalDelivery) stopProcesses() {
+	d.stopped.sendSignal(unix.SIGSTOP)
+	d.pollUntil(time.Millisecond, func() bool { return !d.stopped.hasThreadOutside("T", "Z", "X") })
+}
+
+func (d *signalDelivery) releaseProcess(pid int) {
+	if process, isStopped := d.stopped[pid]; isStopped {
+		delete(d.stopped, pid)
+		released := processTree{pid: process}
+		if !process.hasPendingSignal(shutdownSignals...) {
+			released.sendSignal(unix.SIGTERM)
+		}
+		released.sendSignal(unix.SIGCONT)
+	}
+}
+
+// shutdownSignals are those with which wrappers end a server. pm2 sends SIGINT, and nginx -s quit SIGQUIT.
+var shutdownSignals = []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGQUIT}
+
+func (d *signalDelivery) waitForWrapper(wrapper processTree) {
+	blockedCount := 0
+	d.pollUntil(shutdownPollInterval, func() bool {
+		hasExited, isSleeping := !wrapper.hasThreadOutside("Z", "X"), !wrapper.hasThreadOutside("S", "Z", "X")
+		isForwarded := d.detectForwarding()
+		if !hasExited && !isForwarded && d.countQueuedConnections() > 0 {
+			d.waitForServerCall(wrapper)
+			return true
+		}
+		blockedCount++
+		if !isSleeping || !isForwarded && !wrapper.isWaitingFor(d.stopped) {
+			blockedCount = 0
+		}
+		return hasExited || blockedCount == blockedWrapperSampleCount
+	})
+}
+
+// detectForwarding reports whether a wrapper has signalled a stopped process. It
+// removes those that the wrapper has also continued, as GNU timeout does.
+func (d *signalDelivery) detectForwarding() (isForwarded bool) {
+	for pid, process := range d.stopped {
+		isContinued := !process.hasStoppedThread()
+		if isContinued {
+			delete(d.stopped, pid)
+		}
+		isForwarded = isForwarded || isContinued || process.hasPendingSignal(shutdownSignals...)
+	}
+	return isForwarded || len(d.stopped) == 0
+}
+
+// waitForServerCall lets the server answer a request that wrapper sends before it forwards the
+// signal. The only evidence of that signal is then that the server no longer listens.
+func (d *signalDelivery) waitForServerCall(wrapper processTree) {
+	d.stopped.sendSignal(unix.SIGCONT)
+	d.pollUntil(shutdownPollInterval, func() bool { return !wrapper.hasThreadOutside("Z", "X") })
+	if len(listListeners(d.initDirectory, d.port)) == 0 {
+		clear(d.stopped)
+	}
+	d.stopProcesses()
+}
+
+func (d *signalDelivery) countQueuedConnections() (count uint64) {
+	for _, listener := range listListeners(d.initDirectory, d.port) {
+		count += listener.RxQueue
+	}
+	return count
+}
+
+// isWaitingFor reports whether every thread of t waits for a child, and all children are in
+// stopped. A shell does so with a trap that it runs only after its foreground command.
+func (t processTree) isWaitingFor(stopped processTree) bool {
+	for _, process := range t {
+		for _, directory := range process.listEntries("/task/*") {
+			call, _ := os.ReadFile(directory + "/syscall") // an unreadable call is no wait
+			name, _, _ := strings.Cut(string(call), " ")
+			number, _ := strconv.Atoi(name)
+			children, err := os.ReadFile(directory + "/children")
+			if err != nil || !slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, number) {
+				return false
+			}
+			for child := range strings.FieldsSeq(string(children)) {
+				if pid, _ := strconv.Atoi(child); stopped[pid].directory == "" {
+					return false
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (p appProcess) hasStoppedThread() bool {
+	return slices.ContainsFunc(p.listEntries("/task/*"), func(directory string) bool {
+		stat, err := readTaskStat(directory)
+		return err == nil && strings.EqualFold(stat[0], "T")
+	})
+}
+
+func (p appProcess) hasPendingSignal(signals ...unix.Signal) bool {
+	status, _ := os.ReadFile(p.directory + "/status") // a process that has exited has none
+	pending := procfs.ParseFields(string(status)).GetNumber("ShdPnd", 16)
+	return slices.ContainsFunc(signals, func(signal unix.Signal) bool { return pending&(1<<(signal-1)) != 0 })
+}
