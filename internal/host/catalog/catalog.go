@@ -68,9 +68,10 @@ type shard struct {
 type Catalog struct {
 	hostName string
 
-	mutex  sync.RWMutex
-	layout naming.ShardLayout
-	shards map[uint32]*shard
+	mutex   sync.RWMutex
+	layout  naming.ShardLayout
+	shards  map[uint32]*shard
+	deleted []naming.ServiceIdentity // since the last TakeDeleted
 }
 
 // New returns the empty catalog of the named host.
@@ -100,6 +101,9 @@ func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) 
 	}
 	for _, record := range update.Services {
 		entry := c.findShardLocked(record.Key)
+		if previous := entry.services[record.Key]; len(previous) > 0 && (record.Deleted || record.ServiceId != previous[0].serviceID) {
+			c.deleted = append(c.deleted, naming.FormatIdentity(record.Key, previous[0].serviceID))
+		}
 		switch {
 		case entry.record == nil:
 		case record.Deleted:
@@ -115,6 +119,15 @@ func (c *Catalog) Apply(update *clusterclient.Update) (replicatedKeys []string) 
 		delete(c.shards, index)
 	}
 	return replicatedKeys
+}
+
+// TakeDeleted returns, once, each service that an update has deleted or replaced.
+func (c *Catalog) TakeDeleted() []naming.ServiceIdentity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	deleted := c.deleted
+	c.deleted = nil
+	return deleted
 }
 
 // setLayoutLocked moves the services of split shards. A new shard has the record of its ancestor until its own is set.

@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -45,6 +44,7 @@ type Store struct {
 	mutex            sync.Mutex
 	unwritten        map[naming.ServiceIdentity]*buffer
 	followers        map[naming.ServiceIdentity][]*Follower
+	deleteTimes      map[naming.ServiceIdentity]time.Time
 	isFlushScheduled bool
 }
 
@@ -55,10 +55,11 @@ func Open(directory string) (*Store, error) {
 		return nil, fmt.Errorf("open log store: %w", err)
 	}
 	return &Store{
-		directory: directory,
-		warnings:  rate.Sometimes{Interval: time.Minute},
-		unwritten: map[naming.ServiceIdentity]*buffer{},
-		followers: map[naming.ServiceIdentity][]*Follower{},
+		directory:   directory,
+		warnings:    rate.Sometimes{Interval: time.Minute},
+		unwritten:   map[naming.ServiceIdentity]*buffer{},
+		deleteTimes: map[naming.ServiceIdentity]time.Time{},
+		followers:   map[naming.ServiceIdentity][]*Follower{},
 	}, nil
 }
 
@@ -112,8 +113,9 @@ func (s *Store) flushService(service naming.ServiceIdentity) error {
 	s.mutex.Lock()
 	unwritten := s.unwritten[service]
 	delete(s.unwritten, service)
+	_, isDeleted := s.deleteTimes[service]
 	s.mutex.Unlock()
-	if unwritten == nil {
+	if unwritten == nil || isDeleted {
 		return nil
 	}
 	data, path := unwritten.take(), s.formatPath(service, currentSuffix)
@@ -159,18 +161,4 @@ func (s *Store) Read(service naming.ServiceIdentity) ([]Entry, *Follower, error)
 	s.followers[service] = append(s.followers[service], follower)
 	s.mutex.Unlock()
 	return appendDecoded(entries, unwritten), follower, nil
-}
-
-// Collect deletes each file for which isGarbage is true.
-func (s *Store) Collect(isGarbage func(service naming.ServiceIdentity, modified time.Time) bool) error {
-	files, err := os.ReadDir(s.directory)
-	for _, file := range files {
-		service := naming.ServiceIdentity(strings.TrimSuffix(file.Name(), filepath.Ext(file.Name())))
-		s.fileMutex.Lock()
-		if info, statError := file.Info(); statError == nil && isGarbage(service, info.ModTime()) {
-			err = errors.Join(err, os.Remove(filepath.Join(s.directory, file.Name())))
-		}
-		s.fileMutex.Unlock()
-	}
-	return err
 }

@@ -12,6 +12,8 @@ import (
 
 const (
 	logRetention = 7 * 24 * time.Hour
+	// maxUnlistedLogBytes bounds a project's logs of services outside the catalog, such as those of failed first deploys.
+	maxUnlistedLogBytes = 256 << 20
 	// maxCollectInterval applies while no record and no file changes.
 	maxCollectInterval = time.Hour
 )
@@ -35,7 +37,9 @@ func (p *Provisioner) runCollector(ctx context.Context) {
 
 func (p *Provisioner) collectGarbage(now time.Time) error {
 	snapshotKeys, artifactKeys := map[string]bool{}, map[string]bool{}
+	identities := map[naming.ServiceIdentity]bool{}
 	p.config.Catalog.VisitRevisions(func(serviceKey string, settings catalog.Settings) {
+		identities[naming.FormatIdentity(serviceKey, settings.ServiceID)] = true
 		snapshotKeys[settings.SnapshotKey] = true
 		artifactKeys[formatArtifactKey(serviceKey, settings.ArtifactDigest)] = true
 	})
@@ -54,5 +58,6 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		p.config.Checker.Collect(now.Add(-p.config.GarbageDelay/2)),
 		// The log of a service outside the catalog stays: the service may have spilled to this host.
 		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > logRetention }),
+		p.config.Logs.LimitProjects(maxUnlistedLogBytes, func(service naming.ServiceIdentity) bool { return !identities[service] }),
 	)
 }

@@ -34,6 +34,9 @@ type prefetchRetry struct {
 func (p *Provisioner) HandleCatalogChange(replicatedKeys []string) {
 	p.mayHaveGarbage.Store(true)
 	p.enqueuePrefetch(replicatedKeys...)
+	if deleted := p.config.Catalog.TakeDeleted(); len(deleted) > 0 {
+		go p.config.Logs.Delete(deleted)
+	}
 	select {
 	case p.catalogChanged <- struct{}{}:
 	default:
