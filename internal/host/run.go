@@ -151,7 +151,9 @@ func (h *host) serve(ctx, componentContext context.Context, components *errgroup
 	case <-ctx.Done():
 	}
 	isGraceful := isServing.Load() && node.ShouldDrain(ctx) && componentContext.Err() == nil
-	h.shutDown(componentContext, isGraceful)
+	drainContext, cancelDrain := node.WithInterrupt(componentContext, ctx)
+	defer cancelDrain()
+	h.shutDown(drainContext, isGraceful)
 	return nil
 }
 

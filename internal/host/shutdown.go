@@ -16,14 +16,17 @@ const (
 	deregisterTimeout = 3 * time.Second
 )
 
-// shutDown ends all instances and sessions. If isGraceful, it cuts no stream.
+// shutDown ends all instances and sessions. Every app gets SIGTERM and its shutdown timeout.
+// If isGraceful, it cuts no stream.
 func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	if isGraceful {
 		h.drain(ctx)
 	}
 	h.forwarder.Close()
-	h.suspensions.Close()
+	var suspendedStops sync.WaitGroup
+	suspendedStops.Go(h.suspensions.Close)
 	h.shell.Close()
+	suspendedStops.Wait()
 	h.logs.Flush()
 	if isGraceful {
 		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)

@@ -27,7 +27,7 @@ import (
 
 const (
 	startTimeout      = 2 * time.Minute
-	stopTimeout       = 5 * time.Second
+	stopTimeout       = 2 * time.Minute // covers the longest shutdown timeout of an app
 	restartDelay      = 500 * time.Millisecond
 	readinessInterval = 25 * time.Millisecond
 	logExcerptBytes   = 2000
@@ -59,13 +59,28 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		group.Go(func() error { return serveAPIProxy(groupContext, listener, description.ListNodes(pki.RoleController)) })
 	}
+	// Hosts stop first, because a host that has lost the other nodes kills its apps.
+	var hosts sync.WaitGroup
+	afterHosts, stopOtherNodes := context.WithCancel(context.WithoutCancel(ctx))
 	s.logOffsets = map[string]int{}
 	for index, node := range description.Nodes {
 		if info, err := os.Stat(node.LogFile); err == nil {
 			s.logOffsets[node.LogFile] = int(info.Size())
 		}
-		group.Go(func() error { return s.superviseNode(groupContext, executable, index, node) })
+		if node.Role != pki.RoleHost {
+			group.Go(func() error { return s.superviseNode(afterHosts, executable, index, node) })
+			continue
+		}
+		hosts.Add(1)
+		group.Go(func() error {
+			defer hosts.Done()
+			return s.superviseNode(groupContext, executable, index, node)
+		})
 	}
+	context.AfterFunc(groupContext, func() {
+		hosts.Wait()
+		stopOtherNodes()
+	})
 	group.Go(func() error {
 		if err := waitUntilReady(groupContext, description.Nodes, s.canStartWithout); err != nil {
 			return err

@@ -9,7 +9,18 @@ import (
 var ErrInterrupted = errors.New("interrupted")
 
 // ShouldDrain reports whether a node whose context has ended waits for its open
-// streams (SIGTERM) or releases its resources and exits at once (SIGINT).
+// streams (SIGTERM) or cuts them (SIGINT).
 func ShouldDrain(ctx context.Context) bool {
 	return !errors.Is(context.Cause(ctx), ErrInterrupted)
+}
+
+// WithInterrupt returns a child of parent that also ends when nodeContext ends with ErrInterrupted.
+func WithInterrupt(parent, nodeContext context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	context.AfterFunc(nodeContext, func() {
+		if !ShouldDrain(nodeContext) {
+			cancel()
+		}
+	})
+	return ctx, cancel
 }

@@ -137,12 +137,7 @@ func (s *Shell) endProcess(i *instance, gracePeriod time.Duration) (hasExited bo
 		return false
 	}
 	i.process.Stop(gracePeriod)
-	select {
-	case <-i.process.Exited():
-	case <-s.ctx.Done():
-		i.process.Stop(0)
-		<-i.process.Exited()
-	}
+	<-i.process.Exited()
 	releaseFiles()
 	return true
 }

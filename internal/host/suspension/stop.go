@@ -100,10 +100,10 @@ func (m *Manager) Drain(ctx context.Context) {
 	waitForStops(ctx, stopping)
 }
 
-// Close discards the suspended instances, and kills those that are being stopped.
+// Close is Drain without a timeout, and then ends the manager's goroutines.
 func (m *Manager) Close() {
-	m.cancel()
 	m.Drain(context.Background())
+	m.cancel()
 	m.admissionTimer.Stop()
 }
 
@@ -181,7 +181,6 @@ func (m *Manager) stopInstance(e *entry) {
 		}
 		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
 	}
-	defer context.AfterFunc(m.ctx, func() { process.Stop(0) })()
 	ctx, cancel := context.WithTimeout(m.ctx, deliveryTimeout)
 	defer cancel()
 	process.WaitUntilIdle(ctx)

@@ -1,0 +1,66 @@
+package hosts
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/harness"
+)
+
+const flushingServer = `
+const http = require("http");
+let path;
+http.createServer((request, response) => { if (request.url != "/") path = request.url; response.end(); }).listen(8080);
+process.once("SIGTERM", () => path ? setTimeout(() => http.get(process.env.STORE + path, () => process.exit()), 200) : process.exit());
+`
+
+func TestStoppingTheLocalClusterLetsAppsFlush(t *testing.T) {
+	t.Parallel()
+	flushed := make(chan string, 2)
+	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { flushed <- request.URL.Path }))
+	defer store.Close()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(flushingServer), 0o644))
+	for service, idleTimeout := range map[string]string{"running": "10m", "suspended": "500ms"} {
+		flags := []string{"--suspend=always", "--idle-timeout=" + idleTimeout, "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+		cluster.Deploy(t, service, directory, flags, []string{"node", "server.js"})
+		require.Equal(t, http.StatusOK, cluster.Get(t, service, "/"+service).Status)
+	}
+	harness.WaitUntil(t, "the idle instance is suspended or stopped", func() bool {
+		return cluster.GetStatus(t, "suspended").GetSuspension().GetIsSuspended() || len(flushed) > 0
+	})
+	cluster.Stop(syscall.SIGINT)
+	require.Len(t, flushed, 2)
+	require.ElementsMatch(t, []string{"/running", "/suspended"}, []string{<-flushed, <-flushed})
+}
+
+func TestSIGINTEndsAHostThatDrainsForItsRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 2})
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(`require("http").createServer((request, response) => request.url == "/" ? response.end() : response.write("open")).listen(8080)`), 0o644))
+	cluster.Deploy(t, "web", directory, nil, []string{"node", "server.js"})
+	client := cluster.NewHTTPClient()
+	client.Timeout = 0
+	response, err := client.Get(harness.FormatURL("web", "/stream"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	host := cluster.GetNode(response.Header.Get("Cirrus-Instance")[:len("host-0")])
+	removal := cluster.NewCommand("node", "remove", host.Name)
+	require.NoError(t, removal.Start())
+	defer func() { _, _ = removal.Process.Kill(), removal.Wait() }()
+	harness.WaitUntil(t, "the host drains", func() bool {
+		log, _ := os.ReadFile(host.LogFile)
+		return strings.Contains(string(log), "draining;")
+	})
+	cluster.SignalNode(host.Name, syscall.SIGINT)
+	harness.WaitUntil(t, "the host exits", func() bool { return strings.Contains(cluster.ReadOutput(), fmt.Sprintf("%s stopped", host.Name)) })
+}
