@@ -122,10 +122,13 @@ func (d *Deployer) Rollback(ctx context.Context, key string, request *cirrusv1.R
 		if err != nil {
 			return 0, err
 		}
-		abandoned := FindPrimaryRevision(a.record.Traffic)
+		abandoned := a.record.Traffic
 		err = d.planTraffic(ctx, a, newFullTraffic(revision))
-		// A second rollback goes further back, and does not return to the abandoned revision.
-		a.record.RollbackStack = slices.DeleteFunc(a.record.RollbackStack, func(entry uint64) bool { return entry == abandoned && entry > revision })
+		// A second rollback goes further back, and does not return to an abandoned revision.
+		// A request that names a newer revision rolls forward, and abandons no older one.
+		a.record.RollbackStack = slices.DeleteFunc(a.record.RollbackStack, func(entry uint64) bool {
+			return GetTrafficPercent(abandoned, entry) > 0 && (entry > revision || request.Revision == "")
+		})
 		return revision, err
 	})
 }
