@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -32,12 +33,17 @@ func (f ProgressFunc) report(format string, arguments ...any) {
 }
 
 // DeployDirectory uploads directory and deploys it as request describes.
-// A nil error is the acknowledgement.
+// A nil error is the acknowledgement. It takes effect once.
 func (c *Client) DeployDirectory(ctx context.Context, directory string, request *cirrusv1.DeployRequest, progress ProgressFunc) (*cirrusv1.DeployResponse, error) {
+	source, err := scanDirectory(ctx, directory, progress)
+	if err != nil {
+		return nil, err
+	}
+	// All attempts send an equal request, because a paused controller may still hold an earlier one.
 	request = proto.CloneOf(request)
+	request.ArtifactDigest, request.IdempotencyKey = source.Digest, cmp.Or(request.IdempotencyKey, rand.Text())
 	for attempt := 1; ; attempt++ {
-		var err error
-		if request.ArtifactDigest, err = c.UploadDirectory(ctx, request.GetProject(), directory, progress); err != nil {
+		if err := c.uploadSource(ctx, request.GetProject(), source, progress); err != nil {
 			return nil, err
 		}
 		result, err := c.DeployRevision(ctx, request, progress)
@@ -51,13 +57,21 @@ func (c *Client) DeployDirectory(ctx context.Context, directory string, request 
 // UploadDirectory uploads the parts of directory that project does not have yet,
 // except credentials and what .cirrusignore excludes, and returns the digest of the artifact.
 func (c *Client) UploadDirectory(ctx context.Context, project, directory string, progress ProgressFunc) (string, error) {
-	filter, err := appconfig.LoadIgnoreFile(directory)
+	source, err := scanDirectory(ctx, directory, progress)
 	if err != nil {
 		return "", err
 	}
+	return source.Digest, c.uploadSource(ctx, project, source, progress)
+}
+
+func scanDirectory(ctx context.Context, directory string, progress ProgressFunc) (*artifact.Source, error) {
+	filter, err := appconfig.LoadIgnoreFile(directory)
+	if err != nil {
+		return nil, err
+	}
 	source, err := artifact.Scan(ctx, directory, filter.ShouldExclude)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	for index, path := range filter.ExcludedCredentials {
 		if index == maxReportedExclusions {
@@ -67,8 +81,12 @@ func (c *Client) UploadDirectory(ctx context.Context, project, directory string,
 		progress.report("excluded %q, which usually holds credentials; use --secret, or add the line %q to %s", path, "!/"+path, appconfig.IgnoreFileName)
 	}
 	progress.report("scanned %d entries, %s", len(source.Manifest.Entries), humanize.IBytes(uint64(source.Manifest.ComputeSize())))
+	return source, nil
+}
+
+func (c *Client) uploadSource(ctx context.Context, project string, source *artifact.Source, progress ProgressFunc) error {
 	throttle := rate.Sometimes{Interval: time.Second}
-	return source.Digest, source.Upload(ctx, uploader{c, project}, func(uploadedBytes, totalBytes int64) {
+	return source.Upload(ctx, uploader{c, project}, func(uploadedBytes, totalBytes int64) {
 		report := func() {
 			progress.report("uploaded %s of %s that changed", humanize.IBytes(uint64(uploadedBytes)), humanize.IBytes(uint64(totalBytes)))
 		}
