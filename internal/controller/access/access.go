@@ -132,11 +132,17 @@ func checkToken(record *controllerv1.TokenRecord) error {
 }
 
 // Reauthenticate fails if the caller's token has expired or been revoked since its call began.
+// It reads the mirror, which may lag behind a revocation on another controller.
 func (m *Manager) Reauthenticate(ctx context.Context) error {
 	if id := GetPrincipal(ctx).tokenID; id != "" {
 		return checkToken(m.store.Tokens.Get(id))
 	}
 	return nil
+}
+
+// SyncAndReauthenticate is Reauthenticate for every revocation that has been committed.
+func (m *Manager) SyncAndReauthenticate(ctx context.Context) error {
+	return m.store.CheckCommitGuard(m.guardCommits(ctx))
 }
 
 // AuthorizeProject returns the project in which the caller acts. needed is ScopeRead or ScopeDeploy.

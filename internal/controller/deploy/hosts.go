@@ -105,6 +105,10 @@ func (d *Deployer) buildOnAnyReplica(ctx context.Context, request *hostv1.BuildS
 	var failures error
 	code := connect.CodeUnavailable
 	for _, replica := range d.listActiveReplicas(request.ServiceKey) {
+		// The boot runs the caller's code with the service's secrets, and precedes the commit.
+		if err := d.config.Store.CheckCommitGuard(ctx); err != nil {
+			return nil, err
+		}
 		if user := d.config.Catalog.FindSnapshotUser(request.Spec.SnapshotKey); user != "" {
 			request.Sources = excludePeer(d.listActiveReplicas(user), replica.Name)
 		}

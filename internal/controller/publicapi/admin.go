@@ -43,13 +43,17 @@ func (s *Server) describeProject(name string) *cirrusv1.Project {
 
 // CreateBackup streams an archive that `cirrus restore` reads.
 func (s *Server) CreateBackup(ctx context.Context, _ *cirrusv1.CreateBackupRequest, stream *connect.ServerStream[cirrusv1.BackupChunk]) error {
-	return backup.Write(ctx, chunkWriter{stream}, s.Store, s.Repository, s.Credentials.Files)
+	return backup.Write(ctx, chunkWriter{stream, func() error { return s.Reauthenticate(ctx) }}, s.Store, s.Repository, s.Credentials.Files)
 }
 
 type chunkWriter struct {
-	stream *connect.ServerStream[cirrusv1.BackupChunk]
+	stream     *connect.ServerStream[cirrusv1.BackupChunk]
+	checkToken func() error
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
+	if err := w.checkToken(); err != nil {
+		return 0, err
+	}
 	return len(data), w.stream.Send(&cirrusv1.BackupChunk{Data: data})
 }

@@ -58,7 +58,13 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 	if err := stream.Send(reader.readTail(ctx)); err != nil {
 		return err
 	}
-	return reader.followHosts(ctx, stream.Send)
+	return reader.followHosts(ctx, func(response *cirrusv1.GetLogsResponse) error {
+		// A controller that is cut off from the others may still reach the hosts.
+		if err := s.SyncAndReauthenticate(ctx); err != nil {
+			return err
+		}
+		return stream.Send(response)
+	})
 }
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {

@@ -56,7 +56,7 @@ type Server struct {
 // Register adds the API to mux.
 func (s *Server) Register(mux *http.ServeMux) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequestSize), connect.WithCompressMinBytes(minCompressionSize),
-		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptChanges)))
+		connect.WithCodec(jsonCodec{"json"}), connect.WithCodec(jsonCodec{"json; charset=utf-8"}), connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptChanges), s.NewInterceptor()))
 	path, handler := cirrusv1connect.NewCirrusServiceHandler(s, options)
 	mux.Handle(path, s.wrapHandler(handler, access.UserScopes...))
 	_, handler = cirrusv1connect.NewCirrusServiceHandler(s, options, connect.WithReadMaxBytes(maxUploadSize))

@@ -90,7 +90,10 @@ func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
 	projectID := s.Store.GetProjectID(project)
 	var storeError error
 	digest, err := artifact.ImportTar(r.Body, shouldExclude, func(digest string, data []byte) error {
-		storeError = s.putBlob(project, projectID, digest, data)
+		storeError = s.Reauthenticate(r.Context())
+		if storeError == nil {
+			storeError = s.putBlob(project, projectID, digest, data)
+		}
 		return storeError
 	})
 	if storeError != nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,9 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 	if t.err != nil {
 		return 0, t.err
 	}
+	if err := t.applyCommitGuard(ctx); err != nil {
+		return 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	for blockKey, writes := range t.specWrites {
@@ -74,7 +78,7 @@ func (t *Transaction) Commit(ctx context.Context) (int64, error) {
 	if err := t.store.WaitForRevision(ctx, revision); err != nil || response.Succeeded {
 		return revision, err
 	}
-	return revision, ErrConflict
+	return revision, cmp.Or(t.store.Begin().applyCommitGuard(ctx), ErrConflict)
 }
 
 // Update commits the transaction that build fills in, and repeats both after a conflict.
