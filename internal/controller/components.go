@@ -52,8 +52,9 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
 	})
+	announcer := &relocation.Announcer{Store: s, Identity: c.config.Identity, ListControllers: c.member.ListAddresses}
 	return &publicapi.Server{
-		Announcer:    &relocation.Announcer{Store: s, Identity: c.config.Identity, ListControllers: c.member.ListAddresses},
+		Announcer:    announcer,
 		Barrier:      quorum.NewBarrier(c.member, s),
 		Manager:      access.NewManager(s, services, c.credentials),
 		Store:        s,
@@ -62,7 +63,7 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 		Deployer:     deployer,
 		Domains:      domains.NewRegistry(s, c.credentials.DataKey, deployer.PushRecord),
 		Hosts:        hosts,
-		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, Metrics: c.metrics}),
+		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, CheckRegistration: announcer.CheckRegistration, Metrics: c.metrics}),
 		Quorum:       c.member,
 		Repository:   artifacts,
 		Usage:        usage.NewLedger(s),

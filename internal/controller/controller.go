@@ -32,6 +32,8 @@ import (
 const (
 	creationInterval      = 10 * time.Millisecond
 	publicationRetryDelay = 250 * time.Millisecond
+	// removalResponseDelay lets a removed controller answer the call that removed it before it exits.
+	removalResponseDelay = 3 * time.Second
 )
 
 var errStarting = errors.New("the controller is starting, or waiting for the other controllers")
@@ -130,13 +132,22 @@ func (c *controller) runStore(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return useStore(ctx, server, func(s *store.Store) error {
+	err = useStore(ctx, server, func(s *store.Store) error {
+		c.member.SetStore(s)
 		group, ctx := errgroup.WithContext(ctx)
 		c.startStoreMaintenance(ctx, group, server, s)
 		group.Go(func() error { return c.member.Run(ctx) })
 		group.Go(func() error { return c.startComponents(ctx, group, server, s) })
 		return group.Wait()
 	})
+	if ctx.Err() != nil || !c.member.IsRemoved() {
+		return err
+	}
+	c.readyStore.Store(nil)
+	c.api.mux.Store(nil)
+	c.clusterRPCs.mux.Store(nil)
+	time.Sleep(removalResponseDelay)
+	return node.ErrRemoved
 }
 
 // useStore calls use with the store of server, and then closes both.
@@ -176,11 +187,14 @@ func (c *controller) startComponents(ctx context.Context, group *errgroup.Group,
 	return nil
 }
 
-// publishAPIURL stores the URL that the other controllers announce to clients.
+// publishAPIURL stores the URL that the other controllers announce to clients, and the join time that a removal revokes.
 func (c *controller) publishAPIURL(ctx context.Context, s *store.Store) error {
-	for ctx.Err() == nil && s.Controllers.Get(c.config.Name).GetApiUrl() != c.apiURL {
+	for ctx.Err() == nil {
+		if stored := s.Controllers.Get(c.config.Name); stored.GetApiUrl() == c.apiURL && stored.GetJoinTimeUnixMicros() == c.config.Identity.JoinTime {
+			break
+		}
 		txn := s.Begin()
-		s.Controllers.Put(txn, c.config.Name, &controllerv1.ControllerRecord{ApiUrl: c.apiURL})
+		s.Controllers.Put(txn, c.config.Name, &controllerv1.ControllerRecord{ApiUrl: c.apiURL, JoinTimeUnixMicros: c.config.Identity.JoinTime})
 		if _, err := txn.Commit(ctx); err != nil {
 			time.Sleep(publicationRetryDelay)
 		}

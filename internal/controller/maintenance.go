@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/internal/controller/store"
 )
@@ -26,6 +27,10 @@ func Run(ctx context.Context, config Config) error {
 	for {
 		startTime := time.Now()
 		err := runOnce(ctx, config)
+		if errors.Is(err, node.ErrRemoved) {
+			slog.Info("exiting, because an operator removed this controller")
+			return nil
+		}
 		if !errors.Is(err, store.ErrCorrupt) {
 			return err
 		}

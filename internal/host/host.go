@@ -89,7 +89,8 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	h.follower = clusterclient.NewFollower(h.controllers, clusterclient.FollowerConfig{
 		ObserveMessage: h.nodeAddresses.applyMessage,
 		HostName:       h.config.Name,
-		Apply:          func(update *clusterclient.Update) { h.shell.ApplyUpdate(update) },
+		Apply:          h.applyUpdate,
+		ListWitnesses:  func() []string { return h.agent.ListWitnesses() },
 	})
 	h.catalog = catalog.New(h.config.Name)
 	h.network = peers.NewNetwork(ctx, peers.Config{
@@ -108,6 +109,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	var err error
 	h.agent, err = agent.New(agent.Config{
 		Node:           h.config.Config,
+		Controllers:    h.controllers.GetControllerList(),
 		ClusterAddress: h.config.Advertise(h.clusterListener.Addr()),
 		SessionAddress: h.config.Advertise(h.sessionListener.Addr()),
 		Version:        version.Get(),
@@ -141,13 +143,14 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		return err
 	}
 	h.forwarder, err = forwarder.New(forwarder.Config{
-		Quotas:     h.quotas,
-		TLS:        h.config.Identity.ServerTLS(pki.RoleRouter),
-		Hello:      session.Hello{Name: h.config.Name},
-		Admitter:   h.shell,
-		LoopCount:  h.config.EventLoopCount,
-		Logger:     slog.Default(),
-		Registerer: h.metrics,
+		Quotas:      h.quotas,
+		TLS:         h.config.Identity.ServerTLS(pki.RoleRouter),
+		Hello:       session.Hello{Name: h.config.Name},
+		CheckRouter: h.config.Identity.CheckRevocation,
+		Admitter:    h.shell,
+		LoopCount:   h.config.EventLoopCount,
+		Logger:      slog.Default(),
+		Registerer:  h.metrics,
 	})
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/membership/agent"
@@ -28,6 +29,14 @@ func (h *host) applyStatus(status agent.Status) {
 		}
 		core.SetAdmissionDeadline(status.AdmissionDeadline)
 	})
+}
+
+func (h *host) applyUpdate(update *clusterclient.Update) {
+	// The controllers no longer ask a removed router for its requests when they free this host's slots.
+	if len(update.Removals) > 0 {
+		h.forwarder.CloseRefusedSessions()
+	}
+	h.shell.ApplyUpdate(update)
 }
 
 func (h *host) receiveMessages(sender string, messages []escrow.Message) {

@@ -280,7 +280,7 @@ func (c *testCluster) checkInvariants(host *testProcess) {
 	switch {
 	case c.mayAdmit(host) && (c.fencedIncarnations[host.lease.Status().Incarnation] || record.State.IsFenced()):
 		violation = "may admit although it is fenced"
-	case record.State == Dead && record.DiskID == host.DiskID && host.hasInstances:
+	case record.State >= Dead && record.DiskID == host.DiskID && host.hasInstances:
 		violation = "has instances although it is dead"
 	case record.OpenRequestsKnown && len(host.requests) > int(record.OpenRequests[serviceKey]):
 		violation = "has more open requests than the routers reported"

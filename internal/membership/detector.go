@@ -202,7 +202,6 @@ func (d *Detector) isMajorityOverdue(now time.Time) bool {
 }
 
 func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time.Time) State {
-	isSilentToWitnesses := host.inspectedAt.Sub(host.witnessHeardAt) >= d.timing.SuspectTimeout
 	switch host.State {
 	case Active:
 		silence := now.Sub(host.silentSince)
@@ -216,15 +215,14 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 		if d.hasCommonInterval(host, host.evidence.withheld, d.timing.FenceDelay(), now) {
 			return Fenced
 		}
-		// With too few witnesses left, only an operator can declare the host gone.
-		if host.RemovalRequested && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay() {
+		if d.isRemovalDue(host, now) {
 			return Removed
 		}
 	case Fenced:
 		if d.hasCommonInterval(host, host.evidence.silent, d.timing.DeathDelay(), now) {
 			return Dead
 		}
-		if host.RemovalRequested && (isSilentToWitnesses || len(d.witnesses.Current.Members) == 0) {
+		if d.isRemovalDue(host, now) {
 			return Removed
 		}
 	case Dead:
@@ -233,6 +231,12 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 		}
 	}
 	return host.State
+}
+
+// isRemovalDue takes the operator's word in place of the witnesses that do not answer. It still
+// waits for the survival deadline, because the instances of a paused host run until then.
+func (d *Detector) isRemovalDue(host *trackedNode, now time.Time) bool {
+	return host.RemovalRequested && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay()
 }
 
 func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State {

@@ -166,7 +166,8 @@ func (d *Detector) sumOpenRequests(host *trackedNode, now time.Time) (sum map[st
 	}
 	sum = map[string]uint32{}
 	for _, router := range d.routers {
-		if router.OpenRequestsKnown {
+		// A host that fell silent earlier may not have learned of the removal, and then keeps the router's sessions.
+		if router.OpenRequestsKnown && router.Revision < host.evidence.suspectRevision {
 			continue
 		}
 		report, found := host.evidence.openRequests[router.Name]

@@ -163,7 +163,9 @@ func TestRemovalWaitsWhileWitnessesHearTheHost(t *testing.T) {
 	require.Equal(t, Fenced, c.records[host.Name].State)
 
 	c.killProcess(host)
-	c.waitForState(host, Removed, 5*time.Second)
+	c.runFor(c.timing.SurvivalTimeout)
+	require.Equal(t, Fenced, c.records[host.Name].State, "a silent host may only be paused")
+	c.waitForState(host, Removed, 8*time.Second)
 	clear(c.blockedLinks)
 	sameDisk := c.startProcess(host.Identity)
 	c.runFor(5 * time.Second)

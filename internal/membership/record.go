@@ -57,6 +57,8 @@ type Identity struct {
 	Zone    string
 	// Weight is the size of a host, to which its share of the shards is proportional. It is zero in the first release.
 	Weight uint32
+	// JoinTime is that of the node's certificate.
+	JoinTime int64
 	// DiskID identifies the data directory. A clone of the machine has the same value.
 	DiskID string
 	// LockID identifies the lock on the directory within one boot of one kernel.

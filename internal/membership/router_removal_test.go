@@ -51,3 +51,15 @@ func TestDeadRouterBlocksTheSlotCount(t *testing.T) {
 	c.runFor(20 * time.Second)
 	require.False(t, c.records[host.Name].OpenRequestsKnown)
 }
+
+// Without controllers, the host does not learn that it must close the router's session.
+func TestRemovedRouterBlocksTheSlotCountOfHostThatMissedTheRemoval(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	host, router := c.hosts[0], c.routers[0]
+	host.requests = []*testRequest{{router: router}}
+	c.blockLinks(controllerName, host.Name, router.Name)
+	c.requestRemoval(router)
+	c.runFor(2 * time.Minute)
+	require.Len(t, host.requests, 1)
+	require.False(t, c.records[host.Name].OpenRequestsKnown)
+}

@@ -31,8 +31,12 @@ func (r *router) serveClients(ctx context.Context, shutdown <-chan struct{}, lis
 	case <-shutdown:
 	}
 	active, err := r.startIngress(ctx, listeners)
-	for err == nil {
+	for removed := r.agent.Removed(); err == nil; {
 		select {
+		case <-removed: // The stored table is never updated again.
+			removed = nil
+			r.handleStatus(agent.Status{Draining: true})
+			continue
 		case <-r.statusSignal:
 			active, err = r.applyDrainRequest(ctx, active, listeners)
 			continue

@@ -111,6 +111,7 @@ func (r *router) createAgent(clusterAddress net.Addr, listeners ingress.Listener
 	}
 	r.agent, err = agent.New(agent.Config{
 		Node:             r.config.Config,
+		Controllers:      r.controllers.GetControllerList(),
 		ClusterAddress:   r.config.Advertise(clusterAddress),
 		ClientAddress:    r.config.Advertise(listeners.Plain.Addr()),
 		TLSClientAddress: tlsAddress,
@@ -178,6 +179,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 		}
 		close(shutdown)
 	})()
+	follower := r.newFollower() // The agent and the witness need the cluster ID of the stored table.
 	mux := http.NewServeMux()
 	r.witness.Register(mux)
 	r.controllers.RegisterRecoveryServices(mux, pki.RoleRouter)
@@ -185,7 +187,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 	tasks.Go(func() error { return node.ServeRPC(lifetime, clusterListener, r.config.Identity, mux) })
 	tasks.Go(func() error { return r.config.ServeAdmin(lifetime, r.metrics, r.checkReady) })
 	tasks.Go(func() error { return r.agent.Run(lifetime) })
-	tasks.Go(func() error { return r.followTable(lifetime) })
+	tasks.Go(func() error { return r.followTable(lifetime, follower) })
 	tasks.Go(func() error {
 		defer stop()
 		return r.serveClients(lifetime, shutdown, listeners)
@@ -193,19 +195,24 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 	return tasks.Wait()
 }
 
-func (r *router) followTable(ctx context.Context) error {
-	path := filepath.Join(r.config.DataDir, tableFileName)
+func (r *router) getTablePath() string { return filepath.Join(r.config.DataDir, tableFileName) }
+
+func (r *router) followTable(ctx context.Context, follower *clusterclient.Follower) error {
 	// Controllers free a fenced host's slots on the word of the routers that they
 	// know, so a new router must register before it forwards a request.
-	if _, err := os.Stat(path); err != nil {
+	if _, err := os.Stat(r.getTablePath()); err != nil {
 		select {
 		case <-r.agent.Registered():
 		case <-ctx.Done():
 			return nil
 		}
 	}
+	return follower.Run(ctx)
+}
+
+func (r *router) newFollower() *clusterclient.Follower {
 	markLoaded := sync.OnceFunc(func() { close(r.tableLoaded) })
-	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: path, Apply: func(update *clusterclient.Update) {
+	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), Apply: func(update *clusterclient.Update) {
 		if r.table.Apply(update); r.table.IsLoaded() {
 			markLoaded()
 		}
@@ -213,10 +220,15 @@ func (r *router) followTable(ctx context.Context) error {
 			r.ingress.Connections.ReserveDescriptors(r.ingress.Dispatchers.ComputeMaxSessions())
 			r.ingress.Dispatchers.OpenSessions(update.Nodes)
 		}
-	}}).Run(ctx)
+	}})
 }
 
 func (r *router) checkReady() error {
+	select {
+	case <-r.agent.Removed():
+		return node.ErrRemoved
+	default:
+	}
 	switch {
 	case !r.table.IsLoaded():
 		return errors.New("no routing table: no controller has answered, and none is saved")

@@ -3,12 +3,14 @@ package controllers_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/progress"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -79,4 +81,16 @@ func TestControllerWithDatabaseAheadOfLogVotes(t *testing.T) {
 	site.controllers = site.controllers[1:]
 	site.requireProject("team")
 	site.runCommand("project", "set", "other")
+}
+
+func TestCrashedRouterIsReplacedAsRecorder(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	host, crashed := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "crashed")
+	isRecorder := func() bool {
+		return strings.Contains(progress.Open(host.dataDir, host.role).Get().Recorders.String(), crashed.name)
+	}
+	harness.WaitUntil(t, "the router is a recorder", isRecorder)
+	killMachines(crashed)
+	harness.WaitUntil(t, "the router is no recorder", func() bool { return !isRecorder() })
 }

@@ -31,8 +31,11 @@ func formatCacheHeader(body []byte) string {
 // loadCache ignores an unusable file, because the controllers have every record.
 func (f *Follower) loadCache() {
 	message, err := readCache(f.config.CachePath)
+	if err == nil && !f.client.list.BindCluster(message.Cluster.GetClusterId()) {
+		err = errors.New("it belongs to another cluster")
+	}
 	if err == nil {
-		f.applyMessage(message, true)
+		f.cached = message
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring the feed cache", "path", f.config.CachePath, "error", err)
 	}

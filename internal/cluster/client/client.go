@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,57 +40,41 @@ var errNoControllers = errors.New("--controllers lists no address")
 // Client calls one controller until it fails, then the next. It is safe for concurrent use.
 type Client struct {
 	httpClient *http.Client
+	identity   *pki.Identity
 	dataDir    string
-	configured []string
-	// cursor, modulo len(controllers), selects the current controller.
+	list       *controllerlist.List
+	// cursor, modulo the number of addresses, selects the current controller.
 	cursor      atomic.Uint64
-	feedHistory feedHistory
-
-	mutex       sync.RWMutex
-	addresses   []string
-	controllers []clusterv1connect.ClusterServiceClient
+	feedHistory *feedHistory
+	// controllers maps an address to its clusterv1connect.ClusterServiceClient.
+	controllers sync.Map
 }
 
 // NewForNode returns a client for the controllers in config and those that the node's feed has announced.
 func NewForNode(config node.Config) *Client {
-	client := &Client{httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""), dataDir: config.DataDir, configured: config.Controllers}
-	client.setAddresses(controllerlist.Load(config.DataDir, config.Controllers))
-	client.feedHistory = feedHistory{heardAt: time.Now(), firstAnnouncedAt: map[string]time.Time{}}
+	client := &Client{
+		httpClient: node.NewRPCClient(config.Identity, pki.RoleController, ""), identity: config.Identity, dataDir: config.DataDir,
+		list: controllerlist.Open(config.DataDir, config.Controllers), feedHistory: loadFeedHistory(config.DataDir),
+	}
 	client.cursor.Store(uint64(rand.Uint32()))
 	return client
 }
+
+// GetControllerList returns the list that the node's membership agent must share.
+func (c *Client) GetControllerList() *controllerlist.List { return c.list }
 
 // Close closes the connections that have no call in progress.
 func (c *Client) Close() {
 	c.httpClient.CloseIdleConnections()
 }
 
-func (c *Client) setAddresses(addresses []string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if slices.Equal(addresses, c.addresses) {
-		return
-	}
-	c.addresses, c.controllers = addresses, nil
-	for _, address := range addresses {
-		c.controllers = append(c.controllers, clusterv1connect.NewClusterServiceClient(
-			c.httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil)))
-	}
-}
-
-// learnControllers keeps the configured addresses too, because the advertised ones may not be reachable from here.
 func (c *Client) learnControllers(advertised []string) {
-	if err := controllerlist.Save(c.dataDir, advertised); err != nil {
+	if err := c.list.SetAdvertised(advertised); err != nil {
 		slog.Warn("cannot store the controllers' addresses", "error", err)
 	}
-	c.setAddresses(controllerlist.Load(c.dataDir, slices.Concat(c.configured, advertised)))
 }
 
-func (c *Client) countControllers() int {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return len(c.controllers)
-}
+func (c *Client) countControllers() int { return len(c.list.ListAddresses()) }
 
 // CallFunc makes one attempt of an idempotent call.
 type CallFunc = func(context.Context, clusterv1connect.ClusterServiceClient) error
@@ -118,9 +101,17 @@ func (c *Client) callWithTimeout(ctx context.Context, timeout time.Duration, cal
 }
 
 func (c *Client) getController(cursor uint64) clusterv1connect.ClusterServiceClient {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.controllers[cursor%uint64(len(c.controllers))]
+	addresses := c.list.ListAddresses()
+	return c.getControllerAt(addresses[cursor%uint64(len(addresses))])
+}
+
+func (c *Client) getControllerAt(address string) clusterv1connect.ClusterServiceClient {
+	controller, found := c.controllers.Load(address)
+	if !found {
+		controller = clusterv1connect.NewClusterServiceClient(c.httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil))
+		c.controllers.Store(address, controller)
+	}
+	return controller.(clusterv1connect.ClusterServiceClient)
 }
 
 // skipController advances once, however many calls saw the same controller fail.
@@ -201,8 +192,11 @@ func (c *Client) newBlobFetcher(project string) artifact.FetchFunc {
 
 // RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.
 func RenewCertificates(ctx context.Context, config node.Config) error {
-	client := NewForNode(config)
 	return renewal.Run(ctx, config.Identity, func(ctx context.Context, publicKey []byte) ([]byte, error) {
+		current := config // The feed may have stored other controllers since the last attempt.
+		current.Controllers = controllerlist.Load(config.DataDir, config.Controllers)
+		client := NewForNode(current)
+		defer client.Close()
 		response, err := Invoke(ctx, client, clusterv1connect.ClusterServiceClient.RenewCertificate, &clusterv1.RenewCertificateRequest{PublicKey: publicKey})
 		return response.GetCertificatePem(), err
 	})

@@ -45,12 +45,15 @@ type FollowerConfig struct {
 	HostName string
 	// CachePath, if set, is a file that keeps all records except services across
 	// restarts. Run delivers its content before it contacts a controller.
+	// NewFollower binds the process to its cluster.
 	CachePath string
 	// Apply receives each non-empty update. Calls do not overlap. It may call the
 	// Follower's getters, but no method that takes a context.
 	Apply func(*Update)
 	// ObserveMessage, if set, receives each complete message before Apply. It must not block.
 	ObserveMessage func(*clusterv1.FeedUpdate)
+	// ListWitnesses, if set, returns the names in the host's witness set.
+	ListWitnesses func() []string
 }
 
 // Follower maintains a node's copy of its feed.
@@ -60,6 +63,8 @@ type Follower struct {
 	// streamController serves the current stream. It is nil before the first one.
 	streamController atomic.Pointer[clusterv1connect.ClusterServiceClient]
 	cacheDirty       chan struct{}
+	// cached is the content of config.CachePath until Run has delivered it.
+	cached *clusterv1.FeedUpdate
 
 	// applyMutex is held from the merge of an update until config.Apply has returned.
 	applyMutex sync.Mutex
@@ -74,13 +79,17 @@ type Follower struct {
 
 // NewFollower returns a follower that is empty until Run is called.
 func NewFollower(client *Client, config FollowerConfig) *Follower {
-	return &Follower{
+	f := &Follower{
 		client:     client,
 		config:     config,
 		cacheDirty: make(chan struct{}, 1),
 		records:    newRecords(config.HostName),
 		advanced:   make(chan struct{}),
 	}
+	if config.CachePath != "" {
+		f.loadCache()
+	}
+	return f
 }
 
 // Run follows the feed, with failover between controllers, and returns nil when ctx
@@ -88,7 +97,7 @@ func NewFollower(client *Client, config FollowerConfig) *Follower {
 func (f *Follower) Run(ctx context.Context) error {
 	err := f.followControllers(ctx)
 	if errors.Is(err, ErrClusterReplaced) && f.config.CachePath != "" {
-		return errors.Join(err, os.Remove(f.config.CachePath))
+		return errors.Join(err, os.RemoveAll(f.config.CachePath))
 	}
 	return err
 }
@@ -101,8 +110,11 @@ func (f *Follower) followControllers(ctx context.Context) error {
 	defer cacheWriter.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if f.cached != nil {
+		f.applyMessage(f.cached, true)
+		f.cached = nil
+	}
 	if f.config.CachePath != "" {
-		f.loadCache()
 		cacheWriter.Go(func() { f.writeCacheOnChange(ctx) })
 	}
 	delay, timeout := minReconnectDelay, silenceTimeout
@@ -157,11 +169,11 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 		} else {
 			proto.Merge(message, stream.Msg())
 		}
-		if request.ClusterId != "" && message.Cluster != nil && message.Cluster.ClusterId != request.ClusterId {
-			return false, ErrClusterReplaced
-		}
 		if len(message.Controllers) > 0 {
 			f.client.learnControllers(message.Controllers)
+		}
+		if !f.client.list.BindCluster(message.Cluster.GetClusterId()) {
+			return false, ErrClusterReplaced
 		}
 		if message.StoreRevision != 0 {
 			if f.config.ObserveMessage != nil {
@@ -178,6 +190,9 @@ func (f *Follower) followStream(ctx context.Context, controller clusterv1connect
 }
 
 func (f *Follower) applyMessage(message *clusterv1.FeedUpdate, isFirst bool) {
+	for _, removal := range message.Removals {
+		f.client.identity.RevokePeer(removal.Name, removal.LastJoinTimeUnixMicros)
+	}
 	f.applyUpdate(func() *Update { return f.records.merge(message, isFirst) })
 }
 

@@ -22,6 +22,8 @@ type Update struct {
 	Shards   []*clusterv1.ShardRecord
 	Services []*clusterv1.ServiceRecord
 	Domains  []*clusterv1.DomainRecord
+	// The node's pki.Identity already refuses the certificates that Removals revoke.
+	Removals []*clusterv1.RemovalRecord
 	// DroppedShards have left a host's scope and get no further updates.
 	// DroppedServices are their services. Apply both last.
 	DroppedShards   []uint32
@@ -29,7 +31,7 @@ type Update struct {
 }
 
 func (u *Update) isEmpty() bool {
-	recordCount := len(u.Nodes) + len(u.Shards) + len(u.Services) + len(u.Domains) + len(u.DroppedShards) + len(u.DroppedServices)
+	recordCount := len(u.Nodes) + len(u.Shards) + len(u.Services) + len(u.Domains) + len(u.Removals) + len(u.DroppedShards) + len(u.DroppedServices)
 	return recordCount == 0 && u.Cluster == nil
 }
 
@@ -42,6 +44,9 @@ type records struct {
 	nodes    map[string]*clusterv1.NodeRecord
 	domains  map[string]*clusterv1.DomainRecord
 	shards   map[uint32]*shardState
+	removals map[string]*clusterv1.RemovalRecord
+	// routers is used only in a host, whose nodes has no router.
+	routers map[string]*clusterv1.NodeEndpoint
 }
 
 type shardState struct {
@@ -72,6 +77,8 @@ func newRecords(hostName string) *records {
 		nodes:    map[string]*clusterv1.NodeRecord{},
 		domains:  map[string]*clusterv1.DomainRecord{},
 		shards:   map[uint32]*shardState{},
+		removals: map[string]*clusterv1.RemovalRecord{},
+		routers:  map[string]*clusterv1.NodeEndpoint{},
 	}
 }
 
@@ -91,6 +98,15 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 	}
 	update.Nodes = mergeNamed(r.nodes, message.Nodes)
 	update.Domains = mergeNamed(r.domains, message.Domains)
+	update.Removals = mergeNamed(r.removals, message.Removals)
+	for _, node := range message.NodeAddresses {
+		delete(r.routers, node.Name)
+		if len(node.PublicListeners) > 0 && len(node.PrivateListeners) > 0 { // A router's only private listener has its cluster address.
+			r.routers[node.Name] = &clusterv1.NodeEndpoint{
+				Name: node.Name, Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: node.PrivateListeners[0], JoinTimeUnixMicros: node.JoinTimeUnixMicros,
+			}
+		}
+	}
 	for _, shard := range message.Shards {
 		r.mergeShard(shard, update)
 	}
@@ -197,6 +213,7 @@ func (r *records) export() *clusterv1.FeedUpdate {
 		Cluster:       r.cluster,
 		Nodes:         slices.Collect(maps.Values(r.nodes)),
 		Domains:       slices.Collect(maps.Values(r.domains)),
+		Removals:      slices.Collect(maps.Values(r.removals)),
 	}
 	for _, shard := range r.shards {
 		if shard.record != nil {

@@ -4,19 +4,27 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
-	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
+
+// probeTimeout is below the timeout of an announcement.
+const probeTimeout = time.Second
 
 var errOwnClusterRuns = errors.New("it stays with its previous controllers, which ran after the restore")
 
@@ -30,22 +38,49 @@ func (c *Client) RegisterRecoveryServices(mux *http.ServeMux, role pki.Role) {
 
 // AnnounceCluster implements clusterv1connect.RelocationServiceHandler. After the
 // move, the Follower finds the new cluster ID and returns ErrClusterReplaced.
-func (c *Client) AnnounceCluster(_ context.Context, request *connect.Request[clusterv1.AnnounceClusterRequest]) (*connect.Response[clusterv1.AnnounceClusterResponse], error) {
+func (c *Client) AnnounceCluster(ctx context.Context, request *connect.Request[clusterv1.AnnounceClusterRequest]) (*connect.Response[clusterv1.AnnounceClusterResponse], error) {
 	if request.Msg.ClusterId == "" || len(request.Msg.Controllers) == 0 {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("cluster_id and controllers must not be empty"))
 	}
 	decision := c.feedHistory.decideRelocation(request.Msg.ClusterId, time.Now())
+	// The feed of a node that starts slowly, or was paused, is silent although its controllers run.
+	if decision == relocationAccepted && c.reachesOtherCluster(ctx, request.Msg) {
+		decision = relocationRefused
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	switch decision {
 	case relocationRefused:
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errOwnClusterRuns)
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.Join(errOwnClusterRuns, c.feedHistory.recordRefusal(request.Msg.ClusterId)))
 	case relocationAccepted:
 		slog.Warn("moving to the controllers of a restored cluster", "controllers", request.Msg.Controllers)
-		if err := controllerlist.Save(c.dataDir, request.Msg.Controllers); err != nil {
+		if err := c.list.ReplaceAddresses(request.Msg.Controllers); err != nil {
 			return nil, err
 		}
-		c.setAddresses(request.Msg.Controllers)
 	}
 	return connect.NewResponse(&clusterv1.AnnounceClusterResponse{IsFollowing: decision == relocationComplete}), nil
+}
+
+// reachesOtherCluster reports whether a controller of this node has a quorum in a cluster other than the announced one.
+func (c *Client) reachesOtherCluster(ctx context.Context, announced *clusterv1.AnnounceClusterRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var isReached atomic.Bool
+	for _, address := range c.list.ListAddresses() {
+		if slices.Contains(announced.Controllers, address) {
+			continue
+		}
+		calls.Go(func() {
+			response, err := c.getControllerAt(address).GetStoreRevision(ctx, connect.NewRequest(&clusterv1.GetStoreRevisionRequest{}))
+			if err == nil && response.Msg.ClusterId != announced.ClusterId {
+				isReached.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return isReached.Load()
 }
 
 type relocationDecision uint8
@@ -68,6 +103,29 @@ type feedHistory struct {
 	heardAt time.Time
 	// firstAnnouncedAt is keyed by cluster ID.
 	firstAnnouncedAt map[string]time.Time
+	// refusedIDs has the clusters that got relocationRefused. The file refusedPath keeps them across restarts.
+	refusedIDs  []string
+	refusedPath string
+}
+
+func loadFeedHistory(dataDir string) *feedHistory {
+	path := filepath.Join(dataDir, "refused-clusters-v1")
+	content, _ := checkedfile.ReadText(path) // The next announcement replaces a lost file.
+	return &feedHistory{heardAt: time.Now(), firstAnnouncedAt: map[string]time.Time{}, refusedIDs: strings.Fields(string(content)), refusedPath: path}
+}
+
+func (h *feedHistory) recordRefusal(clusterID string) error {
+	h.mutex.Lock()
+	isKnown := slices.Contains(h.refusedIDs, clusterID)
+	if !isKnown {
+		h.refusedIDs = append(h.refusedIDs, clusterID)
+	}
+	content := strings.Join(h.refusedIDs, "\n") + "\n"
+	h.mutex.Unlock()
+	if isKnown {
+		return nil
+	}
+	return checkedfile.WriteText(h.refusedPath, []byte(content))
 }
 
 func (h *feedHistory) recordMessage(clusterID string, now time.Time) {
@@ -85,7 +143,7 @@ func (h *feedHistory) decideRelocation(announcedID string, now time.Time) reloca
 	switch {
 	case h.clusterID == announcedID:
 		return relocationComplete
-	case h.heardAt.After(h.firstAnnouncedAt[announcedID]):
+	case h.heardAt.After(h.firstAnnouncedAt[announcedID]) || slices.Contains(h.refusedIDs, announcedID):
 		return relocationRefused
 	case now.Sub(h.heardAt) < silenceTimeout:
 		return relocationPostponed
@@ -97,7 +155,11 @@ func (h *feedHistory) decideRelocation(announcedID string, now time.Time) reloca
 // must reach. Their backup lacks those that joined or moved after it.
 func (f *Follower) reportFormerNodes(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
 	request := &clusterv1.ReportFormerNodesRequest{}
+	if f.config.ListWitnesses != nil {
+		request.Witnesses = f.config.ListWitnesses()
+	}
 	f.mutex.RLock()
+	request.Nodes = slices.Collect(maps.Values(f.records.routers))
 	for _, record := range f.records.nodes {
 		if record.State != clusterv1.NodeState_NODE_STATE_REMOVED {
 			request.Nodes = append(request.Nodes, BuildEndpoint(record))
@@ -112,5 +174,5 @@ func (f *Follower) reportFormerNodes(ctx context.Context, controller clusterv1co
 
 // BuildEndpoint returns what is needed to call the node of record.
 func BuildEndpoint(record *clusterv1.NodeRecord) *clusterv1.NodeEndpoint {
-	return &clusterv1.NodeEndpoint{Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress}
+	return &clusterv1.NodeEndpoint{Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress, JoinTimeUnixMicros: record.JoinTimeUnixMicros}
 }

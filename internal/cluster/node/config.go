@@ -50,7 +50,7 @@ func (c *Config) Open(role pki.Role) (unlock func() error, err error) {
 		return nil, fmt.Errorf("data directory %s is not part of a cluster (run cirrus init or cirrus join): %w", c.DataDir, err)
 	}
 	c.Name = cmp.Or(c.Name, c.Identity.Name)
-	if c.Identity.Peer != (pki.Peer{Role: role, Name: c.Name}) {
+	if c.Identity.Role != role || c.Identity.Name != c.Name {
 		return nil, fmt.Errorf("data directory %s belongs to %s %q, not to %s %q", c.DataDir, c.Identity.Role, c.Identity.Name, role, c.Name)
 	}
 	return LockDirectory(c.DataDir)

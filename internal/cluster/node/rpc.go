@@ -58,7 +58,12 @@ type Protocol struct {
 func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity, handler http.Handler, protocols ...Protocol) error {
 	handler = requireProtocolVersion(handler, identity.Name)
 	server := newServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, pki.PeerOf(*r.TLS))))
+		caller := pki.PeerOf(*r.TLS)
+		if err := identity.CheckRevocation(caller); err != nil { // The connection can be older than the removal.
+			http.Error(w, err.Error(), http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, caller)))
 	}))
 	server.Protocols, server.TLSNextProto = &http.Protocols{}, map[string]func(*http.Server, *tls.Conn, http.Handler){}
 	server.Protocols.SetHTTP1(true)

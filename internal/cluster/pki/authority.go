@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -9,6 +10,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"strconv"
 	"time"
 )
 
@@ -79,7 +81,7 @@ func (a *Authority) CertificatePEM() []byte {
 // Sign returns a PEM certificate that binds publicKey to peer.
 func (a *Authority) Sign(peer Peer, publicKey crypto.PublicKey, lifetime time.Duration) ([]byte, error) {
 	der, err := x509.CreateCertificate(rand.Reader, &x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}},
+		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{string(peer.Role)}, SerialNumber: strconv.FormatInt(peer.JoinTime, 10)},
 		DNSNames:    []string{FormatServerName(peer.Role, peer.Name), FormatServerName(peer.Role, "")},
 		NotBefore:   time.Now().Add(-clockSkewAllowance),
 		NotAfter:    time.Now().Add(lifetime),
@@ -92,8 +94,9 @@ func (a *Authority) Sign(peer Peer, publicKey crypto.PublicKey, lifetime time.Du
 	return encodeCertificate(der), nil
 }
 
-// Provision generates a key and a certificate for peer and installs them in dataDir.
+// Provision generates a key and a certificate for peer and installs them in dataDir. peer.JoinTime defaults to the current time.
 func (a *Authority) Provision(dataDir string, peer Peer) (*Identity, error) {
+	peer.JoinTime = cmp.Or(peer.JoinTime, time.Now().UnixMicro())
 	key, err := GenerateKey()
 	if err != nil {
 		return nil, err

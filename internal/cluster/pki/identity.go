@@ -12,6 +12,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/util/atomicfile"
@@ -32,6 +34,9 @@ const (
 type Peer struct {
 	Role Role
 	Name string
+	// JoinTime, in Unix microseconds, orders the data directories that have had Name. A renewal
+	// of the certificate keeps it. It is zero if an earlier release issued the certificate.
+	JoinTime int64
 }
 
 // PeerOf returns the node at the other end of a verified connection, or the
@@ -47,7 +52,8 @@ func parsePeer(certificate *x509.Certificate) Peer {
 	if len(certificate.Subject.OrganizationalUnit) != 1 {
 		return Peer{}
 	}
-	return Peer{Role: Role(certificate.Subject.OrganizationalUnit[0]), Name: certificate.Subject.CommonName}
+	joinTime, _ := strconv.ParseInt(certificate.Subject.SerialNumber, 10, 64)
+	return Peer{Role: Role(certificate.Subject.OrganizationalUnit[0]), Name: certificate.Subject.CommonName, JoinTime: joinTime}
 }
 
 // FormatServerName returns the TLS server name of one node, or with an empty
@@ -76,6 +82,8 @@ type Identity struct {
 	dataDir string
 	roots   *x509.CertPool
 	keyPair atomic.Pointer[tls.Certificate]
+	// revocations maps the name of a node to the last Peer.JoinTime that is revoked.
+	revocations sync.Map
 }
 
 // Install writes a node's credentials to dataDir and loads them.
@@ -125,6 +133,19 @@ func (i *Identity) Replace(certificatePEM []byte, key crypto.Signer) error {
 // ErrRoleNotAllowed is the handshake error for a valid node of the wrong role.
 var ErrRoleNotAllowed = errors.New("role is not allowed")
 
+// RevokePeer makes this node refuse the certificates of name whose JoinTime is at most lastJoinTime.
+func (i *Identity) RevokePeer(name string, lastJoinTime int64) {
+	i.revocations.Store(name, lastJoinTime)
+}
+
+// CheckRevocation returns an error if RevokePeer has revoked the certificate of peer.
+func (i *Identity) CheckRevocation(peer Peer) error {
+	if lastJoinTime, found := i.revocations.Load(peer.Name); found && peer.JoinTime <= lastJoinTime.(int64) {
+		return fmt.Errorf("the certificate of the removed %s %q is revoked", peer.Role, peer.Name)
+	}
+	return nil
+}
+
 // ServerTLS returns a configuration that accepts nodes of allowedRoles, or of every role if none is given.
 func (i *Identity) ServerTLS(allowedRoles ...Role) *tls.Config {
 	return &tls.Config{
@@ -134,7 +155,7 @@ func (i *Identity) ServerTLS(allowedRoles ...Role) *tls.Config {
 		SessionTicketsDisabled: true,
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return i.keyPair.Load(), nil },
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return PeerOf(state).CheckRole(allowedRoles...)
+			return cmp.Or(PeerOf(state).CheckRole(allowedRoles...), i.CheckRevocation(PeerOf(state)))
 		},
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/domains"
 	"cirrus.example/cirrus/internal/controller/feed"
+	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/relocation"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -59,18 +60,8 @@ type Server struct {
 func (s *Server) Register(mux *http.ServeMux) {
 	_, handler := clusterv1connect.NewClusterServiceHandler(s)
 	for procedure, roles := range allowedRoles {
-		mux.Handle(procedure, node.RequireRole(s.rejectRemovedNodes(handler), roles...))
+		mux.Handle(procedure, node.RequireRole(nodes.RejectRemovedCallers(s.Store, handler), roles...))
 	}
-}
-
-func (s *Server) rejectRemovedNodes(handler http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if s.Store.Nodes.Get(node.GetCaller(r.Context()).Name).GetState() == clusterv1.NodeState_NODE_STATE_REMOVED {
-			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, node.ErrRemoved))
-			return
-		}
-		handler.ServeHTTP(w, r)
-	})
 }
 
 // WatchFeed streams the caller's feed.
@@ -82,12 +73,12 @@ func (s *Server) WatchFeed(ctx context.Context, request *connect.Request[cluster
 func (s *Server) GetStoreRevision(ctx context.Context, _ *connect.Request[clusterv1.GetStoreRevisionRequest]) (*connect.Response[clusterv1.GetStoreRevisionResponse], error) {
 	revision, err := s.Store.Sync(ctx)
 	s.Hub.ReportProgress(node.GetCaller(ctx))
-	return connect.NewResponse(&clusterv1.GetStoreRevisionResponse{StoreRevision: revision}), err
+	return connect.NewResponse(&clusterv1.GetStoreRevisionResponse{StoreRevision: revision, ClusterId: s.Store.Cluster.Get(store.SingletonKey).GetClusterId()}), err
 }
 
 // ReportFormerNodes stores the nodes that the caller knew before a restore.
 func (s *Server) ReportFormerNodes(ctx context.Context, request *connect.Request[clusterv1.ReportFormerNodesRequest]) (*connect.Response[clusterv1.ReportFormerNodesResponse], error) {
-	return connect.NewResponse(&clusterv1.ReportFormerNodesResponse{}), s.Announcer.AddNodes(ctx, request.Msg.Nodes)
+	return connect.NewResponse(&clusterv1.ReportFormerNodesResponse{}), s.Announcer.AddNodes(ctx, request.Msg)
 }
 
 // RenewCertificate signs a new key for the caller.

@@ -14,6 +14,7 @@ func extractAddresses(record *clusterv1.NodeRecord) *clusterv1.NodeAddresses {
 		return slices.DeleteFunc(listeners, func(listener string) bool { return listener == "" })
 	}
 	if record.State != clusterv1.NodeState_NODE_STATE_REMOVED {
+		addresses.JoinTimeUnixMicros = record.JoinTimeUnixMicros
 		addresses.PrivateListeners = omitEmpty(record.ClusterAddress, record.SessionAddress)
 		addresses.PublicListeners = omitEmpty(record.ClientAddress, record.TlsClientAddress)
 	}

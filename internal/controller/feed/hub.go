@@ -8,9 +8,11 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
+	"connectrpc.com/connect"
 )
 
 // Hub routes records to the streams that this controller serves.
@@ -32,6 +34,7 @@ type Hub struct {
 	shardsByHost       map[string]map[uint32]struct{}
 	serviceKeysByShard map[uint32][]string
 	domains            map[string]*clusterv1.DomainRecord
+	removals           map[string]*clusterv1.RemovalRecord
 }
 
 // NewHub needs a store that has its cluster record. openDomain returns the form of a domain that routers receive.
@@ -51,12 +54,14 @@ func NewHub(s *store.Store, openDomain func(*clusterv1.DomainRecord) *clusterv1.
 		shardsByHost:       map[string]map[uint32]struct{}{},
 		serviceKeysByShard: map[uint32][]string{},
 		domains:            map[string]*clusterv1.DomainRecord{},
+		removals:           map[string]*clusterv1.RemovalRecord{},
 	}
 	s.Cluster.Observe(func(string, *clusterv1.ClusterRecord, *clusterv1.ClusterRecord) { h.updateLayout() })
 	s.Shards.Observe(h.observeShard)
 	s.Services.Observe(h.observeService)
 	s.Domains.Observe(h.observeDomain)
 	s.Controllers.Observe(func(string, *controllerv1.ControllerRecord, *controllerv1.ControllerRecord) { h.announceControllers() })
+	s.Removals.Observe(h.observeRemoval)
 	s.Nodes.Observe(func(name string, _, record *clusterv1.NodeRecord) {
 		if record == nil { // Every node that can still connect has seen the removal, or never knew the node.
 			h.directory.deleteRecord(name)
@@ -158,6 +163,21 @@ func (h *Hub) observeDomain(name string, _, record *clusterv1.DomainRecord) {
 	}
 }
 
+func (h *Hub) observeRemoval(name string, _, record *clusterv1.RemovalRecord) {
+	if record == nil {
+		delete(h.removals, name)
+		return
+	}
+	h.removals[name] = record
+	h.forEachSubscriber(func(target *subscriber) {
+		if h.store.IsRemoved(target.caller.Name, target.caller.JoinTime) {
+			target.cancel(connect.NewError(connect.CodePermissionDenied, node.ErrRemoved))
+		} else {
+			enqueue(target, &target.pending.Removals, record)
+		}
+	})
+}
+
 func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
 	h.directory.followNodes(target, store.ListShardHosts(h.shards[index])...)
 	target.pending.Shards = append(target.pending.Shards, h.shards[index])
@@ -171,6 +191,11 @@ func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
 func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clusterv1.WatchFeedRequest) {
 	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
 	target.pending = update
+	afterRevision := request.AfterRevision
+	if request.ClusterId != update.Cluster.ClusterId {
+		afterRevision = 0
+	}
+	update.Removals = selectNewer(h.removals, afterRevision)
 	if caller.Role == pki.RoleHost {
 		update.NodeAddresses = slices.Collect(maps.Values(h.addresses))
 		h.directory.followNodes(target, slices.Concat(request.KnownNodes, h.directory.groups[h.directory.computeGroup(caller.Name)])...)
@@ -178,10 +203,6 @@ func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clus
 			h.sendWholeShard(target, index)
 		}
 		return
-	}
-	afterRevision := request.AfterRevision
-	if request.ClusterId != update.Cluster.ClusterId {
-		afterRevision = 0
 	}
 	update.Nodes = selectNewer(h.directory.records, afterRevision)
 	update.Shards = selectNewer(h.shards, afterRevision)

@@ -32,6 +32,7 @@ type encodedService = store.EncodedRecord[*clusterv1.ServiceRecord]
 
 // subscriber is one stream. Its fields are guarded like the Hub's maps.
 type subscriber struct {
+	caller  pki.Peer
 	pending *clusterv1.FeedUpdate
 	// pendingServices become pending.Services outside store.View, so that streams decode in parallel.
 	pendingServices []encodedService
@@ -72,7 +73,7 @@ func (h *Hub) Serve(ctx context.Context, caller pki.Peer, request *clusterv1.Wat
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stream := &subscriber{hasPending: make(chan struct{}, 1), cancel: cancel}
+	stream := &subscriber{caller: caller, hasPending: make(chan struct{}, 1), cancel: cancel}
 	subscribers := h.getSubscribers(caller.Role)
 	h.store.View(func(int64) {
 		if previous := subscribers[caller.Name]; previous != nil {

@@ -2,25 +2,26 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
-	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
 const (
-	// removedRecordRetention exceeds the lifetime of a certificate. Until the node's has expired, its record
-	// is what refuses it. By then, no node that was offline during the removal can connect either.
-	removedRecordRetention = pki.CertificateLifetime + 24*time.Hour
+	removedRecordRetention = store.RemovalRetention
 	expiryInterval         = time.Minute
 )
 
 func (s *Service) runExpiry(ctx context.Context) {
+	for s.storeMissingRemovals(ctx) != nil && waitForTimeout(ctx, time.Second) {
+		slog.Debug("cannot store the removals of an earlier release; retrying")
+	}
 	for waitForTimeout(ctx, expiryInterval) {
-		if err := s.expireRemovedNodes(ctx, time.Now()); err != nil && ctx.Err() == nil {
+		if err := errors.Join(s.expireRemovedNodes(ctx, time.Now()), s.expireRemovals(ctx, time.Now())); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot expire the records of removed nodes", "error", err)
 		}
 	}
@@ -47,9 +48,41 @@ func (s *Service) expireRemovedNodes(ctx context.Context, now time.Time) error {
 		}
 		s.store.UsageCursors.Delete(txn, record.Name)
 		s.store.Nodes.Put(txn, record.Name, &clusterv1.NodeRecord{
-			Name: record.Name, Role: record.Role, State: record.State, Incarnation: record.Incarnation, DiskId: record.DiskId,
+			Name: record.Name, Role: record.Role, State: record.State, Incarnation: record.Incarnation, DiskId: record.DiskId, JoinTimeUnixMicros: record.JoinTimeUnixMicros,
 			OpenSlotsKnown: record.OpenSlotsKnown, ExpireTimeUnixMillis: now.Add(removedRecordRetention).UnixMilli(),
 		})
+	}
+	_, err := txn.Commit(ctx)
+	return err
+}
+
+// storeMissingRemovals adds the nodes that an earlier release removed to the table Removals, from which hosts and routers learn of them.
+func (s *Service) storeMissingRemovals(ctx context.Context) error {
+	for _, name := range s.store.Nodes.ListKeys() {
+		if removal := s.store.FindRemoval(name); removal != nil && removal.StoreRevision == 0 {
+			txn := s.store.Begin()
+			s.store.Removals.Expect(txn, name, 0)
+			s.store.Removals.Put(txn, name, removal)
+			if _, err := txn.Commit(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// expireRemovals deletes up to nodesPerTransaction records that revoke only expired certificates.
+func (s *Service) expireRemovals(ctx context.Context, now time.Time) error {
+	due := slices.DeleteFunc(s.store.Removals.List(), func(removal *clusterv1.RemovalRecord) bool {
+		return removal.ExpireTimeUnixMillis == 0 || now.UnixMilli() < removal.ExpireTimeUnixMillis
+	})
+	if len(due) == 0 {
+		return nil
+	}
+	txn := s.store.Begin()
+	for _, removal := range due[:min(len(due), nodesPerTransaction)] {
+		s.store.Removals.Expect(txn, removal.Name, removal.StoreRevision)
+		s.store.Removals.Delete(txn, removal.Name)
 	}
 	_, err := txn.Commit(ctx)
 	return err

@@ -3,6 +3,7 @@ package nodes
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -26,8 +27,8 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 }
 
 // RemoveNode removes a host or router for good. A running node first drains and
-// exits, so that no stream is cut. A silent host is removed once it is fenced,
-// on the operator's word that its instances are gone. If that takes too long,
+// exits, so that no stream is cut. A silent host is removed once its survival
+// deadline has passed. If that takes too long,
 // RemoveNode returns an error and the removal continues. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	err := s.updateNode(ctx, name, func(record *membership.Record) error {
@@ -38,14 +39,16 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 		return err
 	}
 	timing := s.config.Timing
-	ctx, cancel := context.WithTimeout(ctx, 2*(timing.SuspectTimeout+timing.FenceDelay()))
-	defer cancel()
-	for {
-		state := wire.DecodeRecord(s.store.Nodes.Get(name)).State
+	fenceTimeout := 2 * (timing.SuspectTimeout + timing.FenceDelay())
+	for startTime := time.Now(); ; {
+		state, timeout := wire.DecodeRecord(s.store.Nodes.Get(name)).State, fenceTimeout
 		if state == membership.Removed {
 			return nil
 		}
-		if waitForTimeout(ctx, timing.InspectInterval/4) {
+		if state != membership.Active {
+			timeout += timing.DeathDelay()
+		}
+		if time.Since(startTime) < timeout && waitForTimeout(ctx, timing.InspectInterval/4) {
 			continue
 		}
 		reason := "the routers have not confirmed that it is silent"

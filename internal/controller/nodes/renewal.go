@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,18 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 	sourceIP, _, _ := net.SplitHostPort(message.Peer().Addr)
 	request := wire.DecodeRenewRequest(message.Msg, node.GetCaller(ctx), sourceIP)
 	s.renewalCount.Inc()
+	clusterID := s.store.Cluster.Get(store.SingletonKey).GetClusterId()
+	if s.store.IsRemoved(request.Name, request.JoinTime) {
+		return connect.NewResponse(&membershipv1.RenewResponse{Verdict: membershipv1.Verdict_VERDICT_NODE_REMOVED, ClusterId: clusterID}), nil
+	}
+	if cmp.Or(message.Msg.ClusterId, clusterID) != clusterID {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cluster_id %q differs from this controller's %q", message.Msg.ClusterId, clusterID))
+	}
+	if request.Role == membership.RoleHost && request.Incarnation == 0 && s.config.CheckRegistration != nil {
+		if err := s.config.CheckRegistration(request.Name); err != nil {
+			return nil, convertError(err)
+		}
+	}
 	// The heartbeat precedes the read, so that a slow store makes no node look silent.
 	s.heartbeats.recordHeartbeat(request.BuildHeartbeat(), time.Now())
 	if err := s.reads.waitForRead(ctx); err != nil {
@@ -47,7 +60,12 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 			write = s.planAutomaticDrain(record)
 		}
 		if write == nil {
-			return connect.NewResponse(wire.EncodeRenewReply(reply)), nil
+			response := wire.EncodeRenewReply(reply)
+			response.ClusterId = clusterID
+			return connect.NewResponse(response), nil
+		}
+		if former := s.store.FormerNodes.Get(request.Name); record == nil && former != nil {
+			write.DrainRequested, write.RemovalRequested = former.DrainRequested, former.RemovalRequested
 		}
 		if err := s.nodes.writeRecord(ctx, *write); err == nil {
 			slog.Info("node reported", "name", write.Name, "state", write.State, "draining", write.IsDraining(), "new_incarnation", write.Incarnation == 0)

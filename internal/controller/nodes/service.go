@@ -29,6 +29,8 @@ type Config struct {
 	Identity *pki.Identity
 	// ListPeers returns the cluster addresses of the other controllers.
 	ListPeers func() []string
+	// CheckRegistration, if set, returns an error while the named host must not register.
+	CheckRegistration func(hostName string) error
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Timing defaults to membership.DefaultTiming.
@@ -79,8 +81,19 @@ func New(records *store.Store, config Config) *Service {
 func (s *Service) Register(mux *http.ServeMux) {
 	_, handler := membershipv1connect.NewMembershipServiceHandler(s, peer.HandlerOptions)
 	mux.Handle(membershipv1connect.MembershipServiceRenewProcedure, node.RequireRole(handler, pki.RoleHost, pki.RoleRouter))
-	mux.Handle(membershipv1connect.MembershipServiceConfirmReplicasProcedure, node.RequireRole(handler, pki.RoleHost))
+	mux.Handle(membershipv1connect.MembershipServiceConfirmReplicasProcedure, node.RequireRole(RejectRemovedCallers(s.store, handler), pki.RoleHost))
 	mux.Handle(membershipv1connect.MembershipServiceListHeartbeatsProcedure, node.RequireRole(handler, pki.RoleController))
+}
+
+// RejectRemovedCallers answers node.ErrRemoved to the nodes that an operator has removed.
+func RejectRemovedCallers(records *store.Store, handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if caller := node.GetCaller(r.Context()); records.IsRemoved(caller.Name, caller.JoinTime) {
+			_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, node.ErrRemoved))
+			return
+		}
+		handler.ServeHTTP(w, r)
+	})
 }
 
 // Run does the background work until ctx ends. It fails only for invalid timeouts.

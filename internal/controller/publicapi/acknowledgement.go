@@ -20,7 +20,8 @@ var isProcedureWithoutRecords = map[string]bool{
 func (s *Server) interceptChanges(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		spec := request.Spec()
-		if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || isProcedureWithoutRecords[spec.Procedure] {
+		callsBarrier := spec.Procedure == cirrusv1connect.AdminServiceRemoveNodeProcedure
+		if spec.IdempotencyLevel == connect.IdempotencyNoSideEffects || isProcedureWithoutRecords[spec.Procedure] || callsBarrier {
 			return next(ctx, request)
 		}
 		err = s.runChange(ctx, spec.Procedure, func() (err error) {

@@ -22,6 +22,7 @@ import (
 const (
 	stateActive    = "active"
 	stateUnhealthy = "unhealthy"
+	stateMissing   = "missing"
 )
 
 // ListNodes returns the nodes that have not been removed.
@@ -72,7 +73,9 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 			Address:  record.ClusterAddress,
 			Version:  record.Version,
 		}
-		if node.State == stateActive {
+		if problem := s.Announcer.DescribeProblem(record.Name); problem != "" { // The record predates cirrus recover.
+			node.State, node.Problem = stateMissing, problem
+		} else if node.State == stateActive {
 			node.Problem = record.Problem
 		}
 		nodes = append(nodes, node)
@@ -80,7 +83,7 @@ func (s *Server) describeNodes(ctx context.Context) []*cirrusv1.Node {
 	for _, record := range s.Store.FormerNodes.List() {
 		if former := record.Node; s.Store.Nodes.Get(former.Name) == nil {
 			nodes = append(nodes, &cirrusv1.Node{
-				Name: former.Name, Role: formatRole(former.Role), State: "missing", Address: former.ClusterAddress, Problem: s.Announcer.DescribeProblem(former.Name),
+				Name: former.Name, Role: formatRole(former.Role), State: stateMissing, Address: former.ClusterAddress, Problem: s.Announcer.DescribeProblem(former.Name),
 			})
 		}
 	}
@@ -118,20 +121,31 @@ func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeReque
 	return &cirrusv1.DrainNodeResponse{Warning: s.describeOutageWithout(request.Name)}, err
 }
 
-// RemoveNode removes a node of any role.
+// RemoveNode removes a node of any role. It calls the barrier itself, because a controller that has removed its own member cannot.
 func (s *Server) RemoveNode(ctx context.Context, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
-	if member := s.findController(request.Name); member != nil {
-		if !request.Force && s.Quorum.PollPeers(ctx, false)[member.Name] == nil { // RemoveController refuses a running one.
-			if err := s.Repository.CheckRemoval(ctx, member); err != nil {
-				return nil, err
-			}
-		}
-		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
+	response, err := s.removeNode(ctx, request)
+	if err != nil || request.Name == s.Quorum.GetName() {
+		return response, err
 	}
-	if s.Store.FormerNodes.Get(request.Name) != nil {
-		if err := s.Store.FormerNodes.DeleteKeys(ctx, []string{request.Name}); err != nil || s.Store.Nodes.Get(request.Name) == nil {
-			return &cirrusv1.RemoveNodeResponse{}, err
+	return response, s.Barrier.RecordCommits(ctx)
+}
+
+func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
+	if member := s.findController(request.Name); member != nil {
+		err := s.Quorum.CheckMajorityWithout(ctx, member)
+		if err == nil && !request.Force {
+			err = s.Repository.CheckRemoval(ctx, member)
 		}
+		if err != nil {
+			return nil, err
+		}
+		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member, s.Barrier)
+	}
+	if isRemoved, err := s.Announcer.RemoveNode(ctx, request.Name); isRemoved || err != nil {
+		return &cirrusv1.RemoveNodeResponse{}, err
+	}
+	if s.Store.Nodes.Get(request.Name) == nil && s.Store.Removals.Get(request.Name) != nil {
+		return &cirrusv1.RemoveNodeResponse{}, nil // The call is a repetition.
 	}
 	warning := s.describeOutageWithout(request.Name)
 	if warning != "" && store.IsInService(s.Store.Nodes.Get(request.Name)) {
@@ -171,6 +185,6 @@ func (s *Server) Join(ctx context.Context, request *cirrusv1.JoinRequest) (*cirr
 		response.AuthorityKeyPem, response.AdminToken = s.Credentials.AuthorityKeyPEM, s.Credentials.AdminToken
 	}
 	var err error
-	response.CertificatePem, err = s.Credentials.SignNodeKey(pki.Peer{Role: pki.Role(request.Role), Name: request.Name}, request.PublicKey)
+	response.CertificatePem, err = s.Credentials.SignNodeKey(pki.Peer{Role: pki.Role(request.Role), Name: request.Name, JoinTime: s.Store.ComputeJoinTime(request.Name)}, request.PublicKey)
 	return response, err
 }

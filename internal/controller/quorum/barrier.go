@@ -38,6 +38,7 @@ type Barrier struct {
 	member         *Member
 	store          *store.Store
 	hasNodeChanged atomic.Bool
+	suspicions     suspicionTimes
 	// hasLastWriteFailed maps a node's name to a bool.
 	hasLastWriteFailed sync.Map
 
@@ -51,7 +52,10 @@ type Barrier struct {
 // NewBarrier returns the barrier of a member that has started, whose store is s.
 func NewBarrier(member *Member, s *store.Store) *Barrier {
 	b := &Barrier{member: member, store: s, roundSlot: semaphore.NewWeighted(1)}
-	s.Nodes.Observe(func(string, *clusterv1.NodeRecord, *clusterv1.NodeRecord) { b.hasNodeChanged.Store(true) })
+	s.Nodes.Observe(func(name string, _, record *clusterv1.NodeRecord) {
+		b.suspicions.observeNode(name, record)
+		b.hasNodeChanged.Store(true)
+	})
 	return b
 }
 
@@ -186,7 +190,8 @@ func (b *Barrier) Run(ctx context.Context) error {
 // updateRecorders changes the set in two steps, as Raft's joint consensus does. Between
 // them both sets store the change, so a disk that knows only the previous set finds the current one.
 func (b *Barrier) updateRecorders(ctx context.Context) error {
-	if b.hasNodeChanged.Swap(false) {
+	hasExpired := func(recorder *clusterv1.NodeEndpoint) bool { return b.suspicions.hasExpired(recorder.Name) }
+	if b.hasNodeChanged.Swap(false) || slices.ContainsFunc(b.store.Recorders.Get(store.SingletonKey).GetCurrent(), hasExpired) {
 		if err := b.startSetChange(ctx); err != nil {
 			return err
 		}
@@ -201,7 +206,8 @@ func (b *Barrier) updateRecorders(ctx context.Context) error {
 // startSetChange stores the set that the node records call for, unless it is the current one.
 func (b *Barrier) startSetChange(ctx context.Context) error {
 	record := b.store.Recorders.Get(store.SingletonKey)
-	selected := selectRecorders(b.store.Nodes.List(), record.GetCurrent())
+	candidates := slices.DeleteFunc(b.store.Nodes.List(), func(node *clusterv1.NodeRecord) bool { return b.suspicions.hasExpired(node.Name) })
+	selected := selectRecorders(candidates, record.GetCurrent())
 	if slices.EqualFunc(selected, record.GetCurrent(), func(a, b *clusterv1.NodeEndpoint) bool { return proto.Equal(a, b) }) {
 		return nil
 	}

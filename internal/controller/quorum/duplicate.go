@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/cluster/node"
 )
 
 // pollBeforeStart is PollPeers for a controller that has not started. It fails while
@@ -14,6 +15,9 @@ import (
 func (m *Member) pollBeforeStart(ctx context.Context, confirmLeadership bool) (map[string]*PeerStatus, error) {
 	statuses := m.requestStatuses(ctx, &controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership, StartingProcessId: m.processID})
 	for _, status := range statuses {
+		if status.IsCallerRemoved {
+			return nil, node.ErrRemoved
+		}
 		if status.DuplicateAddress != "" {
 			return nil, fmt.Errorf("another controller named %q runs at %s; a cloned machine needs an empty data directory and its own cirrus join", m.config.Name, status.DuplicateAddress)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"log/slog"
 	"os"
 	"time"
@@ -118,6 +117,9 @@ func (m *Member) changeMembers(ctx context.Context, change func(context.Context,
 func (m *Member) AddLearner(ctx context.Context, request *connect.Request[controllerv1.AddLearnerRequest]) (*connect.Response[controllerv1.AddLearnerResponse], error) {
 	name := node.GetCaller(ctx).Name
 	err := m.changeMembers(ctx, func(ctx context.Context, etcd *etcdserver.EtcdServer) error {
+		if err := m.checkCallerRemoval(ctx); err != nil {
+			return err
+		}
 		var obsoleteIDs []uint64
 		for _, member := range m.ListMembers() {
 			// A starting etcd member asks the others for the member list, and two that
@@ -151,27 +153,5 @@ func (m *Member) PromoteLearner(ctx context.Context, request *connect.Request[co
 	return connect.NewResponse(&controllerv1.PromoteLearnerResponse{}), m.changeMembers(ctx, func(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 		_, err := etcd.PromoteMember(ctx, request.Msg.MemberId)
 		return err
-	})
-}
-
-// RemoveCaller implements controllerv1connect.QuorumServiceHandler.
-func (m *Member) RemoveCaller(ctx context.Context, request *connect.Request[controllerv1.RemoveCallerRequest]) (*connect.Response[controllerv1.RemoveCallerResponse], error) {
-	return connect.NewResponse(&controllerv1.RemoveCallerResponse{}), m.removeMember(ctx, &controllerv1.Member{Id: request.Msg.MemberId, Name: node.GetCaller(ctx).Name})
-}
-
-// RemoveController removes the member of a controller that is not running.
-func (m *Member) RemoveController(ctx context.Context, member *controllerv1.Member) error {
-	if member.Name == m.config.Name || m.PollPeers(ctx, false)[member.Name] != nil {
-		return rpcerror.NewFailedPrecondition("controller %q is running; stop it before removing it", member.Name)
-	}
-	return m.removeMember(ctx, member)
-}
-
-func (m *Member) removeMember(ctx context.Context, member *controllerv1.Member) error {
-	return m.changeMembers(ctx, func(ctx context.Context, etcd *etcdserver.EtcdServer) error {
-		if _, err := etcd.RemoveMember(ctx, member.Id); err != nil {
-			return fmt.Errorf("remove controller %q: %w", member.Name, err)
-		}
-		return nil
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership/peer"
 )
 
@@ -58,6 +59,8 @@ type Member struct {
 	unreadRecorders sync.Map
 	// server is nil until the etcd member runs.
 	server atomic.Pointer[Server]
+	// store is nil until SetStore.
+	store atomic.Pointer[store.Store]
 	// changeMutex serializes changes of the membership.
 	changeMutex sync.Mutex
 
@@ -168,8 +171,8 @@ func (m *Member) buildEtcdConfig(members []*controllerv1.Member) *embed.Config {
 		ServerName:          controllerName,
 		AllowedHostnames:    []string{controllerName},
 	}
-	// The strict check delays each change by 5 s. Only learners are added, and only
-	// members that are not running are removed, so no change can lose the quorum.
+	// The strict check delays each change by 5 s. Only learners are added, and a removal
+	// passes CheckMajorityWithout, so no change can lose the quorum.
 	config.StrictReconfigCheck = false
 	if members != nil {
 		var entries []string

@@ -112,15 +112,18 @@ func (m *Member) mergeProgress(statuses map[string]*PeerStatus) {
 // GetStatus implements controllerv1connect.QuorumServiceHandler.
 func (m *Member) GetStatus(ctx context.Context, request *connect.Request[controllerv1.GetStatusRequest]) (*connect.Response[controllerv1.Status], error) {
 	status := &controllerv1.Status{
-		Name:      m.config.Name,
-		Machine:   m.config.Machine,
-		Zone:      m.config.Zone,
-		Version:   version.Get(),
-		HasStore:  hasEverHadStore(m.config.DataDir),
-		ProcessId: m.processID,
+		Name:            m.config.Name,
+		Machine:         m.config.Machine,
+		Zone:            m.config.Zone,
+		Version:         version.Get(),
+		HasStore:        hasEverHadStore(m.config.DataDir),
+		ProcessId:       m.processID,
+		IsMemberRunning: m.server.Load() != nil,
 	}
 	if processID := request.Msg.StartingProcessId; processID != 0 {
 		status.DuplicateAddress = m.findDuplicate(ctx, node.GetCaller(ctx).Name, processID)
+		// After an interrupted removal, the others may still need the member's vote.
+		status.IsCallerRemoved = m.isRemoved(node.GetCaller(ctx)) && m.getRegisteredAddress(node.GetCaller(ctx).Name) == ""
 	}
 	if server := m.server.Load(); server != nil && server.isReady() && server.IsLeader() {
 		status.IsLeader = !request.Msg.ConfirmLeadership || server.confirmQuorum(ctx) == nil

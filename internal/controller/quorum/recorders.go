@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -98,6 +100,26 @@ func selectRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEnd
 	return selected
 }
 
+// recorderReplaceTimeout is how long a suspect node stays a recorder. A silent host is fenced
+// after about that time, but a silent router stays suspect until an operator removes it.
+const recorderReplaceTimeout = 10 * time.Second
+
+// suspicionTimes has, by node name, when this controller first saw the node's current suspicion.
+type suspicionTimes struct{ sync.Map }
+
+func (s *suspicionTimes) observeNode(name string, record *clusterv1.NodeRecord) {
+	if record.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT {
+		s.LoadOrStore(name, time.Now())
+	} else {
+		s.Delete(name)
+	}
+}
+
+func (s *suspicionTimes) hasExpired(name string) bool {
+	since, isSuspect := s.Load(name)
+	return isSuspect && time.Since(since.(time.Time)) >= recorderReplaceTimeout
+}
+
 // readRecorders merges the recorders' progress into m.progress, and returns nil if a read quorum has answered.
 func (m *Member) readRecorders(ctx context.Context) error {
 	known := m.progress.Get()
@@ -149,7 +171,7 @@ func (m *Member) getNodeClient(target *clusterv1.NodeEndpoint) *peer.Client[node
 	key := clientKey{wire.DecodePeer(target), target.ClusterAddress}
 	if m.nodeClients[key] == nil {
 		m.nodeClients[key] = peer.NewClient(m.config.Identity, key.server, key.address, func(client connect.HTTPClient, url string, _ ...connect.ClientOption) nodeServices {
-			if key.server == m.config.Identity.Peer {
+			if key.server.Role == pki.RoleController && key.server.Name == m.config.Identity.Name {
 				return nodeServices{m.progress, m}
 			}
 			noCompression := connect.WithAcceptCompression("gzip", nil, nil)

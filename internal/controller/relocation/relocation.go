@@ -1,26 +1,28 @@
 // Package relocation moves the hosts and routers of a cluster to the controllers that were
-// restored from its backup. Until then they keep serving the old records, because
+// restored from its backup, or recovered from one disk. Until then they keep serving the old records, because
 // routers renew the hosts' leases without any controller.
 package relocation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
-	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
@@ -31,9 +33,6 @@ const (
 	// The interval between the announcements to one node grows slowly, since the node may be gone for good.
 	minAnnounceInterval = 250 * time.Millisecond
 	maxAnnounceInterval = 10 * time.Second
-	// routerWaitTimeout covers a router's wait for its old controllers, its exit and its restart.
-	routerWaitTimeout   = 20 * time.Second
-	nodesPerTransaction = 1000
 )
 
 // Announcer calls each node in the table FormerNodes until it follows this cluster or is removed.
@@ -43,8 +42,36 @@ type Announcer struct {
 	// ListControllers returns the controllers' cluster addresses.
 	ListControllers func() []string
 
-	// problems maps the name of each node that is being called to the reason why it has not moved.
-	problems sync.Map
+	// answers maps the name of each node that is being called to its last answer.
+	answers sync.Map
+	// hasAnyMoved is set once a former node has followed this cluster.
+	hasAnyMoved atomic.Bool
+
+	mutex sync.Mutex
+	// routerSeenAt and quorumSeenAt are the last times at which a former router, and enough former
+	// witnesses to renew a lease, may have run. Both start at the first survey.
+	routerSeenAt, quorumSeenAt time.Time
+}
+
+type nodeState uint8
+
+const (
+	// statePending means that the node may still serve the former cluster's records.
+	statePending nodeState = iota
+	// stateRefused means that the node belongs to a cluster that has run beside this one.
+	stateRefused
+	stateFollowing
+)
+
+type answer struct {
+	state nodeState
+	err   error
+}
+
+func (a *Announcer) getAnswer(name string) answer {
+	stored, _ := a.answers.Load(name)
+	last, _ := stored.(answer)
+	return last
 }
 
 // Run announces the cluster until ctx ends, then returns nil.
@@ -53,19 +80,18 @@ func (a *Announcer) Run(ctx context.Context) error {
 	defer calls.Wait()
 	for ctx.Err() == nil {
 		for _, name := range a.Store.FormerNodes.ListKeys() {
-			if _, isCalled := a.problems.LoadOrStore(name, problemNotMoved); !isCalled {
+			if _, isCalled := a.answers.LoadOrStore(name, answer{}); !isCalled {
 				calls.Go(func() { a.relocateNode(ctx, name) })
 			}
 		}
+		a.surveyFormerCluster()
 		sleepFor(ctx, minAnnounceInterval)
 	}
 	return nil
 }
 
-const problemNotMoved = "it has not connected yet"
-
 func (a *Announcer) relocateNode(ctx context.Context, name string) {
-	defer a.problems.Delete(name)
+	defer a.answers.Delete(name)
 	// refusedSince is zero unless the last connection was refused.
 	var refusedSince time.Time
 	for interval := minAnnounceInterval; ctx.Err() == nil; interval = min(interval*21/20, maxAnnounceInterval) {
@@ -74,32 +100,43 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 			return
 		}
 		isFollowing, err := a.announceCluster(ctx, record.Node)
-		a.problems.Store(name, problemNotMoved)
-		if err != nil {
-			a.problems.Store(name, err.Error())
+		last := answer{err: err}
+		if isFollowing {
+			last.state = stateFollowing
+			a.hasAnyMoved.Store(true)
+		} else if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			last.state = stateRefused
+		}
+		a.answers.Store(name, last)
+		if err == nil { // The node is about to restart or to register.
+			interval = minAnnounceInterval
 		}
 		if !errors.Is(err, syscall.ECONNREFUSED) {
 			refusedSince = time.Time{}
 		} else if refusedSince.IsZero() {
 			refusedSince = time.Now()
 		}
-		// A host whose lease has expired gets no new one from a router that restarted meanwhile.
-		isStopped := !refusedSince.IsZero() && time.Since(refusedSince) > membership.DefaultTiming().FenceDelay()
-		if isFollowing || (isStopped && !record.IsStopped) {
-			a.updateRecord(ctx, record, isFollowing)
+		hasAnswered := err == nil || connect.IsWireError(err)
+		isStopped := (record.IsStopped && !hasAnswered) || (!refusedSince.IsZero() && time.Since(refusedSince) > membership.DefaultTiming().FenceDelay())
+		// The registration reads the record.
+		isObsolete := (isFollowing && a.Store.Nodes.Get(name) != nil) || a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros)
+		if isObsolete || isStopped != record.IsStopped {
+			a.updateRecord(ctx, record, isObsolete)
 		}
 		sleepFor(ctx, interval)
 	}
 }
 
-// updateRecord deletes the record of a node that follows this cluster, or else marks it stopped.
-func (a *Announcer) updateRecord(ctx context.Context, record *clusterv1.FormerNodeRecord, isFollowing bool) {
+// updateRecord deletes an obsolete record, or else inverts its IsStopped.
+func (a *Announcer) updateRecord(ctx context.Context, record *clusterv1.FormerNodeRecord, isObsolete bool) {
 	txn := a.Store.Begin()
 	a.Store.FormerNodes.Expect(txn, record.Node.Name, record.StoreRevision)
-	if isFollowing {
+	if isObsolete {
 		a.Store.FormerNodes.Delete(txn, record.Node.Name)
 	} else {
-		a.Store.FormerNodes.Put(txn, record.Node.Name, &clusterv1.FormerNodeRecord{Node: record.Node, IsStopped: true})
+		updated := proto.CloneOf(record)
+		updated.IsStopped = !record.IsStopped
+		a.Store.FormerNodes.Put(txn, record.Node.Name, updated)
 	}
 	if _, err := txn.Commit(ctx); err != nil {
 		slog.Debug("cannot update a former node; retrying", "name", record.Node.Name, "error", err)
@@ -107,7 +144,7 @@ func (a *Announcer) updateRecord(ctx context.Context, record *clusterv1.FormerNo
 }
 
 func (a *Announcer) announceCluster(ctx context.Context, target *clusterv1.NodeEndpoint) (isFollowing bool, err error) {
-	if registered := a.Store.Nodes.Get(target.Name); registered != nil {
+	if registered := a.findRegistered(target.Name); registered != nil {
 		target = clusterclient.BuildEndpoint(registered)
 	}
 	httpClient := node.NewRPCClient(a.Identity, wire.DecodePeer(target).Role, target.Name)
@@ -119,51 +156,65 @@ func (a *Announcer) announceCluster(ctx context.Context, target *clusterv1.NodeE
 	return err == nil && response.Msg.IsFollowing, err
 }
 
-// AddNodes stores those of nodes that have not registered with this cluster. A node's
-// report is newer than the backup, so its addresses replace the stored ones.
-func (a *Announcer) AddNodes(ctx context.Context, nodes []*clusterv1.NodeEndpoint) error {
-	nodes = slices.DeleteFunc(nodes, func(reported *clusterv1.NodeEndpoint) bool {
-		return a.Store.Nodes.Get(reported.Name) != nil || a.Store.FormerNodes.Get(reported.Name).GetNode().GetClusterAddress() == reported.ClusterAddress
-	})
-	for batch := range slices.Chunk(nodes, nodesPerTransaction) {
-		txn := a.Store.Begin()
-		for _, reported := range batch {
-			a.Store.FormerNodes.Put(txn, reported.Name, &clusterv1.FormerNodeRecord{Node: reported})
+// AddNodes stores the reported nodes that have neither moved to this cluster nor been removed. A node's
+// report is newer than the backup, so its addresses and its witness set replace the stored ones.
+func (a *Announcer) AddNodes(ctx context.Context, report *clusterv1.ReportFormerNodesRequest) error {
+	changes := map[string]*clusterv1.FormerNodeRecord{}
+	for _, reported := range report.Nodes {
+		stored, registered := a.Store.FormerNodes.Get(reported.Name), a.findRegistered(reported.Name)
+		if (stored == nil && registered != nil) || a.Store.IsRemoved(reported.Name, reported.JoinTimeUnixMicros) {
+			continue
 		}
-		if _, err := txn.Commit(ctx); err != nil {
-			return err
+		updated := cmp.Or(proto.CloneOf(stored), &clusterv1.FormerNodeRecord{})
+		if stored.GetNode().GetClusterAddress() != reported.ClusterAddress {
+			updated.Node, updated.IsStopped = reported, false
 		}
+		if slices.Contains(report.Witnesses, reported.Name) {
+			updated.WitnessCount = uint32(len(report.Witnesses))
+		} else if len(report.Witnesses) > 0 {
+			updated.WitnessCount = 0
+		}
+		if !proto.Equal(updated, stored) {
+			changes[reported.Name] = updated
+		}
+	}
+	return a.Store.PutFormerNodes(ctx, slices.Collect(maps.Values(changes)))
+}
+
+// findRegistered returns nil for a node that has no record or was removed.
+func (a *Announcer) findRegistered(name string) *clusterv1.NodeRecord {
+	if record := a.Store.Nodes.Get(name); record.GetState() != clusterv1.NodeState_NODE_STATE_REMOVED {
+		return record
 	}
 	return nil
 }
 
-// DescribeProblem returns why the named former node has not moved to this cluster.
-func (a *Announcer) DescribeProblem(name string) string {
-	if problem, isCalled := a.problems.Load(name); isCalled {
-		return problem.(string)
+// RemoveNode stops calling a former node. It reports true if that completes the removal, because the node has no registration.
+func (a *Announcer) RemoveNode(ctx context.Context, name string) (isRemoved bool, err error) {
+	record := a.Store.FormerNodes.Get(name)
+	if record == nil {
+		return false, nil
 	}
-	return problemNotMoved
+	txn := a.Store.Begin()
+	a.Store.FormerNodes.Delete(txn, name)
+	isRemoved = a.findRegistered(name) == nil
+	if isRemoved {
+		txn.RevokeNode(wire.DecodePeer(record.Node))
+	}
+	_, err = txn.Commit(ctx)
+	return isRemoved, err
 }
 
-// WaitForRouters returns nil once no router can serve the records from before the restore.
-// Hosts need no such wait, because clients reach them only through routers.
-func (a *Announcer) WaitForRouters(ctx context.Context) error {
-	for startTime := time.Now(); ; sleepFor(ctx, minAnnounceInterval/5) {
-		var pending []string
-		for _, record := range a.Store.FormerNodes.List() {
-			if record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && !record.IsStopped {
-				pending = append(pending, record.Node.Name)
-			}
-		}
-		if len(pending) == 0 {
-			return nil
-		}
-		if ctx.Err() != nil || time.Since(startTime) > routerWaitTimeout {
-			slices.Sort(pending)
-			return rpcerror.NewFailedPrecondition("routers from before the restore may still serve old revisions: %s (see cirrus nodes); an operator must restart them with --controllers, or run cirrus node remove for those that are gone",
-				strings.Join(pending, ", "))
-		}
+// DescribeProblem returns why the named node has not moved to this cluster, or "" if it is not missing.
+func (a *Announcer) DescribeProblem(name string) string {
+	record, last := a.Store.FormerNodes.Get(name), a.getAnswer(name)
+	switch {
+	case record == nil || a.Store.Nodes.Get(name).GetIncarnation() > record.StoreRevision:
+		return ""
+	case last.state == stateFollowing:
+		last.err = a.CheckRegistration(name)
 	}
+	return cmp.Or(last.err, errors.New("it has not connected yet")).Error()
 }
 
 func sleepFor(ctx context.Context, delay time.Duration) {

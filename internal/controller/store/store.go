@@ -44,6 +44,7 @@ type Store struct {
 	Recorders   *Table[*clusterv1.RecorderRecord]
 	FormerNodes *Table[*clusterv1.FormerNodeRecord]
 	Nodes       *Table[*clusterv1.NodeRecord]
+	Removals    *Table[*clusterv1.RemovalRecord]
 	Shards      *Table[*clusterv1.ShardRecord]
 	Services    *EncodedTable[*clusterv1.ServiceRecord]
 	Domains     *Table[*clusterv1.DomainRecord]
@@ -99,6 +100,7 @@ func (s *Store) defineTables() {
 	s.Recorders = newTable[*clusterv1.RecorderRecord](s, "recorders")
 	s.FormerNodes = newTable[*clusterv1.FormerNodeRecord](s, "former-nodes")
 	s.Nodes = newTable[*clusterv1.NodeRecord](s, "nodes", "incarnation")
+	s.Removals = newTable[*clusterv1.RemovalRecord](s, "removals")
 	s.Shards = newTable[*clusterv1.ShardRecord](s, "shards", "epoch")
 	s.Services = newEncodedTable[*clusterv1.ServiceRecord](s, "services", "generation", "create_revision")
 	s.Domains = newTable[*clusterv1.DomainRecord](s, "domains")

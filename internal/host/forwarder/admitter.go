@@ -6,6 +6,7 @@ package forwarder
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -29,6 +30,7 @@ type Request struct {
 type Owner struct {
 	SessionID uint64 // unique in this process, from 1
 	Router    session.Hello
+	certified pki.Peer
 }
 
 // Waiter receives the decisions that follow Admitter.Acquire.

@@ -30,14 +30,15 @@ const (
 
 // Config describes a Server.
 type Config struct {
-	TLS        *tls.Config // must require a router's certificate
-	Hello      session.Hello
-	Admitter   Admitter
-	LoopCount  int // zero selects one loop for every four CPUs
-	Timeouts   session.Timeouts
-	Quotas     *Quotas               // optional
-	Logger     *slog.Logger          // optional
-	Registerer prometheus.Registerer // optional
+	TLS         *tls.Config          // must require a router's certificate
+	CheckRouter func(pki.Peer) error // optional; refuses a router that TLS has accepted
+	Hello       session.Hello
+	Admitter    Admitter
+	LoopCount   int // zero selects one loop for every four CPUs
+	Timeouts    session.Timeouts
+	Quotas      *Quotas               // optional
+	Logger      *slog.Logger          // optional
+	Registerer  prometheus.Registerer // optional
 }
 
 // Server accepts sessions and forwards their streams. It is safe for concurrent use.
@@ -101,11 +102,12 @@ func (s *Server) acceptSession(conn net.Conn) {
 	}
 	// Leases are listed under the authenticated name, whatever the hello claims.
 	handshake.Peer.Name = pki.PeerOf(handshake.Conn.ConnectionState()).Name
-	owner := Owner{SessionID: s.lastSessionID.Add(1), Router: handshake.Peer}
+	owner := Owner{SessionID: s.lastSessionID.Add(1), Router: handshake.Peer, certified: pki.PeerOf(handshake.Conn.ConnectionState())}
 	// A router fills its loops in order, so its busy sessions get distinct loops here.
 	target := s.workers[(xxhash.Sum64String(owner.Router.Name)>>1+uint64(handshake.PeerLoopIndex))%uint64(len(s.workers))]
 	isPosted := target.loop.Post(func() {
 		target.startSession(handshake, owner, s.isDraining.Load() || incarnation != s.incarnation.Load())
+		s.closeRefusedSessions(target) // The refusal may have begun during the handshake.
 	})
 	if !isPosted {
 		_ = conn.Close()

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
@@ -23,6 +24,8 @@ var clockOrigin = time.Unix(0, 0)
 type Config struct {
 	// Node.Identity determines whether the node registers as a host or as a router.
 	Node node.Config
+	// Controllers is the list that the node's feed uses. It defaults to a new one.
+	Controllers *controllerlist.List
 	// The addresses are the advertised ones. Hosts have a SessionAddress and routers a ClientAddress.
 	ClusterAddress   string
 	SessionAddress   string
@@ -63,6 +66,7 @@ type Agent struct {
 	confirmSignal chan struct{}
 	registered    event
 	removal       event
+	removed       event
 
 	// statusMutex is held, outside mutex, during OnStatus.
 	statusMutex      sync.Mutex
@@ -96,6 +100,9 @@ func New(config Config) (*Agent, error) {
 	if len(config.Node.Controllers) == 0 {
 		return nil, errors.New("--controllers must list the cluster address of at least one controller")
 	}
+	if config.Controllers == nil {
+		config.Controllers = controllerlist.Open(config.Node.DataDir, config.Node.Controllers)
+	}
 	if config.ReadClock == nil {
 		start := time.Now()
 		config.ReadClock = func() time.Duration { return time.Since(start) }
@@ -126,11 +133,12 @@ func New(config Config) (*Agent, error) {
 	return &Agent{
 		config:            config,
 		identity:          identity,
-		controllers:       newControllerPool(config.Node),
+		controllers:       newControllerPool(config.Node, config.Controllers),
 		renewSignal:       make(chan struct{}, 1),
 		confirmSignal:     make(chan struct{}, 1),
 		registered:        newEvent(),
 		removal:           newEvent(),
+		removed:           newEvent(),
 		lease:             membership.NewLease(config.Timing, identity),
 		unconfirmedShards: map[uint32]bool{},
 	}, nil
@@ -158,6 +166,19 @@ func (a *Agent) Registered() <-chan struct{} { return a.registered.done }
 // should then shut down as it does on SIGTERM.
 func (a *Agent) RemovalRequested() <-chan struct{} { return a.removal.done }
 
+// Removed is closed when a controller answers that the node's removal is complete.
+func (a *Agent) Removed() <-chan struct{} { return a.removed.done }
+
+// ListWitnesses returns the names of the routers that can renew the lease.
+func (a *Agent) ListWitnesses() (names []string) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, witness := range a.lease.ListWitnesses() {
+		names = append(names, witness.Name)
+	}
+	return names
+}
+
 // StartDrain asks the controllers to hand the node's homes, replicas or witness duty to other nodes.
 func (a *Agent) StartDrain() {
 	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopping) })
@@ -170,7 +191,7 @@ func (a *Agent) StartDrain() {
 func (a *Agent) Deregister(ctx context.Context) error {
 	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopped) })
 	var err error
-	for range a.controllers.loadAddresses() {
+	for range a.config.Controllers.ListAddresses() {
 		if err = a.renewOnce(ctx, a.config.Timing.RenewInterval); err == nil {
 			return nil
 		}

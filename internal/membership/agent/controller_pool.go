@@ -14,26 +14,26 @@ import (
 // which spreads the load, and stay with it until it fails.
 type controllerPool struct {
 	config node.Config
+	list   *controllerlist.List
 
 	mutex           sync.Mutex
 	selectedAddress string
 	clients         map[string]*peer.Controller
 }
 
-func newControllerPool(config node.Config) *controllerPool {
-	pool := &controllerPool{config: config, clients: map[string]*peer.Controller{}}
-	addresses := pool.loadAddresses()
+func newControllerPool(config node.Config, list *controllerlist.List) *controllerPool {
+	pool := &controllerPool{config: config, list: list, clients: map[string]*peer.Controller{}}
+	addresses := list.ListAddresses()
 	pool.selectedAddress = addresses[rand.IntN(len(addresses))]
 	return pool
-}
-
-func (p *controllerPool) loadAddresses() []string {
-	return controllerlist.Load(p.config.DataDir, p.config.Controllers)
 }
 
 func (p *controllerPool) getSelected() (address string, client *peer.Controller) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if addresses := p.list.ListAddresses(); !slices.Contains(addresses, p.selectedAddress) {
+		p.selectedAddress = addresses[rand.IntN(len(addresses))]
+	}
 	if p.clients[p.selectedAddress] == nil {
 		p.clients[p.selectedAddress] = peer.NewController(p.config.Identity, p.selectedAddress)
 	}
@@ -43,7 +43,7 @@ func (p *controllerPool) getSelected() (address string, client *peer.Controller)
 // selectNext selects the successor of failedAddress among the current
 // controllers, unless another call has already changed the selection.
 func (p *controllerPool) selectNext(failedAddress string) {
-	addresses := p.loadAddresses()
+	addresses := p.list.ListAddresses()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.selectedAddress == failedAddress {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -66,11 +67,17 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 	sentAt := a.readClock()
 	var reply membership.RenewReply
 	err := a.callController(ctx, timeout, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {
-		response, err := client.Renew(ctx, connect.NewRequest(wire.EncodeRenewRequest(request)))
-		if err == nil {
-			reply = wire.DecodeRenewReply(response.Msg)
+		message := wire.EncodeRenewRequest(request)
+		message.ClusterId = a.config.Controllers.GetClusterID()
+		response, err := client.Renew(ctx, connect.NewRequest(message))
+		if err != nil {
+			return err
 		}
-		return err
+		if !a.config.Controllers.BindCluster(response.Msg.ClusterId) {
+			return fmt.Errorf("the controller's cluster_id %q differs from this node's %q", response.Msg.ClusterId, a.config.Controllers.GetClusterID())
+		}
+		reply = wire.DecodeRenewReply(response.Msg)
+		return nil
 	})
 	a.updateLease(func(lease *membership.Lease) {
 		previous := lease.Status().Incarnation
@@ -89,6 +96,9 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 	if reply.Verdict == membership.NameInUse && reply.Incarnation == request.ConflictingIncarnation {
 		address, _ := a.controllers.getSelected()
 		a.controllers.selectNext(address)
+	}
+	if reply.Verdict == membership.NodeRemoved {
+		a.removed.trigger()
 	}
 	// A process that starts on a removed data directory waits instead of
 	// exiting, so that its supervisor does not restart it in a loop.

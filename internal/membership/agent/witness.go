@@ -56,6 +56,10 @@ func (w *Witness) RecordLostRequest(hostName, serviceKey string) {
 
 // RenewLease implements membershipv1connect.WitnessServiceHandler.
 func (w *Witness) RenewLease(ctx context.Context, request *connect.Request[membershipv1.RenewLeaseRequest]) (*connect.Response[membershipv1.RenewLeaseResponse], error) {
+	// A restored cluster never fences the hosts of its predecessor, so their leases must expire.
+	if hostID, ownID := request.Msg.ClusterId, w.agent.config.Controllers.GetClusterID(); hostID != "" && ownID != "" && hostID != ownID {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("cluster_id %q differs from this router's %q", hostID, ownID))
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	reply := w.state.RenewLease(membership.RenewLeaseRequest{Host: node.GetCaller(ctx).Name, Revision: request.Msg.Revision}, w.agent.readClock())

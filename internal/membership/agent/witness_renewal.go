@@ -66,7 +66,7 @@ func (a *Agent) renewWithWitnesses(ctx context.Context) {
 
 func (a *Agent) requestWitnessRenewal(ctx context.Context, client *peer.Router, witness membership.Endpoint, request membership.RenewLeaseRequest, sentAt time.Time) error {
 	return client.Call(ctx, a.config.Timing.AdmissionLease, func(ctx context.Context, service membershipv1connect.WitnessServiceClient) error {
-		response, err := service.RenewLease(ctx, connect.NewRequest(&membershipv1.RenewLeaseRequest{Revision: request.Revision}))
+		response, err := service.RenewLease(ctx, connect.NewRequest(&membershipv1.RenewLeaseRequest{Revision: request.Revision, ClusterId: a.config.Controllers.GetClusterID()}))
 		if err != nil {
 			return err
 		}

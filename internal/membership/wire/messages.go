@@ -20,10 +20,10 @@ func DecodeRole(role pki.Role) membership.Role {
 
 // DecodePeer returns the role and name that the certificate of endpoint must have.
 func DecodePeer(endpoint *clusterv1.NodeEndpoint) pki.Peer {
-	return pki.Peer{Role: pki.Role(strings.ToLower(strings.TrimPrefix(endpoint.Role.String(), "NODE_ROLE_"))), Name: endpoint.Name}
+	return pki.Peer{Role: pki.Role(strings.ToLower(strings.TrimPrefix(endpoint.Role.String(), "NODE_ROLE_"))), Name: endpoint.Name, JoinTime: endpoint.JoinTimeUnixMicros}
 }
 
-// EncodeRenewRequest omits Name, Role and SourceIP, which the receiver takes from the connection.
+// EncodeRenewRequest omits Name, Role, JoinTime and SourceIP, which the receiver takes from the connection.
 func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequest {
 	return &membershipv1.RenewRequest{
 		Machine:          request.Machine,
@@ -53,6 +53,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 		Identity: membership.Identity{
 			Name:             sender.Name,
 			Role:             DecodeRole(sender.Role),
+			JoinTime:         sender.JoinTime,
 			Machine:          message.GetMachine(),
 			Zone:             message.GetZone(),
 			Weight:           message.GetWeight(),

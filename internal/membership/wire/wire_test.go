@@ -31,7 +31,7 @@ func TestConversionsPreserveEveryField(t *testing.T) {
 
 func TestRenewRequestTakesNameAndRoleFromTheCertificate(t *testing.T) {
 	require.NoError(t, quick.Check(func(request membership.RenewRequest) bool {
-		decoded := DecodeRenewRequest(EncodeRenewRequest(request), pki.Peer{Role: pki.RoleHost, Name: "host-0"}, request.SourceIP)
+		decoded := DecodeRenewRequest(EncodeRenewRequest(request), pki.Peer{Role: pki.RoleHost, Name: "host-0", JoinTime: request.JoinTime}, request.SourceIP)
 		request.Name, request.Role = "host-0", membership.RoleHost
 		return decoded == request
 	}, &quick.Config{Rand: rand.New(rand.NewSource(1))}))

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
+)
+
+// RemovalRetention exceeds the lifetime of a certificate. After it, neither a removed host
+// or router can connect, nor any node that was offline during the removal.
+const RemovalRetention = pki.CertificateLifetime + 24*time.Hour
+
+// IsRemoved reports whether an operator has removed the node whose certificate has name and joinTime.
+func (s *Store) IsRemoved(name string, joinTime int64) bool {
+	removal := s.FindRemoval(name)
+	return removal != nil && joinTime <= removal.LastJoinTimeUnixMicros
+}
+
+// FindRemoval returns nil if no node of that name was removed. It includes the
+// removals by earlier releases, which only set the state in the table Nodes.
+func (s *Store) FindRemoval(name string) *clusterv1.RemovalRecord {
+	record, removal := s.Nodes.Get(name), s.Removals.Get(name)
+	if removal != nil || record.GetState() != clusterv1.NodeState_NODE_STATE_REMOVED {
+		return removal
+	}
+	return &clusterv1.RemovalRecord{Name: name, LastJoinTimeUnixMicros: record.JoinTimeUnixMicros, ExpireTimeUnixMillis: time.Now().Add(RemovalRetention).UnixMilli()}
+}
+
+// ComputeJoinTime returns the pki.Peer.JoinTime for a node that joins now. It is after the last
+// removal of name, even if the controllers' clocks differ.
+func (s *Store) ComputeJoinTime(name string) int64 {
+	return max(time.Now().UnixMicro(), s.FindRemoval(name).GetLastJoinTimeUnixMicros()+1)
+}
+
+// RevokeNode adds the write that revokes the certificate of removed, and every other one that its name has had so far.
+func (t *Transaction) RevokeNode(removed pki.Peer) {
+	removal := &clusterv1.RemovalRecord{Name: removed.Name, LastJoinTimeUnixMicros: max(removed.JoinTime, t.store.ComputeJoinTime(removed.Name))}
+	if removed.Role != pki.RoleController { // A controller renews its own certificate.
+		removal.ExpireTimeUnixMillis = time.Now().Add(RemovalRetention).UnixMilli()
+	}
+	t.store.Removals.Put(t, removed.Name, removal)
+}

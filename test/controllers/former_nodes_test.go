@@ -1,0 +1,131 @@
+package controllers_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	membershipv1 "cirrus.example/cirrus/api/membership/v1"
+	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/test/harness"
+)
+
+func (s *installation) waitForNodeProblem(name, text string) {
+	harness.WaitUntil(s.t, name+" is listed with: "+text, func() bool { return strings.Contains(s.getNode(name).GetProblem(), text) })
+}
+
+func TestRecoverAtNewAddressMovesRunningNodes(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	controller, host, router := site.controllers[0], site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
+	site.deployTestApp("web")
+	moved := controller.cloneMachine()
+	killMachines(controller)
+	moved.recoverCluster()
+	restartAfterExit(t, router)
+	require.Equal(t, "missing", site.getNode(host.name).State)
+	restartAfterExit(t, host)
+	site.deployTestApp("web", "--env", "VERSION=2")
+	router.requireRevision("web", "r2")
+}
+
+func TestRestoreFindsRoutersThatAllJoinedAfterTheBackup(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	host := site.joinNode(pki.RoleHost, "host-0")
+	restoreCommand := site.createBackup()
+	router := site.joinNode(pki.RoleRouter, "router-0")
+	site.deployTestApp("web")
+	killMachines(site.controllers[0])
+	site.createFirstController("restored-0", restoreCommand...)
+	restartAfterExit(t, router, host)
+
+	// The restored cluster would never fence a host that has not moved.
+	identity, err := pki.Load(host.dataDir)
+	require.NoError(t, err)
+	witness := membershipv1connect.NewWitnessServiceClient(node.NewRPCClient(identity, pki.RoleRouter, router.name), node.FormatRPCURL(router.ip+":7401"))
+	_, err = witness.RenewLease(t.Context(), connect.NewRequest(&membershipv1.RenewLeaseRequest{Revision: 1, ClusterId: "former"}))
+	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(err))
+}
+
+func TestBackupOfRestoredClusterKeepsMissingNodes(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	host := site.joinNode(pki.RoleHost, "host-0")
+	host.stopProcess(syscall.SIGINT)
+	for _, name := range []string{"restored-0", "restored-1"} {
+		restoreCommand := site.createBackup()
+		killMachines(site.controllers[0])
+		site.createFirstController(name, restoreCommand...)
+		require.Equal(t, "missing", site.getNode(host.name).GetState())
+	}
+	host.startProcess()
+	host.waitUntilReady()
+}
+
+// The paused router and host stand for a part of the former cluster behind a partition.
+func TestRestoredClusterAdmitsNothingWhileFormerNodesMayHoldSlots(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	home, router := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
+	site.deployTestApp("web", "--max-concurrency", "1")
+	stream, err := harness.OpenEventStream(router.newHTTPClient(), "web", "first", 10_000, 100*time.Millisecond)
+	require.NoError(t, err)
+	defer stream.Close()
+	moved := site.joinNode(pki.RoleHost, "host-1")
+	restoreCommand := site.createBackup()
+	killMachines(site.controllers[0])
+	for _, paused := range []*machine{home, router} {
+		require.NoError(t, paused.process.Signal(syscall.SIGSTOP))
+		defer func() { _ = paused.process.Signal(syscall.SIGCONT) }()
+	}
+
+	site.createFirstController("restored-0", restoreCommand...)
+	require.Error(t, moved.wait())
+	moved.startProcess()
+	site.waitForNodeProblem(moved.name, "may have requests on missing hosts: router-0")
+	require.NotEqual(t, "ok", moved.readReadiness())
+	killMachines(router)
+	site.runCommand("node", "remove", router.name)
+	moved.waitUntilReady()
+}
+
+func TestControllersFlagMovesNodesFromRunningCluster(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.joinNode(pki.RoleController, "controller-1")
+	site.joinNode(pki.RoleController, "controller-2")
+	nodes := []*machine{site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleHost, "host-1"), site.joinNode(pki.RoleRouter, "router-0")}
+	site.createFirstController("restored-0", site.createBackup()...)
+	for _, moved := range nodes {
+		site.waitForNodeProblem(moved.name, "stays with its previous controllers")
+		moved.stopProcess(syscall.SIGTERM)
+		moved.extraArguments = []string{"--controllers", site.controllers[0].ip + ":7401"}
+		moved.startProcess()
+		if moved.role == pki.RoleRouter { // Its stored table belongs to the former cluster.
+			require.Error(t, moved.wait())
+			moved.startProcess()
+		}
+		moved.waitUntilReady()
+		harness.WaitUntil(t, moved.name+" has moved", func() bool { return site.getNode(moved.name).State == "active" })
+	}
+}
+
+func TestRefusalOfRestoredClusterOutlivesRestart(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	controller, host := site.controllers[0], site.joinNode(pki.RoleHost, "host-0")
+	site.createFirstController("restored-0", site.createBackup()...)
+	site.waitForNodeProblem(host.name, "stays with its previous controllers")
+	host.stopProcess(syscall.SIGINT)
+	killMachines(controller)
+	host.startProcess()
+	requireNeverReady(t, host)
+	site.waitForNodeProblem(host.name, "stays with its previous controllers")
+}

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/membership"
+)
+
+// The host keeps its streams until its survival deadline, whatever the operator believes.
+func TestRemovalOfSilentHostKeepsTheCap(t *testing.T) {
+	for index := range max(1, *scheduleCount/25) {
+		seed := *firstSeed + index
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := startScriptWithOptions(t, newSettings(1), func(o *options) { o.seed, o.routerCount = seed, 1+int(seed%3) })
+			require.Len(t, s.openStreams(1, s.home), 1)
+			if s.drawBool(0.5) {
+				s.home.pausedUntil = s.now + time.Minute
+			} else {
+				s.isolateHost(s.home, s.listMachines(true, true, true))
+			}
+			s.runFor(s.drawDuration(12 * time.Second))
+			record := *s.store.current.findNode(s.home.name)
+			record.RemovalRequested = true
+			s.store.swapNode(record)
+			s.waitForState(s.home, membership.Removed)
+			s.checkHost(s.home)
+			s.measureOutage()
+
+			s.runFor(time.Minute)
+			s.home.crash()
+			s.home.isDecommissioned = true
+		})
+	}
+}
