@@ -26,6 +26,9 @@ import (
 	"cirrus.example/cirrus/internal/controller/usage"
 )
 
+// maxRequestBytes is several times the size of the largest store transaction.
+const maxRequestBytes = 32 << 20
+
 // allowedRoles has every procedure. One that is missing is not served.
 var allowedRoles = map[string][]pki.Role{
 	clusterv1connect.ClusterServiceWatchFeedProcedure:         {pki.RoleHost, pki.RoleRouter},
@@ -58,9 +61,13 @@ type Server struct {
 
 // Register adds the procedures to the mux of the cluster listener.
 func (s *Server) Register(mux *http.ServeMux) {
-	_, handler := clusterv1connect.NewClusterServiceHandler(s)
+	_, handler := clusterv1connect.NewClusterServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes))
 	for procedure, roles := range allowedRoles {
-		mux.Handle(procedure, node.RequireRole(nodes.RejectRemovedCallers(s.Store, handler), roles...))
+		limited := handler
+		if procedure == clusterv1connect.ClusterServiceGetBlobProcedure {
+			limited = limitDownloads(handler)
+		}
+		mux.Handle(procedure, node.RequireRole(nodes.RejectRemovedCallers(s.Store, limited), roles...))
 	}
 }
 
