@@ -39,12 +39,18 @@ func RecoverCluster(ctx context.Context, dataDir string) (err error) {
 	if !quorum.HasStore(dataDir) {
 		return fmt.Errorf("--data-dir %s has no store; use another controller's directory, or cirrus restore", dataDir)
 	}
-	return updateStandaloneStore(ctx, dataDir, config.Name, func(s *store.Store) error {
-		if err := s.StoreFormerNodes(ctx); err != nil {
-			return err
-		}
-		return s.ReplaceClusterID(ctx)
+	err = quorum.RunRecovery(ctx, dataDir, func() error {
+		return updateStandaloneStore(ctx, dataDir, config.Name, func(s *store.Store) error {
+			if err := s.StoreFormerNodes(ctx); err != nil {
+				return err
+			}
+			return s.ReplaceClusterID(ctx)
+		})
 	})
+	if err != nil {
+		return fmt.Errorf("the recovery of %s is incomplete: %w", dataDir, err)
+	}
+	return nil
 }
 
 // createFirstController writes the node's key pair last, so an interrupted run leaves a directory that cannot start.

@@ -1,6 +1,7 @@
 package controllers_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,9 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
+	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/cluster/progress"
+	"cirrus.example/cirrus/internal/controller/quorum"
 	"cirrus.example/cirrus/test/harness"
+	"connectrpc.com/connect"
 )
 
 func (s *installation) requireProject(name string) {
@@ -93,4 +99,49 @@ func TestCrashedRouterIsReplacedAsRecorder(t *testing.T) {
 	harness.WaitUntil(t, "the router is a recorder", isRecorder)
 	killMachines(crashed)
 	harness.WaitUntil(t, "the router is no recorder", func() bool { return !isRecorder() })
+}
+
+func TestInterruptedRecoveryDoesNotLeadTheFormerCluster(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	lagging := site.controllers[0]
+	others := []*machine{site.joinNode(pki.RoleController, "controller-1"), site.joinNode(pki.RoleController, "controller-2")}
+	harness.WaitUntil(t, "the first controller has stored its peers", func() bool {
+		return strings.Contains(readFile(t, filepath.Join(lagging.dataDir, "peers.json")), others[1].ip+":7401")
+	})
+	lagging.stopProcess(syscall.SIGTERM)
+	site.runCommand("project", "set", "team")
+	require.ErrorIs(t, quorum.RunRecovery(t.Context(), lagging.dataDir, func() error {
+		server, err := quorum.StartStandalone(t.Context(), lagging.dataDir, lagging.name)
+		require.NoError(t, err)
+		server.Close()
+		return context.Canceled
+	}), context.Canceled)
+
+	lagging.startProcess()
+	lagging.waitUntilReady()
+	site.controllers = site.controllers[:1]
+	site.requireProject("team")
+	require.NoDirExists(t, filepath.Join(others[0].dataDir, "store-discarded"))
+}
+
+// The test makes the call with which a clone announces its start to a peer.
+func TestControllerExitsWhenCloneHasResumedItsMember(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	peer, original := site.joinNode(pki.RoleController, "controller-1"), site.controllers[0]
+	counts := progress.Open(original.dataDir, original.role).Get().StartCounts
+	require.Len(t, counts, 1)
+	for memberID := range counts {
+		counts[memberID]++
+	}
+	identity, err := pki.Load(original.dataDir)
+	require.NoError(t, err)
+	service := clusterv1connect.NewProgressServiceClient(node.NewRPCClient(identity, peer.role, peer.name), node.FormatRPCURL(peer.ip+":7401"))
+	_, err = service.RecordProgress(t.Context(), connect.NewRequest(&clusterv1.LogProgress{StartCounts: counts}))
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the original exits", func() bool {
+		return strings.Contains(readFile(t, original.dataDir+".log"), "another copy of this disk")
+	})
+	require.Error(t, original.wait())
 }

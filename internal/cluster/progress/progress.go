@@ -96,16 +96,22 @@ func (f *File) mergeLocked(other *clusterv1.LogProgress) bool {
 		return false
 	}
 	f.current.ClusterId = clusterID
-	if f.current.DurableIndexes == nil {
-		f.current.DurableIndexes = map[uint64]uint64{}
-	}
-	for memberID, index := range other.GetDurableIndexes() {
-		f.current.DurableIndexes[memberID] = max(f.current.DurableIndexes[memberID], index)
-	}
+	f.current.DurableIndexes = mergeMaximums(f.current.DurableIndexes, other.GetDurableIndexes())
+	f.current.StartCounts = mergeMaximums(f.current.StartCounts, other.GetStartCounts())
 	if other.GetRecorders().GetStoreRevision() > f.current.Recorders.GetStoreRevision() {
 		f.current.Recorders = other.Recorders
 	}
 	return true
+}
+
+func mergeMaximums(target, source map[uint64]uint64) map[uint64]uint64 {
+	if target == nil {
+		target = map[uint64]uint64{}
+	}
+	for memberID, value := range source {
+		target[memberID] = max(target[memberID], value)
+	}
+	return target
 }
 
 // Flush returns nil once every earlier merge is durable. Concurrent calls share a write.

@@ -150,7 +150,9 @@ func (b *Barrier) listResponsive(targets []*clusterv1.NodeEndpoint) nameSet {
 // waitForVoter adds to m.progress that the voter's log has reached index.
 func (m *Member) waitForVoter(ctx context.Context, voter *clusterv1.NodeEndpoint, memberID, index uint64) error {
 	return m.getNodeClient(voter).Call(ctx, recordTimeout, func(ctx context.Context, services nodeServices) error {
-		_, err := services.WaitForIndex(ctx, connect.NewRequest(&controllerv1.WaitForIndexRequest{MemberId: memberID, Index: index}))
+		_, err := services.WaitForIndex(ctx, connect.NewRequest(&controllerv1.WaitForIndexRequest{
+			MemberId: memberID, Index: index, CallerMemberId: uint64(m.server.Load().etcd.Server.MemberID()), CallerStartCount: m.startCount.Load(),
+		}))
 		if err == nil {
 			m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: map[uint64]uint64{memberID: index}})
 		}
@@ -232,6 +234,10 @@ func (m *Member) WaitForIndex(ctx context.Context, request *connect.Request[cont
 	server := m.server.Load()
 	if server == nil || uint64(server.etcd.Server.MemberID()) != request.Msg.MemberId {
 		return nil, rpcerror.NewUnavailable("controller %q does not run member %x", m.config.Name, request.Msg.MemberId)
+	}
+	// The log of a superseded process can have other entries at the same indexes.
+	if err := m.checkStartCount(request.Msg.CallerMemberId, request.Msg.CallerStartCount); err != nil {
+		return nil, rpcerror.NewFailedPrecondition("%w", err)
 	}
 	for delay := minIndexPollInterval; server.etcd.Server.AppliedIndex() < request.Msg.Index; delay = min(delay*5/4, maxRetryDelay) {
 		select {

@@ -87,16 +87,23 @@ func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
 			defect = m.findDefect(position, statuses)
 		}
 		switch {
-		case hasLeader:
+		case hasLeader && defect != nil:
 			return nil
+		case hasLeader:
+			return m.raiseStartCount(ctx, position.memberID, statuses)
 		case defect != nil:
 			return fmt.Errorf("%w, and no other controller leads the store; %s", defect, recoveryAdvice)
 		}
-		if err := m.checkEvidence(statuses, recorderError, time.Since(startTime)); err != nil || recorderError == nil {
+		if err := checkSourceAddress(position, statuses); err != nil && m.canPeersElect(statuses) {
+			return fmt.Errorf("%w, and the other controllers have not elected a leader yet", err)
+		}
+		if err := m.checkEvidence(statuses, recorderError, time.Since(startTime)); err != nil {
 			return err
 		}
-		m.expectLateEvidence(position)
-		return nil
+		if recorderError != nil {
+			m.expectLateEvidence(position)
+		}
+		return m.raiseStartCount(ctx, position.memberID, statuses)
 	})
 	if err != nil || defect == nil {
 		return err == nil, err
@@ -127,6 +134,11 @@ func (m *Member) findDefect(position logPosition, statuses map[string]*PeerStatu
 	if err := checkPosition(position, m.progress.Get()); err != nil {
 		return err
 	}
+	if count := m.loadStartCount(position.memberID); count > 0 {
+		if err := m.checkStartCount(position.memberID, count); err != nil {
+			return err
+		}
+	}
 	isSelf := func(member *controllerv1.Member) bool { return member.Id == position.memberID }
 	if leader == nil {
 		peers := slices.DeleteFunc(slices.Clone(m.ListMembers()), isSelf)
@@ -139,7 +151,7 @@ func (m *Member) findDefect(position logPosition, statuses map[string]*PeerStatu
 	if !slices.ContainsFunc(members, isSelf) {
 		return fmt.Errorf("member %x on this disk is no longer part of the cluster", position.memberID)
 	}
-	return cmp.Or(m.checkAddress(position, members), checkPosition(position, &clusterv1.LogProgress{DurableIndexes: leader.AcknowledgedIndexes}))
+	return cmp.Or(m.checkAddress(position, members), checkSourceAddress(position, statuses), checkPosition(position, &clusterv1.LogProgress{DurableIndexes: leader.AcknowledgedIndexes}))
 }
 
 // checkAddress returns an error if members has another address for the member at position. The

@@ -53,6 +53,9 @@ type Member struct {
 	httpClient *http.Client
 	processID  uint64
 	progress   *progress.File
+	sources    sourceTable
+	// startCount is zero in the process that created the member.
+	startCount atomic.Uint64
 	// startError is why Start has not returned, or nil.
 	startError atomic.Pointer[error]
 	// unreadRecorders maps the name of a recorder to the logPosition that checkLateEvidence verifies.
@@ -80,6 +83,7 @@ func NewMember(config Config) *Member {
 		processID:     rand.Uint64(),
 		progress:      progress.Open(config.DataDir, pki.RoleController),
 		storedMembers: state.Members,
+		sources:       sourceTable{addresses: map[uint64][]string{}},
 		nodeClients:   map[clientKey]*peer.Client[nodeServices]{},
 	}
 	m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: state.DurableIndexes})
@@ -126,6 +130,10 @@ func (m *Member) Start(ctx context.Context) (*Server, error) {
 }
 
 func (m *Member) attemptStart(ctx context.Context) (*Server, error) {
+	m.startCount.Store(0)
+	if err := m.discardInterruptedRecovery(ctx); err != nil {
+		return nil, err
+	}
 	if err := m.repairStore(ctx); err != nil {
 		return nil, err
 	}

@@ -88,6 +88,9 @@ func (m *Member) Run(ctx context.Context) error {
 		case <-time.After(pollInterval):
 		}
 		m.mergeProgress(m.PollPeers(ctx, false))
+		if err := m.checkStartCount(uint64(etcd.MemberID()), m.startCount.Load()); err != nil {
+			return err
+		}
 		if etcd.Lead() == raft.None {
 			_ = m.readRecorders(ctx) // Any answer can reveal a rollback.
 		}
@@ -119,6 +122,11 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 		HasStore:        hasEverHadStore(m.config.DataDir),
 		ProcessId:       m.processID,
 		IsMemberRunning: m.server.Load() != nil,
+	}
+	for _, member := range m.ListMembers() {
+		if member.Name == node.GetCaller(ctx).Name && member.Name != m.config.Name {
+			status.HasCallerMoved = m.sources.observeCall(member.Id, request.Peer().Addr, request.Msg.StartingProcessId != 0)
+		}
 	}
 	if processID := request.Msg.StartingProcessId; processID != 0 {
 		status.DuplicateAddress = m.findDuplicate(ctx, node.GetCaller(ctx).Name, processID)

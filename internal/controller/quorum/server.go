@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -22,7 +21,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"cirrus.example/cirrus/internal/cluster/progress"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
@@ -92,14 +90,7 @@ func StartStandalone(ctx context.Context, dataDir, name string) (*Server, error)
 			return nil, err
 		}
 	}
-	// A new store gets a random member ID. A recovered one keeps its ID, so it must ignore
-	// the progress of its former cluster until it has loaded its new cluster ID.
-	config.InitialClusterToken = rand.Text()
-	if config.ForceNewCluster {
-		if err := errors.Join(os.RemoveAll(getPeerStatePath(dataDir)), progress.Reset(ctx, dataDir)); err != nil {
-			return nil, err
-		}
-	}
+	config.InitialClusterToken = rand.Text() // A new store gets a random member ID.
 	server, err := startServer(config)
 	if err != nil {
 		return nil, err
