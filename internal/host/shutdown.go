@@ -56,4 +56,5 @@ func (h *host) drain(ctx context.Context) {
 		totals := h.shell.GetTotals()
 		return totals.LeaseCount+totals.WaiterCount+totals.InstanceCount == 0
 	})
+	h.forwarder.Quiesce(ctx)
 }

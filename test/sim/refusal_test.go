@@ -46,15 +46,16 @@ func TestUndeliveredRequestCausesNoRefusal(t *testing.T) {
 	require.Equal(t, failure.None, s.sendRequest().code)
 }
 
-func TestRefusalDoesNotWaitForASlowRestore(t *testing.T) {
+func TestRefusalFollowsTheDeliveryAfterASlowRestore(t *testing.T) {
 	s := startScript(t, newSettings(1))
 	s.home.downloadDelay = 5 * time.Second
 	defer func() { s.home.downloadDelay = 0 }()
-	s.routers[1].startRequest(&request{service: s.service, duration: time.Hour})
+	first := s.routers[1].startRequest(&request{service: s.service, duration: time.Hour})
 	s.runFor(50 * time.Millisecond)
 	refused := s.sendRequest()
 	require.Equal(t, failure.ConcurrencyLimit, refused.code)
-	require.Less(t, refused.resultLatency, 1100*time.Millisecond)
+	require.Equal(t, 1, first.deliveryCount)
+	require.Less(t, refused.resultLatency, s.home.downloadDelay+50*time.Millisecond)
 }
 
 func TestStallsBehindOtherWorkCauseNoRefusal(t *testing.T) {
@@ -75,7 +76,6 @@ func TestStallsBehindOtherWorkCauseNoRefusal(t *testing.T) {
 	}
 }
 
-// Refusals start just before a request is too old to be diverted.
 func TestRequestThatHasCausedARefusalIsNotDiverted(t *testing.T) {
 	s := startScript(t, newSettings(1))
 	s.home.downloadDelay = 2 * time.Second

@@ -28,7 +28,6 @@ type worker struct {
 
 	// Every exchange on the loop reuses these within one callback.
 	response http1.Response
-	request  http1.Request
 	scratch  []byte
 	h2cHead  []byte
 
@@ -42,6 +41,9 @@ type routerSession struct {
 	*worker
 	session *session.Server
 	owner   Owner
+
+	hasCarriedStreams bool
+	onQuiesced        func() // set by startQuiescing
 }
 
 func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *worker {
@@ -100,6 +102,7 @@ func (w *worker) signalIfClosed() {
 }
 
 func (r *routerSession) NewStreamHandler(stream *session.ServerStream) session.ServerStreamHandler {
+	r.hasCarriedStreams = true
 	return &exchange{router: r, stream: stream}
 }
 
@@ -109,6 +112,9 @@ func (r *routerSession) OnClosed(err error) {
 		log = r.logger.Warn
 	}
 	log("session ended", "router", r.owner.Router.Name, "error", err)
+	if r.onQuiesced != nil {
+		r.onQuiesced()
+	}
 	delete(r.sessions, r)
 	r.sessionCount.Add(-1)
 	r.signalIfClosed()

@@ -26,8 +26,7 @@ const (
 	urgentIntervalPerHost = time.Millisecond
 	// maxRequiredDeliveryCount keeps refusals prompt at a large cap, which always has some undelivered requests.
 	maxRequiredDeliveryCount = 64
-	// After maxUndeliveredRoundCount rounds, undelivered requests cause refusals too. Their
-	// linear back-off adds up to 1 s, which a stalled host extends.
+	// maxUndeliveredRoundCount ends the linear back-off of the rounds that wait for deliveries.
 	maxUndeliveredRoundCount = 44
 )
 
@@ -189,7 +188,7 @@ func (s *service) finishRound(slotCount int, now time.Duration) bool {
 	isSaturated := isCapKnown && demand > max(s.Record.Cap, rounds.startCap) && usedSlots >= slotCount
 	if isSaturated && deliveredCount < min(slotCount, maxRequiredDeliveryCount) {
 		rounds.undeliveredRoundCount = min(rounds.undeliveredRoundCount+1, maxUndeliveredRoundCount)
-		isSaturated = rounds.undeliveredRoundCount == maxUndeliveredRoundCount
+		isSaturated = false
 	} else {
 		rounds.undeliveredRoundCount = 0
 	}

@@ -59,9 +59,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 		if !service.GetUsage().NeedsSaturationProof { // Otherwise rounds already follow each other.
 			service.Observer.MarkDirty()
 		}
-		g.lastSequenceNumber++
-		lease.sequenceNumber = g.lastSequenceNumber
-		activity.slotQueue.pushBack(lease)
+		g.waitForSlot(lease)
 	}
 	g.waiterCount++
 	return g.startWaiting(lease, now)
@@ -149,6 +147,8 @@ func (g *Gate) assignInstance(lease *lease, instance *instance, now time.Duratio
 	lease.service.counters.CPUTime += relayCPUTime
 	decision := lease.buildDecision(Leased, now)
 	decision.Instance, decision.WaitTimeout = instance.id, g.computeWaitTimeout(lease)
+	lease.deadlineExtension = min(decision.Waited, lease.computeWaitExtension())
+	decision.extendDeadline(lease.deadlineExtension)
 	return decision
 }
 
@@ -165,6 +165,7 @@ func (g *Gate) detachLease(lease *lease) {
 		g.waiterCount--
 	default:
 		activity.slotQueue.remove(lease)
+		g.timers.Cancel(&lease.wakeTimer)
 		g.waiterCount--
 	}
 	if lease.pool != nil {
@@ -183,51 +184,6 @@ func (g *Gate) detachLease(lease *lease) {
 	}
 }
 
-// updateSlotQueue admits queued requests in order and refuses those that timed out.
-func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
-	activity := service.activity
-	if !g.CanAdmit(now) || !service.Observer.CanGetSlots() {
-		g.rejectAll(&activity.slotQueue, failure.Unavailable, now)
-	}
-	if service.isKnownSaturated() {
-		activity.sampling.confirmedSequenceNumber = g.lastSequenceNumber
-	}
-	for lease := activity.slotQueue.head; lease != nil; lease = activity.slotQueue.head {
-		revision := lease.chooseRevision()
-		deadline, code := g.computeQueueDeadline(lease)
-		switch {
-		case revision == nil:
-			g.rejectWaiter(lease, failure.ServiceNotFound, now)
-		case activity.openCount < service.grant.Slots:
-			activity.slotQueue.remove(lease)
-			g.takeSlot(lease, revision, now)
-			g.waitForInstance(lease)
-			if lease.pool.bootTimeout > 0 && lease.pool.findFreeInstance() == nil {
-				g.reportWaitTimeout(lease)
-			}
-		case g.isDue(service, deadline, now):
-			g.rejectWaiter(lease, code, now)
-			if service.grant.HasHomeFailed {
-				g.output.Decisions[len(g.output.Decisions)-1].Retry = session.RetryNever
-			}
-		default:
-			return
-		}
-	}
-}
-
-// computeQueueDeadline returns when, and with which code, a request that waits for a slot is refused.
-func (g *Gate) computeQueueDeadline(lease *lease) (time.Duration, failure.Code) {
-	queueTimeout := lease.service.Record.QueueTimeout
-	if lease.sequenceNumber <= lease.service.activity.sampling.confirmedSequenceNumber {
-		return lease.acquiredAt + queueTimeout, failure.ConcurrencyLimit
-	}
-	if lease.service.grant.IsStalled {
-		return lease.arrivedAt + max(queueTimeout, StalledSlotTimeout), failure.Unavailable
-	}
-	return lease.acquiredAt + max(queueTimeout, g.config.SlotTimeout), failure.Unavailable
-}
-
 func (g *Gate) rejectAll(waiters *leaseList, code failure.Code, now time.Duration) {
 	for waiters.head != nil {
 		g.rejectWaiter(waiters.head, code, now)
@@ -242,21 +198,19 @@ func (g *Gate) rejectWaiter(lease *lease, code failure.Code, now time.Duration) 
 // rejectLease is finishRejection with the retry and the hosts that follow from code.
 func (g *Gate) rejectLease(lease *lease, code failure.Code, now time.Duration) Decision {
 	service := lease.service
-	if code == failure.ServiceNotFound && !service.Observer.IsAuthoritative() {
-		code = failure.Unavailable
+	if code == failure.ServiceNotFound {
+		// A connection whose pinned revision is gone can still reach the service without its pin. Numbers are
+		// never reused, so any host can tell. A revision above all of Record.Revisions has yet to arrive here.
+		mayUnpin := !lease.isPreview && service.chooseRevision(0) != nil
+		if mayUnpin && slices.ContainsFunc(service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision }) {
+			return g.finishRejection(lease, failure.Unavailable, session.RetryUnpinned, now)
+		}
+		if mayUnpin || !service.Observer.IsAuthoritative() {
+			code = failure.Unavailable
+		}
 	}
 	var hosts []string
-	switch code {
-	case failure.ServiceNotFound:
-		// A connection whose pinned revision is gone can still reach the service without its pin.
-		// A revision above all of Record.Revisions is not gone: this host has yet to receive it.
-		if !lease.isPreview && service.chooseRevision(0) != nil {
-			code = failure.Unavailable
-			if slices.ContainsFunc(service.Record.Revisions, func(r Revision) bool { return r.Number > lease.requestedRevision }) {
-				return g.finishRejection(lease, code, session.RetryUnpinned, now)
-			}
-		}
-	case failure.Unavailable, failure.NoCapacity, failure.RestoreFailed:
+	if code == failure.Unavailable || code == failure.NoCapacity || code == failure.RestoreFailed {
 		hosts = service.Observer.Redirect(code, now)
 	}
 	decision := g.finishRejection(lease, code, session.RetryNever, now)

@@ -48,7 +48,7 @@ func TestQueueIsOrderedAndBounded(t *testing.T) {
 	f.advanceClock(time.Minute - 1)
 	f.Release(holder.Lease, Completed, f.now)
 	require.Equal(t, []Decision{{
-		Status: Leased, Lease: next.Lease, Revision: 1, Instance: holder.Instance, Waited: time.Minute - 1, Deadline: time.Hour,
+		Status: Leased, Lease: next.Lease, Revision: 1, Instance: holder.Instance, Waited: time.Minute - 1, Deadline: time.Hour + time.Minute - 1,
 		WaitTimeout: time.Minute - 1 + 10*time.Second,
 	}}, f.takeDecisions())
 	f.advanceClock(1)

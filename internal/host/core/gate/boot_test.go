@@ -25,7 +25,7 @@ func TestRequestThatGetsItsSlotDuringABootReportsTheExtendedWait(t *testing.T) {
 	f.SetGrant(f.service, Grant{Slots: 1}, f.now)
 	f.queueRequests(3)
 	f.ReportBoot(f.output.Restores[0].Instance, time.Minute)
-	f.requireExtendedWaits(1, time.Minute)
+	f.requireExtendedWaits(3, time.Minute)
 	f.SetGrant(f.service, Grant{Slots: 3}, f.now)
 	f.requireExtendedWaits(2, time.Minute)
 }

@@ -29,7 +29,8 @@ type lease struct {
 	acquiredAt        time.Duration
 	limiterRequest    limiter.Request
 	admittedAt        time.Duration
-	wakeTimer         timerheap.Timer // runs while the lease is one of its pool's waiters
+	deadlineExtension time.Duration   // the part of the wait that does not count against Revision.Deadline
+	wakeTimer         timerheap.Timer // runs while the lease waits for a slot or an instance
 }
 
 // leaseList is an intrusive doubly linked list, oldest first.

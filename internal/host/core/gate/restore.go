@@ -44,10 +44,12 @@ func (s *Service) IsWarm() bool {
 // That extends the wake and restore timeouts of its pool. A slow boot is no sign
 // of a hang, so no second one starts beside it.
 func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
-	if instance := g.instances[id]; instance != nil && instance.pool.bootTimeout != bootTimeout {
+	if instance := g.instances[id]; instance != nil && instance.state != Stopping && instance.pool.bootTimeout != bootTimeout {
 		instance.pool.bootTimeout = bootTimeout
-		for lease := instance.pool.waiters.head; lease != nil; lease = lease.next {
-			g.reportWaitTimeout(lease)
+		for _, waiters := range []leaseList{instance.pool.waiters, instance.pool.service.activity.slotQueue} {
+			for lease := waiters.head; lease != nil; lease = lease.next {
+				g.reportWaitTimeout(lease)
+			}
 		}
 	}
 }
@@ -74,6 +76,9 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 		return
 	}
 	pool := instance.pool
+	if instance.isSlow {
+		pool.service.activity.slowRestoreEndedAt = now
+	}
 	if code == failure.None {
 		g.setInstanceState(instance, Ready)
 		instance.readyAt, instance.lastUsedAt = now, now

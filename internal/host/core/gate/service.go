@@ -46,6 +46,8 @@ type activity struct {
 	slotQueue leaseList
 	sampling  demandSampling
 	ramp      ramp
+	// slowRestoreEndedAt restarts Config.SlotTimeout, since no saturation is proven during a restore.
+	slowRestoreEndedAt time.Duration
 }
 
 // SetRecord replaces the record of service, unless it already has a newer one.

@@ -21,7 +21,7 @@ func (g *Gate) ListLeases(key string) []LeaseInfo {
 		switch {
 		case lease.instance != nil:
 			info.Revision, info.Instance = lease.pool.revision.Number, lease.instance.id
-			info.Deadline = lease.acquiredAt + lease.pool.revision.Deadline
+			info.Deadline = lease.acquiredAt + lease.pool.revision.Deadline + lease.deadlineExtension
 		case lease.pool != nil:
 			info.Revision, info.Deadline = lease.pool.revision.Number, lease.admittedAt+g.config.WakeTimeout+lease.pool.bootTimeout
 		default:

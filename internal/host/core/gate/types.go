@@ -93,7 +93,7 @@ type Decision struct {
 	Retry session.Retry
 	// Superseded means that the client connection must close after this request.
 	Superseded bool
-	// IsQueued means that a Pending request waits for a slot under a queue timeout above zero.
+	// IsQueued means that a Pending request waits for a slot under a queue timeout above zero, or behind a boot.
 	IsQueued bool
 	// LoadFlags repeats fields of the service's Grant.
 	session.LoadFlags

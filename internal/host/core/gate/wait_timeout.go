@@ -9,21 +9,32 @@ import (
 // computeWaitTimeout returns the time from the request's arrival at its router to its refusal.
 // Only the waits that its service has asked for extend WakeTimeout: a boot, and the queue for a slot.
 func (g *Gate) computeWaitTimeout(lease *lease) time.Duration {
-	queueTimeout := lease.service.Record.QueueTimeout
-	if lease.pool == nil {
-		return g.config.WakeTimeout + queueTimeout
+	timeout := g.config.WakeTimeout
+	if lease.pool != nil && lease.pool.revision.Deadline > 0 {
+		timeout = min(timeout, lease.pool.revision.Deadline)
 	}
-	timeout := g.config.WakeTimeout + lease.pool.bootTimeout + min(queueTimeout, lease.admittedAt-lease.arrivedAt)
-	if deadline := lease.pool.revision.Deadline; deadline > 0 {
-		return min(timeout, deadline)
+	return timeout + lease.computeWaitExtension()
+}
+
+func (l *lease) computeWaitExtension() time.Duration {
+	queueTimeout := l.service.Record.QueueTimeout
+	if l.pool == nil {
+		return queueTimeout + l.service.activity.getAwaitedBootTimeout()
 	}
-	return timeout
+	return l.pool.bootTimeout + min(queueTimeout, l.admittedAt-l.arrivedAt)
+}
+
+func (d *Decision) extendDeadline(extension time.Duration) {
+	if d.Deadline > 0 {
+		d.Deadline += extension
+	}
 }
 
 func (g *Gate) buildPendingDecision(lease *lease) Decision {
 	decision := lease.buildDecision(Pending, lease.acquiredAt)
 	decision.WaitTimeout = g.computeWaitTimeout(lease)
-	decision.IsQueued = lease.pool == nil && lease.service.Record.QueueTimeout > 0
+	decision.IsQueued = lease.pool == nil && lease.computeWaitExtension() > 0
+	decision.extendDeadline(decision.WaitTimeout) // The wait ends in a refusal, which proves that nothing was delivered.
 	if lease.pool != nil && g.isShortOfCPU(lease.pool) {
 		decision.Revision = 0 // The request may be returned, so the router must count it in its window.
 	}

@@ -1,0 +1,66 @@
+package gate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/transport/session"
+)
+
+func TestQueueTimeoutCountsFromTheArrivalAtTheRouter(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.service.Record.QueueTimeout = 15 * time.Second
+	f.acquireLease(Request{})
+	f.queueRequests(1)
+	f.Acquire(f.service, Request{Acquire: session.Acquire{Age: 13 * time.Second}}, f.now)
+	for _, interval := range []time.Duration{2 * time.Second, 13 * time.Second} {
+		f.advanceClock(interval - 1)
+		require.Empty(t, f.takeDecisions())
+		f.advanceClock(1)
+		f.requireRejections(1, failure.ConcurrencyLimit)
+	}
+}
+
+func TestRequestAboveTheCapWaitsForTheWholeBoot(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.queueRequests(2)
+	f.ReportBoot(f.output.Restores[0].Instance, 30*time.Second)
+	queued := f.takeDecisions()[1]
+	require.True(t, queued.IsQueued)
+	require.Equal(t, 40*time.Second, queued.WaitTimeout)
+	f.advanceClock(25 * time.Second)
+	f.finishRestores(failure.None)
+	decisions := f.takeDecisions()
+	require.Len(t, decisions, 1)
+	f.MarkDelivered(decisions[0].Lease, f.now)
+	f.requireRejections(1, failure.ConcurrencyLimit)
+}
+
+func TestBootDoesNotCountAgainstTheDeadline(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.service.Record.Revisions[0].Deadline = 2 * time.Second
+	f.queueRequests(1)
+	f.ReportBoot(f.output.Restores[0].Instance, 30*time.Second)
+	require.Greater(t, f.takeDecisions()[0].Deadline, 32*time.Second)
+	f.advanceClock(5 * time.Second)
+	f.finishRestores(failure.None)
+	leased := f.takeDecisions()[0]
+	require.Equal(t, Leased, leased.Status)
+	require.Equal(t, 7*time.Second, leased.Deadline)
+}
+
+// replicaObserver is the Observer of a host that is not the home.
+type replicaObserver struct{ *fixture }
+
+func (replicaObserver) IsAuthoritative() bool { return false }
+
+func TestAnyReplicaUnpinsARevisionThatIsGone(t *testing.T) {
+	f := newFixture(t, 1, 1)
+	f.service.Observer = replicaObserver{f}
+	f.setWeights(2, 100)
+	require.Equal(t, session.RetryUnpinned, f.Acquire(f.service, Request{Acquire: session.Acquire{Revision: 1}}, f.now).Retry)
+	require.Equal(t, session.RetryElsewhere, f.Acquire(f.service, Request{Acquire: session.Acquire{Revision: 1, IsPreview: true}}, f.now).Retry)
+}
