@@ -100,12 +100,24 @@ func computeCapRange(records []*clusterv1.ServiceRecord) (lowest, highest int) {
 func (c *cluster) checkEscrow(service *serviceHistory) {
 	total, hasFreeSlot := 0, false
 	for _, h := range c.hosts {
-		total += max(h.grantedSlots[service.index], h.openCounts[service.index])
-		hasFreeSlot = hasFreeSlot || h.grantedSlots[service.index] > h.openCounts[service.index]
+		openCount := h.countCappedRequests(service)
+		total += max(h.grantedSlots[service.index], openCount)
+		hasFreeSlot = hasFreeSlot || h.grantedSlots[service.index] > openCount
 	}
 	if _, highestCap := computeCapRange(service.listRecordsSince(service.acknowledgedCount)); hasFreeSlot && total > highestCap {
 		c.reportViolation(OverAdmission, "%s has %d slots, above its cap of %d: %s", service.key, total, highestCap, c.formatSlots(service))
 	}
+}
+
+// countCappedRequests omits the streams of a deleted service that had the same key.
+func (h *host) countCappedRequests(service *serviceHistory) int {
+	count := h.openCounts[service.index]
+	for _, instance := range h.instances {
+		if instance.Service == service.key && uint64(instance.Revision) < service.getLatestRecord().FirstRevision {
+			count -= len(instance.streams)
+		}
+	}
+	return count
 }
 
 func (c *cluster) formatSlots(service *serviceHistory) (text string) {
@@ -117,7 +129,7 @@ func (c *cluster) formatSlots(service *serviceHistory) (text string) {
 
 func (c *cluster) countOpenRequests(service *serviceHistory) (total int) {
 	for _, h := range c.hosts {
-		total += h.openCounts[service.index]
+		total += h.countCappedRequests(service)
 	}
 	return total
 }

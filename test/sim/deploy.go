@@ -70,9 +70,14 @@ func (c *cluster) deployService(service *serviceHistory, settings settings) {
 func buildRecord(previous *clusterv1.ServiceRecord, settings settings, generation int64) *clusterv1.ServiceRecord {
 	record := &clusterv1.ServiceRecord{
 		Key: previous.Key, Generation: generation, CreateRevision: previous.CreateRevision, CapVersion: previous.CapVersion,
-		LastRevision: previous.LastRevision, Deleted: settings.isDeleted,
+		LastRevision: previous.LastRevision, Deleted: settings.isDeleted, FirstRevision: previous.FirstRevision,
+		PreviousCapVersion: previous.PreviousCapVersion, PreviousMaxConcurrency: previous.PreviousMaxConcurrency,
+	}
+	if previous.Deleted && !settings.isDeleted {
+		record.CreateRevision, record.FirstRevision = generation, previous.LastRevision+1
 	}
 	if settings.isDeleted || uint32(settings.maxConcurrency) < previous.MaxConcurrency {
+		record.PreviousCapVersion, record.PreviousMaxConcurrency = previous.CapVersion, previous.MaxConcurrency
 		record.CapVersion++
 	}
 	if settings.isDeleted {

@@ -6,7 +6,6 @@ import (
 
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/internal/model/failure"
 )
 
 const (
@@ -98,21 +97,28 @@ func (c *cluster) checkStandingGrants() {
 }
 
 // checkFullCap sends one request more than the cap through arbitrary hosts. Exactly one must be refused.
+// The others stay open until then, however long their instances take to start.
 func (c *cluster) checkFullCap() {
 	firstIndex := len(c.requests)
 	for _, service := range c.services {
-		duration := 2*time.Duration(service.getLatestRecord().QueueTimeoutNanos) + time.Second
 		for range service.getLatestRecord().MaxConcurrency + 1 {
-			drawElement(c, c.routers...).startRequest(&request{service: service, duration: duration, hints: c.drawStaleHint(service)})
+			drawElement(c, c.routers...).startRequest(&request{service: service, duration: time.Hour, hints: c.drawStaleHint(service)})
+		}
+	}
+	requests := c.requests[firstIndex:]
+	isWaiting := func(r *request) bool { return !r.isFinished && r.deliveryCount == 0 }
+	if !c.runUntil(time.Minute, func() bool { return !slices.ContainsFunc(requests, isWaiting) }) {
+		c.reportViolation(NoProgress, "a request is neither delivered nor refused after a minute")
+	}
+	var refusalCounts [maxServiceCount]int
+	for _, request := range requests {
+		if request.isFinished {
+			refusalCounts[request.service.index]++
+		} else {
+			request.router.abortRequest(request)
 		}
 	}
 	c.waitForResults()
-	var refusalCounts [maxServiceCount]int
-	for _, request := range c.requests[firstIndex:] {
-		if request.code != failure.None {
-			refusalCounts[request.service.index]++
-		}
-	}
 	for _, service := range c.services {
 		if refusalCounts[service.index] != 1 {
 			c.reportViolation(FalseRefusal, "%s refused %d of cap + 1 requests, expected 1", service.key, refusalCounts[service.index])

@@ -140,7 +140,7 @@ type ServiceRecord struct {
 	CapVersion uint64 `protobuf:"varint,9,opt,name=cap_version,json=capVersion,proto3" json:"cap_version,omitempty"`
 	// Highest revision number ever assigned.
 	LastRevision uint64 `protobuf:"varint,10,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
-	// Store revision of the first deploy. A delete keeps it.
+	// Store revision of the first deploy. After a delete, it is at most that of the next deploy.
 	CreateRevision int64 `protobuf:"varint,11,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
 	// Retained revisions that once had the most traffic. A rollback selects the last one.
 	RollbackStack []uint64 `protobuf:"varint,12,rep,packed,name=rollback_stack,json=rollbackStack,proto3" json:"rollback_stack,omitempty"`
@@ -154,8 +154,11 @@ type ServiceRecord struct {
 	ProjectId string `protobuf:"bytes,16,opt,name=project_id,json=projectId,proto3" json:"project_id,omitempty"`
 	// Lower revision numbers belong to deleted services with the same key.
 	FirstRevision uint64 `protobuf:"varint,17,opt,name=first_revision,json=firstRevision,proto3" json:"first_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// cap_version and max_concurrency just before the cap was last lowered. Zero if they are unknown.
+	PreviousCapVersion     uint64 `protobuf:"varint,21,opt,name=previous_cap_version,json=previousCapVersion,proto3" json:"previous_cap_version,omitempty"`
+	PreviousMaxConcurrency uint32 `protobuf:"varint,22,opt,name=previous_max_concurrency,json=previousMaxConcurrency,proto3" json:"previous_max_concurrency,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -303,6 +306,20 @@ func (x *ServiceRecord) GetProjectId() string {
 func (x *ServiceRecord) GetFirstRevision() uint64 {
 	if x != nil {
 		return x.FirstRevision
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetPreviousCapVersion() uint64 {
+	if x != nil {
+		return x.PreviousCapVersion
+	}
+	return 0
+}
+
+func (x *ServiceRecord) GetPreviousMaxConcurrency() uint32 {
+	if x != nil {
+		return x.PreviousMaxConcurrency
 	}
 	return 0
 }
@@ -604,7 +621,7 @@ var File_cluster_v1_service_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\x9a\x05\n" +
+	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\x86\x06\n" +
 	"\rServiceRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1e\n" +
@@ -628,7 +645,9 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"service_id\x18\x0f \x01(\x06R\tserviceId\x12\x1d\n" +
 	"\n" +
 	"project_id\x18\x10 \x01(\tR\tprojectId\x12%\n" +
-	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\"E\n" +
+	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\x120\n" +
+	"\x14previous_cap_version\x18\x15 \x01(\x04R\x12previousCapVersion\x128\n" +
+	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\"\xe4\x04\n" +

@@ -83,6 +83,7 @@ func assignTraffic(record *clusterv1.ServiceRecord, traffic []*clusterv1.Traffic
 	record.Traffic = traffic
 	limit := uint32(primarySettings.GetMaxConcurrency())
 	if limit < record.MaxConcurrency || record.CapVersion == 0 {
+		record.PreviousCapVersion, record.PreviousMaxConcurrency = record.CapVersion, record.MaxConcurrency
 		record.CapVersion++
 	}
 	record.MaxConcurrency, record.QueueTimeoutNanos = limit, int64(primarySettings.QueueTimeout.AsDuration())

@@ -24,6 +24,9 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		return converted
 	}
 	converted.Cap = int(record.MaxConcurrency)
+	if record.PreviousCapVersion+1 == record.CapVersion { // A controller that does not know these fields leaves them stale.
+		converted.PreviousCap = int(record.PreviousMaxConcurrency)
+	}
 	converted.Revisions = make([]gate.Revision, len(record.Revisions))
 	for i, revision := range record.Revisions {
 		converted.Revisions[i] = gate.Revision{

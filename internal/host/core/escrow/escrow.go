@@ -116,6 +116,9 @@ func (e *Escrow) Apply(update Update, now time.Duration) {
 	for _, record := range update.Services {
 		service := e.getOrCreateService(record.Key)
 		e.gate.SetRecord(&service.Service, record, now)
+		if ledger := service.ledger; ledger != nil && ledger.recoveredVersion < service.Record.CapVersion {
+			ledger.recoverSlots(service.Record.ConvertSlots(ledger.recoveredSlots, ledger.recoveredVersion), service.Record.CapVersion)
+		}
 		if service.ledger != nil || service.appliedSequence != 0 {
 			service.lacksRecord, service.isReportDue = false, true
 			service.MarkDirty()

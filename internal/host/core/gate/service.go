@@ -56,7 +56,7 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 		return
 	}
 	if record.CapVersion != service.Record.CapVersion {
-		service.grant.Slots = 0
+		service.grant.Slots = record.ConvertSlots(service.grant.Slots, service.Record.CapVersion)
 	}
 	service.grant.IsWholeCap = service.grant.IsWholeCap && service.grant.Slots == record.Cap
 	isRecreated := record.FirstRevision != service.Record.FirstRevision

@@ -39,14 +39,28 @@ type Record struct {
 	// FirstRevision separates the service from deleted ones with the same key, whose revisions are lower.
 	FirstRevision naming.Revision
 	// CapVersion increases when Cap is lowered or the service is deleted, which
-	// voids the grants issued before.
-	CapVersion   uint64
-	Cap          int
+	// reduces the grants issued before: see ConvertSlots.
+	CapVersion uint64
+	Cap        int
+	// PreviousCap is the highest Cap of the preceding CapVersion, or zero if that is unknown.
+	PreviousCap  int
 	QueueTimeout time.Duration
 	// Revisions lists the retained revisions. A deleted service has none.
 	Revisions []Revision
 	// Domains is the set of the service's custom domains. It is nil if there is none.
 	Domains map[string]bool
+}
+
+// ConvertSlots returns how many of slots, which were granted under capVersion, are safe to use under this record.
+// All other hosts together have at most PreviousCap - slots, so the whole reduction of the cap is taken from slots.
+func (r *Record) ConvertSlots(slots int, capVersion uint64) int {
+	switch {
+	case capVersion == r.CapVersion:
+		return slots
+	case capVersion+1 == r.CapVersion && r.PreviousCap > 0:
+		return max(0, slots-max(0, r.PreviousCap-r.Cap))
+	}
+	return 0
 }
 
 // Revision holds the admission settings of one revision.
