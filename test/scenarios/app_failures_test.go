@@ -97,19 +97,22 @@ func TestRequestDroppedOnAReusedConnectionRunsOnce(t *testing.T) {
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10m", "--max-concurrency=1")
 	countConnections := func() float64 { return cluster.SumMetric(t, pki.RoleHost, "cirrus_host_app_connections_opened_total") }
 	runForEachProtocol(t, cluster, func(t *testing.T, client *http.Client) {
+		client.Transport.(*http.Transport).DisableKeepAlives = false // Only one client connection can reuse an app connection.
+		defer client.CloseIdleConnections()
 		reuseCount := 0
 		harness.WaitUntil(t, "the app has dropped five reused connections", func() bool {
-			// The previous drop has closed the only connection, so one new connection carries both requests.
-			initialConnectionCount := countConnections()
 			initialRequestCount := cluster.GetAppInfo(t, "web").RequestCount
+			// The previous drop has closed this client's app connection, so one new connection carries both requests.
+			initialConnectionCount := countConnections()
+			_, err := harness.Fetch(client, harness.FormatURL("web", "/"))
+			require.NoError(t, err)
 			response, err := harness.Fetch(client, harness.FormatURL("web", "/drop"))
 			require.NoError(t, err)
 			requirePlatformError(t, response, http.StatusBadGateway, "unknown", "instance_failed")
 			if countConnections()-initialConnectionCount <= 1 {
 				reuseCount++
 			}
-			require.Equal(t, initialRequestCount+2, cluster.GetAppInfo(t, "web").RequestCount)
-			cluster.Get(t, "web", "/drop")
+			require.Equal(t, initialRequestCount+3, cluster.GetAppInfo(t, "web").RequestCount)
 			return reuseCount == 5
 		})
 	})
@@ -120,6 +123,8 @@ func TestPostsAroundTheKeepAliveTimeoutEachSucceedOnce(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10m", "--max-concurrency=1", "--env=KEEP_ALIVE_TIMEOUT=50ms")
 	client, random := cluster.NewHTTPClient(), rand.New(rand.NewPCG(1, 1))
+	client.Transport.(*http.Transport).DisableKeepAlives = false
+	defer client.CloseIdleConnections()
 	for index := range requestCount {
 		id := fmt.Sprint(index)
 		response := openResponse(t, client, "web", "/work?upload=100&size=100&id="+id, payload.NewBody(id, 100))

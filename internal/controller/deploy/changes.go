@@ -33,6 +33,9 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		isRedeploy := !a.record.Deleted && request.ArtifactDigest != ""
 		if a.record.Deleted {
 			a.record.ServiceId, a.record.ProjectId, a.record.FirstRevision = newServiceID, a.projectID, a.getNextRevision()
+			if a.record.CreateRevision != 0 { // Zero would default to the creation of the key, which a delete keeps.
+				a.record.CreateRevision = d.config.Store.GetRevision() + 1
+			}
 		}
 		projectID := naming.ResolveProjectID(key, a.record.ProjectId)
 		newScope = cmp.Or(newScope, store.FormatSpecKey(key, a.record.LastRevision+1))
