@@ -76,6 +76,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 		if i.process != nil {
 			i.isResumed = found.suspended != nil
 			i.benefit.Store(new(found.benefit))
+			m.startNotices(i.identity.ServiceKey)
 			return i.process, nil
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
@@ -52,6 +53,7 @@ type Manager struct {
 	ctx                  context.Context
 	cancel               context.CancelFunc
 	saveSlots, stopSlots *semaphore.Weighted
+	homeProbes           singleflight.Group
 	events               *prometheus.CounterVec
 	writtenBytes         prometheus.Counter
 
@@ -69,9 +71,10 @@ type service struct {
 	connectedBuilds []*entry
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
-	runningCount       int // calls of Track without their Instance.End
-	bootCount          int // calls of BeginBoot without their end
-	startingCount      int // calls of beginStart without their end
+	runningCount       int  // calls of Track without their Instance.End
+	bootCount          int  // calls of BeginBoot without their end
+	startingCount      int  // calls of beginStart without their end
+	isNotifying        bool // repeatNotices runs
 	refusal            refusal
 	costlyExitRevision naming.Revision // set by measureExit; otherwise zero
 }
@@ -85,7 +88,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && !s.isNotifying && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.

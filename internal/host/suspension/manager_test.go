@@ -140,6 +140,7 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 				HostName: "host", Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
 				ReadClock:       func() time.Duration { return time.Since(startTime) },
 				SendStartNotice: func(homeName, _ string) { app.recordNotice(homeName) },
+				IsHostReachable: func(context.Context, string) bool { return true },
 				ReadDiskSpace:   func() (int64, int64, error) { return 0, 1, nil },
 			}), app}
 			defer logStore.Flush()

@@ -9,7 +9,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 )
 
-// A start notice cannot cross a partition. So while the home keeps connections, it probes each
+// A start notice cannot cross a partition. So while the home has suspended instances, it probes each
 // host that could start their services. There is one probe for each host, however many services it shares.
 
 const probeInterval = time.Second
@@ -33,7 +33,7 @@ func (m *Manager) listStartingHosts(key string) []string {
 
 // startProbesLocked takes an entry of the table, or nil.
 func (m *Manager) startProbesLocked(e *entry) {
-	if !e.hasKeptConnectionsLocked() {
+	if e == nil {
 		return
 	}
 	for _, hostName := range m.listStartingHosts(e.ServiceKey) {
@@ -45,7 +45,7 @@ func (m *Manager) startProbesLocked(e *entry) {
 }
 
 func (m *Manager) dependsOnHostLocked(row *service, hostName string) bool {
-	return row.entry.hasKeptConnectionsLocked() && slices.Contains(m.listStartingHosts(row.entry.ServiceKey), hostName)
+	return row.entry != nil && slices.Contains(m.listStartingHosts(row.entry.ServiceKey), hostName)
 }
 
 // probeHost counts failures instead of elapsed time, so a pause of this process is no partition.

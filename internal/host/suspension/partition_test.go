@@ -57,6 +57,14 @@ func TestPartition(t *testing.T) {
 			require.Zero(f, probeCount.Load())
 		})
 	}
+	runTest(t, "stops an instance without connections, whose memory may be outdated", func(f *fixture) {
+		f.partitionFrom("standby", time.Hour)
+		f.app.cost.ConnectionCount = 0
+		f.addOtherHosts()
+		require.True(f, endIdleInstance(f.startInstance()))
+		time.Sleep(6 * time.Second)
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s")
+	})
 	runTest(t, "from a suspect host that the witnesses renew stops the instance", func(f *fixture) {
 		f.partitionFromSuspect(time.Hour)
 		f.addOtherHosts()
@@ -68,10 +76,6 @@ func TestPartition(t *testing.T) {
 		"that is short":                   func(f *fixture) { f.partitionFrom("standby", 4*time.Second) },
 		"from another service's holder":   func(f *fixture) { f.partitionFrom("other holder", time.Hour) },
 		"from a host that is then fenced": func(f *fixture) { f.partitionFromSuspect(10 * time.Second) },
-		"without kept connections": func(f *fixture) {
-			f.partitionFrom("standby", time.Hour)
-			f.app.cost.ConnectionCount = 0
-		},
 	} {
 		runTest(t, name+" stops nothing", func(f *fixture) {
 			prepare(f)

@@ -38,7 +38,7 @@ var (
 	errNotHome    = errors.New("the host is not the service's home")
 	errNoTraffic  = errors.New("the revision has no traffic")
 	errDisabled   = errors.New("suspend is never, or start_mode is not auto")
-	errOtherStart = errors.New("another instance of the service starts")
+	errOtherStart = errors.New("another instance of the service starts or runs")
 )
 
 // checkRevision returns nil if the records let this host keep a suspended instance of the revision.

@@ -14,7 +14,7 @@ import (
 
 func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 	for name, runBoot := range map[string]func(*fixture){
-		"instance": func(f *fixture) { f.startInstance() },
+		"instance": func(f *fixture) { f.startInstance().End(nil) },
 		"build": func(f *fixture) {
 			defer f.BeginBoot(serviceKey)()
 			time.Sleep(f.app.bootDuration)
@@ -23,6 +23,7 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 		runTest(t, name, func(f *fixture) {
 			f.app.bootDuration = startNoticeInterval * 3 / 2
 			runBoot(f) // The home sends no notice.
+			time.Sleep(time.Minute)
 			f.applyRecords("other", 1)
 			runBoot(f)
 			time.Sleep(time.Minute)
@@ -30,6 +31,36 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 			require.Equal(f, []string{"other", "other"}, f.app.notifiedHomes)
 		})
 	}
+}
+
+// countNotices returns the number of notices that are sent during duration.
+func (f *fixture) countNotices(duration time.Duration) int {
+	synctest.Wait()
+	initialCount := len(f.app.notifiedHomes)
+	time.Sleep(duration)
+	synctest.Wait()
+	return len(f.app.notifiedHomes) - initialCount
+}
+
+func TestInstanceNotifiesTheHome(t *testing.T) {
+	for _, firstHome := range []string{"host", "other"} {
+		runTest(t, "for as long as it runs, with the first home "+firstHome, func(f *fixture) {
+			f.applyRecords(firstHome, 1)
+			running := f.startInstance()
+			f.applyRecords("other", 1)
+			require.Equal(f, 60, f.countNotices(60*startNoticeInterval))
+			running.End(nil)
+			require.Zero(f, f.countNotices(time.Minute))
+		})
+	}
+	runTest(t, "after a partition that outlasts it", func(f *fixture) {
+		f.applyRecords("other", 1)
+		f.partitionFrom("other", time.Minute)
+		f.startInstance().End(nil)
+		time.Sleep(time.Minute)
+		require.Positive(f, f.countNotices(time.Minute))
+		require.Zero(f, f.countNotices(time.Minute))
+	})
 }
 
 func TestInstanceOfADeploy(t *testing.T) {
