@@ -234,7 +234,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			return findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
-			manifest.IsLayerConfidential = len(b.spec.Secrets) > 0 && !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
+			manifest.IsLayerConfidential = !hasOnlyBytecode(upper.FS(), b.spec.ArtifactDirectory)
 			manifest.Start = b.describeCloneDecision()
 			if b.reportHazard(nil) != nil {
 				manifest.AfterRestorePath = "" // The image stands for a suspended instance, which gets no such request.

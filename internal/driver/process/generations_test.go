@@ -79,11 +79,13 @@ func TestGenerationsShareBytecodeOnDiskUntilAnotherFileIsWritten(t *testing.T) {
 		return app.instance.(*instance).snapshot.layer
 	}
 	first := runGeneration("mkdir __pycache__; echo 1 > __pycache__/app.1.pyc")
-	require.False(t, first.isConfidential)
+	require.NotNil(t, first)
 	require.Same(t, first, runGeneration("true"))
-	require.False(t, runGeneration("echo 2 > __pycache__/app.2.pyc").isConfidential)
-	require.True(t, runGeneration("echo 3 > token").isConfidential)
-	require.True(t, runGeneration("true").isConfidential)
+	second := runGeneration("echo 2 > __pycache__/app.2.pyc")
+	require.FileExists(t, second.formatPath()+"/__pycache__/app.2.pyc")
+	require.Same(t, second, runGeneration("echo 3 > token"))
+	require.Same(t, second, runGeneration("true"))
+	require.NoFileExists(t, second.formatPath()+"/token")
 	require.Equal(t, "1 2 3", callApp(t, app.instance, "/shell", "echo $(cat __pycache__/* token)"))
 
 	app.suspendInstance().Discard()

@@ -96,7 +96,7 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 	if spec.IsBackground {
 		background.YieldUntil(ctx.Done())
 	}
-	if err := source.layer.addInstance(source.getImage(spec)); err != nil {
+	if err := source.prepareFiles(box, spec); err != nil {
 		box.Discard()
 		return nil, classifyError(err)
 	}

@@ -181,7 +181,7 @@ func (o wakeObservation) isWorseThan(baseline wakeObservation) bool {
 
 // inspectWake restores the app with its clocks ahead by the given offsets, calls inspect and kills the app.
 func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset time.Duration, inspect func(*instance)) error {
-	source := snapshot{metadata: new(*t.source.metadata), manifest: t.source.manifest, layer: t.source.layer}
+	source := snapshot{metadata: new(*t.source.metadata), manifest: t.source.manifest, layer: t.source.layer, secrets: t.source.secrets, hasUpperArchive: t.source.hasUpperArchive}
 	source.metadata.Realtime -= int64(monotonicOffset)
 	releaseMemory, err := t.driver.capacity.reserveMemory(source.manifest.FootprintBytes)
 	if err != nil {

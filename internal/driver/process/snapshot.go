@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
@@ -61,12 +63,14 @@ func writeAttachment(output io.Writer, manifest *manifest, secrets []string, upp
 type snapshot struct {
 	metadata *image.Metadata // nil in the mode driver.StartBoot
 	manifest *manifest       // shared between snapshots
-	layer    *extractedLayer // nil if the boot layer is empty
+	layer    *extractedLayer // nil if the app's directory has no layer above the artifact
 	secrets  secretList
 	// lastLoadBytes is what the pager loaded for the latest wake.
 	lastLoadBytes atomic.Int64
 	// unavailableStartCount counts the calls of RecordUnavailableStart.
 	unavailableStartCount atomic.Uint32
+	// hasUpperArchive means that each restore extracts the attachment's files into its own sandbox.
+	hasUpperArchive bool
 }
 
 // OpenSnapshot implements driver.Driver.
@@ -92,12 +96,12 @@ func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot,
 	opened := &snapshot{metadata: verified.Metadata}
 	err = readAttachment(verified, func(decoded storedManifest, archive io.Reader) (err error) {
 		opened.manifest, opened.secrets = intern.ShareValue(decoded.manifest), secretList(decoded.Secrets)
-		switch {
-		case archive == nil:
-		case !decoded.IsLayerConfidential:
+		if archive != nil && !decoded.IsLayerConfidential {
 			opened.layer, err = d.layers.extractToDisk(archive)
-		default:
-			opened.layer, err = d.layers.newConfidentialLayer()
+		}
+		opened.hasUpperArchive = archive != nil && opened.layer == nil
+		if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+			return nil // The extracted layer only makes wakes faster.
 		}
 		return err
 	})
@@ -138,6 +142,17 @@ func classifyError(err error) error {
 
 func (s *snapshot) getImage(spec driver.RestoreSpec) *image.Image {
 	return &image.Image{Path: spec.SnapshotPath, Key: spec.EncryptionKey, WorkingSetPath: spec.WorkingSetPath, Metadata: s.metadata}
+}
+
+// prepareFiles precedes the restore in box. After it succeeds, the caller must call s.layer.removeInstance.
+func (s *snapshot) prepareFiles(box *sandbox.Sandbox, spec driver.RestoreSpec) error {
+	if s.hasUpperArchive {
+		err := readAttachment(s.getImage(spec), func(_ storedManifest, archive io.Reader) error { return box.RestoreUpperDirectory(archive) })
+		if err != nil {
+			return fmt.Errorf("restore the files that the app wrote: %w", err)
+		}
+	}
+	return s.layer.addInstance()
 }
 
 func (s *snapshot) listLayers(artifactDirectory string) []string {

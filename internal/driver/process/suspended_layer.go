@@ -4,6 +4,7 @@ package process
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -16,8 +17,8 @@ import (
 // maxSuspendedLayerBytes bounds the archive that each resume extracts.
 const maxSuspendedLayerBytes = 32 << 20
 
-// saveLayer sets the layer of the result. Files that may hold secrets are archived to output, and the resume
-// extracts them. An unchanged layer on the disk is shared and Python's bytecode is extracted now, so the resume only mounts those.
+// saveLayer archives the instance's upper directory to output, and keeps the layer below it. If that
+// directory has only Python's bytecode, it is merged into the layer instead, which the resume only mounts.
 func (s *suspension) saveLayer(output io.Writer) error {
 	upper, err := s.instance.sandbox.OpenUpperDirectory()
 	if err != nil {
@@ -28,29 +29,30 @@ func (s *suspension) saveLayer(output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	result, lower := s.result, s.instance.snapshot.layer
-	switch {
-	case lower != nil && lower.isConfidential || !hasOnlyBytecode(upper.FS(), s.instance.origin.spec.ArtifactDirectory):
-		if err = s.archiveLayers(output, upper); err == nil {
-			result.snapshot.layer, err = result.driver.layers.newConfidentialLayer()
+	if len(changes) > 0 && hasOnlyBytecode(upper.FS(), s.instance.origin.spec.ArtifactDirectory) {
+		var archive bytes.Buffer
+		if err := s.archiveLayers(&archive, upper); err != nil {
+			return err
 		}
-		return err
-	case len(changes) == 0:
-		lower.retainDirectory()
-		result.images.layer, result.snapshot.layer = lower, lower
-		return nil
+		merged, err := s.result.driver.layers.extractToDisk(&archive)
+		if err != nil {
+			return err
+		}
+		return errors.Join(s.retainLayer(merged), merged.close())
 	}
-	var archive bytes.Buffer
-	if err := s.archiveLayers(&archive, upper); err != nil {
-		return err
-	}
-	extracted, err := result.driver.layers.extractToDisk(&archive)
-	if err != nil {
+	s.result.snapshot.hasUpperArchive = len(changes) > 0
+	if err := s.retainLayer(s.instance.snapshot.layer); err != nil {
 		return err
 	}
-	extracted.retainDirectory()
-	result.images.layer, result.snapshot.layer = extracted, extracted
-	return extracted.close()
+	return layer.Archive(&archiveWriter{output: output, checkAbort: s.checkAbort}, upper, sandbox.ScratchBytes)
+}
+
+func (s *suspension) retainLayer(lower *extractedLayer) error {
+	err := lower.addInstance()
+	if err == nil {
+		s.result.images.layer, s.result.snapshot.layer = lower, lower
+	}
+	return err
 }
 
 // archiveLayers writes the layer that the instance was restored with, and then upper.

@@ -1,8 +1,8 @@
 //go:build linux
 
-// Package layer saves the changes that an app made to its directory during
-// boot. It converts the upper directory of an overlay mount to a tar stream, and
-// the stream to a directory that serves as a lower layer of later mounts.
+// Package layer saves the changes that an app made to its directory. It converts
+// the upper directory of an overlay mount to a tar stream, and the stream to the
+// upper directory or a lower layer of a later mount.
 //
 // The app controls every name, link and size, so all access is confined to the
 // layer's directory and the total size is bounded.
@@ -45,13 +45,10 @@ func Archive(output io.Writer, upper *os.Root, maxBytes int64) error {
 			return fmt.Errorf("save %q: the files written during boot exceed %d bytes", name, maxBytes)
 		}
 		remainingBytes -= header.Size
-		if err := archive.WriteHeader(header); err != nil || header.Typeflag != tar.TypeReg {
-			return err
+		if header.Typeflag != tar.TypeReg {
+			return archive.WriteHeader(header)
 		}
-		return withFile(upper, name, func(file *os.File) error {
-			_, err := io.CopyN(archive, file, header.Size)
-			return err
-		})
+		return withFile(upper, name, func(file *os.File) error { return archiveFile(archive, header, file) })
 	})
 	if err != nil {
 		return err
@@ -114,14 +111,19 @@ func saveAttributes(file *os.File, header *tar.Header) error {
 	return nil
 }
 
-// Extract recreates the entries of an Archive stream in the empty directory. Of
-// concatenated streams, a later one applies over the earlier ones, as an upper layer does.
+// Extract recreates the entries of an Archive stream in the empty directory. Of concatenated
+// streams, which must have no whiteouts, a later one applies over the earlier ones.
 func Extract(input io.Reader, directory string) error {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
+	return ExtractToRoot(input, root)
+}
+
+// ExtractToRoot is Extract for an open directory.
+func ExtractToRoot(input io.Reader, root *os.Root) error {
 	for archive := tar.NewReader(input); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
@@ -180,7 +182,7 @@ func createEntry(root *os.Root, parent int, header *tar.Header, contents io.Read
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(file, contents)
+		err = extractContent(file, header, contents)
 		// The host's user owns the file, so it must not be set-user-ID or set-group-ID.
 		return errors.Join(err, restoreAttributes(file, header), file.Chmod(mode.Perm()), file.Close())
 	}

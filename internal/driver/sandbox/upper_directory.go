@@ -1,0 +1,48 @@
+//go:build linux
+
+package sandbox
+
+import (
+	"errors"
+	"io"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+)
+
+// RestoreUpperDirectory recreates the changes that layer.Archive saved. It precedes StartRestore.
+// As a lower layer they would differ in their whiteouts, shared mappings and renames of directories.
+func (s *Sandbox) RestoreUpperDirectory(archive io.Reader) error {
+	upper, err := s.OpenUpperDirectory()
+	if err != nil {
+		return err
+	}
+	defer upper.Close()
+	extract := func() error { return layer.ExtractToRoot(archive, upper) }
+	if !s.pool.config.IsPrivileged {
+		return extract()
+	}
+	// The scratch filesystem accepts only the users of the sandbox's user namespace.
+	return runWithFileOwner(firstUserID+s.slot.slotParentPID, extract)
+}
+
+// runWithFileOwner calls run on a thread whose filesystem user and group ID is ownerID.
+func runWithFileOwner(ownerID int, run func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var deathSignal int32 // A change of those IDs clears it.
+	if _, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&deathSignal)), 0); errno != 0 {
+		return errno
+	}
+	setOwner := func(userID, groupID int) error {
+		return errors.Join(unix.Setfsgid(groupID), unix.Setfsuid(userID), unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(deathSignal), 0, 0, 0))
+	}
+	err := setOwner(ownerID, ownerID)
+	if err == nil {
+		err = run()
+	}
+	return errors.Join(err, setOwner(unix.Geteuid(), unix.Getegid()))
+}
