@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/redact"
 )
 
 // maxLineSize is the size at which a line is split into several entries.
@@ -23,6 +24,7 @@ type Writer struct {
 	redactor Redactor
 
 	mutex       sync.Mutex
+	stream      *redact.Stream // nil unless it withholds bytes, so that a suspended instance's writer is small
 	partialLine []byte
 	isClosed    bool
 }
@@ -41,19 +43,30 @@ func (s *Store) AppendMessage(service naming.ServiceIdentity, revision naming.Re
 func (w *Writer) WriteChunk(chunk []byte) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for line := range bytes.Lines(chunk) {
+	if w.stream == nil {
+		w.stream = redact.GetMatcher(w.redactor.secrets).NewStream()
+	}
+	w.addTextLocked(w.stream.RedactChunk(chunk))
+	if len(w.stream.GetWithheld()) == 0 {
+		w.stream = nil
+	}
+	if w.isClosed {
+		w.flushLocked()
+	}
+}
+
+func (w *Writer) addTextLocked(redacted []byte) {
+	for line := range bytes.Lines(redacted) {
 		w.partialLine = append(w.partialLine, line...)
-		// What follows the split point must show whether a secret spans it.
-		for len(w.partialLine) > maxLineSize+w.redactor.getLongestSize()+len("\r\n") {
+		for len(w.partialLine) > maxLineSize+len("\r\n") {
 			end := maxLineSize
 			for end > maxLineSize-utf8.UTFMax && !utf8.RuneStart(w.partialLine[end]) {
 				end--
 			}
-			text, end := w.redactor.redactPrefix(string(w.partialLine), end)
-			w.emitEntry(text)
+			w.emitEntry(string(w.partialLine[:end]))
 			w.partialLine = slices.Delete(w.partialLine, 0, end)
 		}
-		if line[len(line)-1] == '\n' || w.isClosed {
+		if line[len(line)-1] == '\n' {
 			w.endLineLocked()
 		}
 	}
@@ -64,6 +77,13 @@ func (w *Writer) Close() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.isClosed = true
+	w.flushLocked()
+}
+
+func (w *Writer) flushLocked() {
+	if w.stream != nil {
+		w.addTextLocked(w.stream.Flush())
+	}
 	if len(w.partialLine) > 0 {
 		w.endLineLocked()
 	}
@@ -71,7 +91,7 @@ func (w *Writer) Close() {
 
 func (w *Writer) endLineLocked() {
 	line := strings.TrimSuffix(strings.TrimSuffix(string(w.partialLine), "\n"), "\r")
-	w.emitEntry(w.redactor.Redact(line))
+	w.emitEntry(line)
 	w.partialLine = w.partialLine[:0]
 }
 
