@@ -58,7 +58,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		return nil, classifyError(err)
 	}
 	upper.Close()
-	booted := d.newInstance(box, &snapshot{manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
+	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
 	var bootError error
 	go booted.supervise(func() error {
 		if spec.IsBackground {

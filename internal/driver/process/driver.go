@@ -35,6 +35,8 @@ const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
 	// change to the sandbox, the restore program, the attachment or the choice of the start mode invalidates snapshots.
 	sandboxVersion = 5
+	// retainedFileDivisor bounds the share of the host's descriptors that retainedFiles holds.
+	retainedFileDivisor = 16
 	// reservePercent of a host's dormant services wake in the largest expected burst, on average.
 	reservePercent = 7
 	// descriptorsPerReserved keeps the reserve, at six descriptors a sandbox,
@@ -67,6 +69,7 @@ type Driver struct {
 	capacity   *capacityMonitor
 	layers     *layerStore
 	system     systemScanner
+	retained   retainedFiles
 
 	processMonitor *crashwatch.Monitor // nil if the kernel reports no process events
 
@@ -161,6 +164,8 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if d.layers, err = newLayerStore(directory); err != nil {
 		return err
 	}
+	d.retained = retainedFiles{directory: filepath.Join(d.layers.diskDirectory, "replaced"), files: map[systemFileVersion]*retainedFile{}}
+	d.retained.maxCount = d.poolConfig.DescriptorLimit / retainedFileDivisor
 	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
 		Policy:              config.EgressPolicy,
 		SocketMemory:        cmp.Or(config.SocketMemory, quota.NewPool(quota.Unlimited)),
@@ -173,6 +178,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		return err
 	}
 	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
+	files[sandbox.ReplacedFilesDirectory+"/.empty"] = nil
 	addNodeFiles(files)
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err

@@ -32,6 +32,7 @@ type instance struct {
 	snapshot         *snapshot
 	origin           instanceOrigin
 	log              *instanceLog
+	output           outputFilter
 	address          netip.AddrPort // of the app's listener; constant once restored is closed
 	restored, exited chan struct{}
 	wakeEnded        chan struct{}
@@ -58,6 +59,7 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
 	created := &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
+		output:   outputFilter{sink: log.writeChunk, secrets: source.ListSecrets(), withheld: make(chan []byte, 1), inherited: options.withheldOutput},
 		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
@@ -71,7 +73,7 @@ func (i *instance) supervise(completeStart func() error) {
 		_ = i.sandbox.SetCPUWeight(1) // only an optimization
 		i.setBackground(true)
 	}
-	waitForOutput := forwardOutput(i.sandbox.Output(), i.log.writeChunk)
+	waitForOutput := i.forwardOutput()
 	restoreError := completeStart()
 	readyTime := readFileClock()
 	if restoreError == nil {

@@ -5,7 +5,6 @@ package process
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"strings"
 	"sync"
@@ -33,20 +32,16 @@ const (
 
 var outputBuffers = sync.Pool{New: func() any { return new([outputChunkBytes]byte) }}
 
-// forwardOutput passes what the app writes to pipe on to sink, which may be nil.
-// After the app's exit, the returned function waits for the last chunk.
-func forwardOutput(pipe *os.File, sink driver.LogSink) (wait func()) {
-	if sink == nil {
-		sink = func([]byte) {}
-	}
-	done := make(chan struct{})
+// forwardOutput passes what the app writes to its log. After the app's exit, the returned function waits for the last chunk.
+func (i *instance) forwardOutput() (wait func()) {
+	pipe, done := i.sandbox.Output(), make(chan struct{})
 	go func() {
 		defer close(done)
-		limited := limitedSink{sink: sink, limiter: rate.NewLimiter(outputBytesPerSecond, outputBytesPerSecond)}
-		defer limited.reportDropped()
+		i.output.startOutput(i.sandbox.Memory() != nil)
+		defer func() { i.output.endOutput(i.origin.isSuspended.Load()) }()
 		reads := rate.NewLimiter(readBytesPerSecond, outputBytesPerSecond)
 		for {
-			length := readChunk(pipe, limited.writeChunk)
+			length := readChunk(pipe, i.output.writeChunk)
 			if length <= 0 {
 				return
 			}
@@ -79,29 +74,6 @@ func readChunk(pipe *os.File, consume driver.LogSink) (length int) {
 		return 0
 	}
 	return length
-}
-
-// limitedSink drops the chunks that exceed a rate, and says so in the output.
-type limitedSink struct {
-	sink         driver.LogSink
-	limiter      *rate.Limiter
-	droppedBytes int
-}
-
-func (s *limitedSink) writeChunk(chunk []byte) {
-	if !s.limiter.AllowN(time.Now(), len(chunk)) {
-		s.droppedBytes += len(chunk)
-		return
-	}
-	s.reportDropped()
-	s.sink(chunk)
-}
-
-func (s *limitedSink) reportDropped() {
-	if s.droppedBytes > 0 {
-		s.sink(fmt.Appendf(nil, "\n[cirrus: dropped %d bytes of output above %d bytes per second]\n", s.droppedBytes, outputBytesPerSecond))
-		s.droppedBytes = 0
-	}
 }
 
 // outputTail keeps the end of an app's output for a driver.BuildError.

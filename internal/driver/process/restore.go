@@ -26,6 +26,7 @@ type restoreOptions struct {
 	isolatesEgress  bool // see egress.Tenant.IsIsolated
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
+	withheldOutput  <-chan []byte
 }
 
 // hasNetwork reports whether the instance can reach other machines.

@@ -21,17 +21,21 @@ type instanceOrigin struct {
 	spec        driver.RestoreSpec
 	images      imageChain // zero unless the instance was resumed
 	isSuspended atomic.Bool
-	trials      *trialSchedule // nil unless the instance was resumed
+	// usesReplacedFiles is the result of mountReplacedFiles.
+	usesReplacedFiles bool
+	trials            *trialSchedule // nil unless the instance was resumed
 }
 
 // suspendedInstance implements driver.Suspended.
 type suspendedInstance struct {
-	driver      *Driver
-	snapshot    snapshot
-	images      imageChain
-	connections *egress.KeptConnections
-	trials      *trialSchedule
-	cancelTrial func()
+	driver         *Driver
+	snapshot       snapshot
+	images         imageChain
+	connections    *egress.KeptConnections
+	trials         *trialSchedule
+	cancelTrial    func()
+	systemFiles    []*retainedFile
+	withheldOutput <-chan []byte // see outputFilter
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -74,6 +78,11 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	usesReplacedFiles, err := s.driver.retained.mountReplacedFiles(ctx, box, s.systemFiles)
+	if err != nil {
+		box.Discard()
+		return nil, classifyError(err)
+	}
 	key, isTaken := s.takeKey()
 	if !isTaken {
 		box.Discard()
@@ -85,24 +94,30 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 
 	var resumed *instance
 	if err = s.images.checkVersions(); err == nil {
-		resumed, err = s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, restoreOptions{connections: s.connections})
+		resumed, err = s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput})
 	} else {
 		box.Discard()
 	}
 	if err != nil {
-		s.images.release()
+		s.releaseFiles()
 		return nil, err
 	}
 	resumed.origin.images, resumed.origin.trials = s.images, s.trials
+	resumed.origin.usesReplacedFiles = usesReplacedFiles
 	go func() {
 		<-resumed.exited
-		s.images.release()
+		s.releaseFiles()
 	}()
 	if err := resumed.waitRestored(ctx); err != nil {
 		resumed.Stop(0)
 		return nil, err
 	}
 	return resumed, nil
+}
+
+func (s *suspendedInstance) releaseFiles() {
+	s.driver.retained.releaseFiles(s.systemFiles)
+	s.images.release()
 }
 
 // ListConnections implements driver.Suspended.
@@ -117,6 +132,6 @@ func (s *suspendedInstance) ListConnections() (addresses []string) {
 func (s *suspendedInstance) Discard() {
 	if _, isTaken := s.takeKey(); isTaken {
 		s.connections.Close()
-		s.images.release()
+		s.releaseFiles()
 	}
 }

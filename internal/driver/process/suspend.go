@@ -36,6 +36,9 @@ var _ driver.Suspender = (*instance)(nil)
 
 // Suspend implements driver.Suspender.
 func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
+	if i.origin.usesReplacedFiles {
+		return nil, errUsesReplacedFiles
+	}
 	waiting, cancel := context.WithTimeout(ctx, suspensionIdleTimeout)
 	defer cancel()
 	err := errors.New("the app is still working after its last request")
@@ -213,6 +216,9 @@ func (s *suspension) commitImage() error {
 	if err != nil {
 		return err
 	}
+	if result.systemFiles, err = result.driver.retained.retainFiles(written, result.driver.isSystemFile); err != nil {
+		return err
+	}
 	cost, err := result.images.recordVersion()
 	if err != nil {
 		return err
@@ -222,6 +228,7 @@ func (s *suspension) commitImage() error {
 		return err
 	}
 	s.instance.origin.isSuspended.Store(true)
+	result.snapshot.secrets, result.withheldOutput = s.instance.snapshot.secrets, s.instance.output.withheld
 	result.snapshot.lastLoadBytes.Store(s.instance.snapshot.lastLoadBytes.Load())
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
 	return nil

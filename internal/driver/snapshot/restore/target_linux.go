@@ -42,13 +42,14 @@ func OpenMemory(p *pager.Pager, source *image.Image, mode plan.Mode, kill func()
 
 // Target is a stub that is ready for one restore.
 type Target struct {
-	channel     *syscallvm.Channel
-	image       *image.Image
-	mode        plan.Mode
-	stages      image.Stages
-	hasPrologue bool
-	isGuardBusy func() bool
-	tracker     accessTracker
+	channel          *syscallvm.Channel
+	image            *image.Image
+	mode             plan.Mode
+	stages           image.Stages
+	hasPrologue      bool
+	isGuardBusy      func() bool
+	tracker          accessTracker
+	replacementPaths map[string]string
 
 	settled, resumed chan struct{}
 	connected        chan struct{} // has a value after RecordConnection
@@ -58,6 +59,11 @@ type Target struct {
 func NewTarget(channel *syscallvm.Channel) *Target {
 	return &Target{channel: channel, settled: make(chan struct{}), resumed: make(chan struct{}), connected: make(chan struct{}, 1)}
 }
+
+// ReplacePaths makes the restore open the values of paths in place of its keys. It precedes Start.
+func (t *Target) ReplacePaths(paths map[string]string) { t.replacementPaths = paths }
+
+func (t *Target) usesStoredProgram() bool { return t.mode == plan.Mapped && t.replacementPaths == nil }
 
 // StartPrologue makes the stub run program, with its capabilities, while the
 // caller goes on to Start. Wait reports its failure. It may be called once.
@@ -118,7 +124,8 @@ func (t *Target) sendCommand(options Options) error {
 			defer unix.Close(socket)
 			plan.AddTracking(command, numbers, attach(device), attach(socket))
 		}
-	} else {
+	}
+	if !t.usesStoredProgram() {
 		compiled, size, err := t.compileToMemory()
 		if err != nil {
 			return err
@@ -160,6 +167,11 @@ func (t *Target) compileProgram() (*syscallvm.Program, error) {
 	state, err := t.image.ReadState()
 	if err != nil {
 		return nil, err
+	}
+	for index, inode := range state.Inodes {
+		if path, isReplaced := t.replacementPaths[inode.Path]; isReplaced && inode.Kind == image.InodeHost {
+			state.Inodes[index].Path = path
+		}
 	}
 	return plan.Compile(state, t.mode), nil
 }
@@ -224,7 +236,7 @@ func (t *Target) Wait(ctx context.Context) error {
 		return fmt.Errorf("restore: the app was killed or timed out (check its memory and process limits): %w", err)
 	}
 	if failure, isStep := errors.AsType[*syscallvm.StepError](err); isStep && failure.Address >= plan.LoadAddress {
-		if program, compileErr := t.compileProgram(); compileErr == nil && (t.mode != plan.Mapped || t.isStoredProgram(program)) {
+		if program, compileErr := t.compileProgram(); compileErr == nil && (!t.usesStoredProgram() || t.isStoredProgram(program)) {
 			program.DescribeError(failure, plan.LoadAddress)
 		}
 		if errors.Is(failure, plan.ErrnoChangedFile) || errors.Is(failure, unix.ENOENT) {

@@ -1,0 +1,63 @@
+//go:build linux
+
+package process
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+)
+
+// privateSystemDirectory is an empty directory that instances can read, after enterPrivateSystem.
+const privateSystemDirectory = "/usr/local/share"
+
+// enterPrivateSystem is like sandboxtest.EnterPrivateNetwork, for a mount namespace.
+func enterPrivateSystem(t *testing.T) bool {
+	if sandboxtest.IsChild(t) {
+		require.NoError(t, syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""))
+		require.NoError(t, syscall.Mount("system", privateSystemDirectory, "tmpfs", 0, "mode=755"))
+		return true
+	}
+	command := sandboxtest.NewChildCommand(t)
+	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS}
+	if os.Geteuid() != 0 {
+		sandboxtest.AddUserNamespace(command.SysProcAttr)
+	}
+	sandboxtest.RunChild(t, command)
+	return false
+}
+
+func TestSuspendedInstanceSurvivesAnUpgradeOfItsSystemFiles(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	const path = privateSystemDirectory + "/probe"
+	d := startDriver(t, Config{})
+	for _, upgrade := range []string{`echo new > "$0.new"; mv "$0.new" "$0"`, `rm "$0"`} {
+		require.NoError(t, exec.Command("install", os.Getenv(artifactVariable)+"/probe", path).Run())
+		app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{Command: []string{path}, StartMode: driver.StartBoot})}
+		app.spec.Log = app.output.writeChunk
+		app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+		bootID, suspended := callApp(t, app.instance, "/", ""), app.suspendInstance()
+		require.NoError(t, exec.Command("sh", "-ec", upgrade, path).Run())
+
+		app.resumeInstance(suspended)
+		require.Equal(t, bootID, callApp(t, app.instance, "/", ""))
+		_, err := app.trySuspend(t.Context())
+		require.ErrorIs(t, err, errUsesReplacedFiles)
+		app.instance.Stop(testTimeout)
+		require.NoError(t, waitForExit(t, app.instance))
+		require.Contains(t, app.output.String(), "received SIGTERM")
+		require.Eventually(t, func() bool {
+			copies, err := os.ReadDir(d.retained.directory)
+			return err == nil && len(copies) == 0
+		}, testTimeout, pollInterval)
+	}
+}
