@@ -19,7 +19,7 @@ func TestProjectCannotFillAHostsDisk(t *testing.T) {
 	}
 	t.Parallel()
 	t.Run("memory images", func(t *testing.T) { requireDiskLimit(t, "HEAP_MB=24 exec ./testapp") })
-	t.Run("compressible files written during boot", func(t *testing.T) { requireDiskLimit(t, "head -c 40M /dev/zero >data; exec ./testapp") })
+	t.Run("files written during boot", func(t *testing.T) { requireDiskLimit(t, "head -c 40M /dev/urandom >data; exec ./testapp") })
 }
 
 func requireDiskLimit(t *testing.T, script string) {
