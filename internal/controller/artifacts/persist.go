@@ -102,7 +102,17 @@ func (r *Repository) AddReference(txn *store.Transaction, project, digest string
 
 // ListBlobs returns the distinct digests of an artifact's blobs and its manifest, and the size of its files.
 func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (digests []string, size int64, err error) {
-	_, content, err := r.GetBlob(ctx, project, digest)
+	data, content, err := r.GetBlob(ctx, project, digest)
+	if err != nil {
+		return nil, 0, err
+	}
+	contentSize := int64(len(content))
+	if err := r.manifestBytes.Acquire(ctx, contentSize); err != nil {
+		return nil, 0, err
+	}
+	defer r.manifestBytes.Release(contentSize)
+	// Decoding again lets a call wait with only the compressed form in memory.
+	content, err = artifact.DecodeBlob(digest, data)
 	if err != nil {
 		return nil, 0, err
 	}

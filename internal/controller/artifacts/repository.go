@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/api/controller/v1/controllerv1connect"
@@ -61,6 +62,8 @@ type Repository struct {
 	passSignal chan struct{}
 	// bucketSizes, by project, is accessed only by an observer and inside store.View.
 	bucketSizes map[string]int64
+	// manifestBytes bounds the total size of the manifests that are being parsed.
+	manifestBytes *semaphore.Weighted
 
 	mutex sync.Mutex
 	// repairErrors has, by key, why the last repair left an artifact incomplete on this disk.
@@ -74,12 +77,13 @@ type Repository struct {
 // New returns a repository. Its background work starts with Run.
 func New(config Config) *Repository {
 	r := &Repository{
-		config:       config,
-		httpClient:   node.NewRPCClient(config.Identity, pki.RoleController, ""),
-		repairQueue:  make(chan string, repairQueueLength),
-		bucketSizes:  map[string]int64{},
-		passSignal:   make(chan struct{}, 1),
-		repairErrors: map[string]error{},
+		config:        config,
+		httpClient:    node.NewRPCClient(config.Identity, pki.RoleController, ""),
+		repairQueue:   make(chan string, repairQueueLength),
+		bucketSizes:   map[string]int64{},
+		passSignal:    make(chan struct{}, 1),
+		repairErrors:  map[string]error{},
+		manifestBytes: semaphore.NewWeighted(artifact.MaxBlobSize),
 	}
 	startRevision := config.Store.GetRevision()
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {

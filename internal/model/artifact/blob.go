@@ -12,6 +12,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -41,10 +42,17 @@ var (
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlobSize), zstd.WithDecoderConcurrency(parallelism))
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxChunkSize), zstd.WithDecoderConcurrency(parallelism))
+		return decoder
+	})
+	getLargeBlobDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxBlobSize), zstd.WithDecoderConcurrency(1))
 		return decoder
 	})
 )
+
+// largeBlobMutex serializes the work on content above maxChunkSize, to which an upload of a few KiB can expand.
+var largeBlobMutex sync.Mutex
 
 // ComputeDigest returns the hexadecimal SHA-256 of uncompressed content.
 func ComputeDigest(content []byte) string {
@@ -76,6 +84,11 @@ func EncodeBlob(content []byte) []byte {
 // DecodeBlob is the inverse of EncodeBlob. It verifies the content against digest.
 func DecodeBlob(digest string, data []byte) ([]byte, error) {
 	content, err := getDecoder().DecodeAll(data, nil)
+	if errors.Is(err, zstd.ErrDecoderSizeExceeded) || errors.Is(err, zstd.ErrWindowSizeExceeded) {
+		largeBlobMutex.Lock()
+		defer largeBlobMutex.Unlock()
+		content, err = getLargeBlobDecoder().DecodeAll(data, nil)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decompress blob %s: %w", digest, err)
 	}

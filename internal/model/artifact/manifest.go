@@ -1,6 +1,7 @@
 package artifact
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -76,10 +77,16 @@ func FetchManifest(ctx context.Context, fetch FetchFunc, digest string) (*Manife
 
 // ParseManifest decodes and validates an untrusted manifest.
 func ParseManifest(content []byte) (*Manifest, error) {
-	var manifest Manifest
-	if err := json.Unmarshal(content, &manifest); err != nil {
-		return nil, fmt.Errorf("parse artifact manifest: %w", err)
+	var decoded struct {
+		Version int       `json:"version"`
+		Entries entryList `json:"entries"`
+		Blobs   blobList  `json:"blobs"`
 	}
+	if err := json.Unmarshal(content, &decoded); err != nil {
+		// The error for a number quotes all of its digits.
+		return nil, fmt.Errorf("parse artifact manifest: %.500s", err.Error())
+	}
+	manifest := Manifest{Version: decoded.Version, Entries: decoded.Entries, Blobs: decoded.Blobs}
 	if err := manifest.validate(); err != nil {
 		return nil, fmt.Errorf("artifact manifest: %w", err)
 	}
@@ -91,10 +98,17 @@ func (m *Manifest) encode() ([]byte, error) {
 		return nil, err
 	}
 	content, err := json.Marshal(m)
-	if len(content) > MaxBlobSize {
-		return nil, fmt.Errorf("the list of files has %d bytes, above the maximum of %d", len(content), MaxBlobSize)
+	if err := cmp.Or(err, checkListSize(len(content))); err != nil {
+		return nil, err
 	}
-	return content, err
+	return content, nil
+}
+
+func checkListSize(size int) error {
+	if size > MaxBlobSize {
+		return fmt.Errorf("the list of files is larger than the maximum of %d MiB", MaxBlobSize>>20)
+	}
+	return nil
 }
 
 // ComputeSize returns the total size of the files in bytes.
@@ -132,16 +146,23 @@ func (m *Manifest) validate() error {
 	}
 	var blobSize int64
 	for _, blob := range m.Blobs {
-		if err := ValidateDigest(blob.Digest); err != nil {
+		if err := blob.validate(); err != nil {
 			return err
-		}
-		if blob.Size <= 0 || blob.Size > maxChunkSize {
-			return fmt.Errorf("size %d of blob %s is outside the range 1 to %d", blob.Size, blob.Digest, maxChunkSize)
 		}
 		blobSize += blob.Size
 	}
 	if blobSize != fileSize {
 		return fmt.Errorf("the blobs have %d bytes, but the files have %d", blobSize, fileSize)
+	}
+	return nil
+}
+
+func (b Blob) validate() error {
+	if err := ValidateDigest(b.Digest); err != nil {
+		return err
+	}
+	if b.Size <= 0 || b.Size > maxChunkSize {
+		return fmt.Errorf("size %d of blob %s is outside the range 1 to %d", b.Size, b.Digest, maxChunkSize)
 	}
 	return nil
 }
@@ -183,6 +204,8 @@ func checkLimits(entryCount int, totalSize int64) error {
 type segment struct {
 	entry          *Entry
 	offset, length int64
+	// listedFile, if not nil, is the version of the file that a read must find.
+	listedFile fs.FileInfo
 }
 
 // listSegments returns the segments of each blob. The sizes of blobs and files must agree.
@@ -197,7 +220,7 @@ func (m *Manifest) listSegments() [][]segment {
 				continue
 			}
 			length := min(remaining, entry.Size-offset)
-			segments[blobIndex] = append(segments[blobIndex], segment{entry, offset, length})
+			segments[blobIndex] = append(segments[blobIndex], segment{entry: entry, offset: offset, length: length})
 			offset += length
 			remaining -= length
 		}

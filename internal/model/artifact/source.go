@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -43,14 +44,18 @@ type Source struct {
 // Scan reads and hashes directory. exclude may be nil. Symbolic links are stored
 // and not followed; see resolveLinkTarget. Sockets, pipes and devices are omitted.
 func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, error) {
-	entries, err := listEntries(ctx, directory, exclude)
+	entries, listedFiles, err := listEntries(ctx, directory, exclude)
 	if err != nil {
 		return nil, fmt.Errorf("read directory %s: %w", directory, err)
 	}
 	manifest := &Manifest{Version: manifestVersion, Entries: entries, Blobs: planBlobs(entries)}
 	source := &Source{Manifest: manifest, directory: directory, segments: manifest.listSegments()}
 	err = forEachIndex(ctx, len(manifest.Blobs), func(_ context.Context, index int) (err error) {
-		manifest.Blobs[index].Digest, err = hashSegments(directory, source.segments[index])
+		parts := slices.Clone(source.segments[index])
+		for partIndex, part := range parts {
+			parts[partIndex].listedFile = listedFiles[part.entry.Path]
+		}
+		manifest.Blobs[index].Digest, err = hashSegments(directory, parts)
 		return err
 	})
 	if err == nil {
@@ -63,15 +68,17 @@ func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, 
 	return source, nil
 }
 
-func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]Entry, error) {
+// listEntries also returns, by path, the metadata from which it made each entry.
+func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]Entry, map[string]fs.FileInfo, error) {
 	var entries []Entry
+	listedFiles := map[string]fs.FileInfo{}
 	var totalSize int64
 	directory, err := filepath.Abs(directory)
 	if err == nil {
 		directory, err = filepath.EvalSymlinks(directory)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	fileSystem := os.DirFS(directory)
 	err = fs.WalkDir(fileSystem, ".", func(path string, item fs.DirEntry, err error) error {
@@ -84,7 +91,11 @@ func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]
 			}
 			return nil
 		}
-		entry, err := describeEntry(fileSystem, path, item)
+		info, err := fs.Lstat(fileSystem, path) // On Windows, item.Info can be stale.
+		if err != nil {
+			return err
+		}
+		entry, err := describeEntry(fileSystem, path, info)
 		if err != nil || entry.Type == "" {
 			return err
 		}
@@ -94,26 +105,23 @@ func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]
 			}
 		}
 		entries = append(entries, entry)
+		listedFiles[path] = info
 		totalSize += entry.Size
 		return errors.Join(checkNewPath(path), checkLimits(len(entries), totalSize), ctx.Err())
 	})
-	return entries, err
+	return entries, listedFiles, err
 }
 
 // describeEntry returns an Entry without Type for a special file.
-func describeEntry(fileSystem fs.FS, path string, item fs.DirEntry) (Entry, error) {
+func describeEntry(fileSystem fs.FS, path string, info fs.FileInfo) (Entry, error) {
 	switch {
-	case item.IsDir():
+	case info.IsDir():
 		return Entry{Path: path, Type: TypeDirectory}, nil
-	case item.Type() == fs.ModeSymlink:
+	case info.Mode().Type() == fs.ModeSymlink:
 		target, err := fs.ReadLink(fileSystem, path)
 		return Entry{Path: path, Type: TypeSymlink, Target: filepath.ToSlash(target)}, err
-	case !item.Type().IsRegular():
+	case !info.Mode().IsRegular():
 		return Entry{}, nil
-	}
-	info, err := item.Info()
-	if err != nil {
-		return Entry{}, err
 	}
 	entry := Entry{Path: path, Type: TypeFile, Size: info.Size(), ModTime: encodeModTime(info.ModTime())}
 	// Windows has no execute bit, and a cross-compiled binary must still run.
@@ -181,10 +189,29 @@ func readSegments(directory string, parts []segment, consume func(data []byte)) 
 			_, err = file.ReadAt(data, part.offset+offset)
 			consume(data)
 		}
+		changeError := part.checkUnchanged(file)
 		file.Close()
+		if changeError != nil {
+			return changeError
+		}
 		if err != nil {
 			return fmt.Errorf("read %s, which had %d bytes when it was listed: %w", part.entry.Path, part.entry.Size, err)
 		}
+	}
+	return nil
+}
+
+// checkUnchanged must follow the read of file, so that it also detects a write during the read.
+func (s segment) checkUnchanged(file *os.File) error {
+	if s.listedFile == nil {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if !os.SameFile(info, s.listedFile) || info.Size() != s.listedFile.Size() || !info.ModTime().Equal(s.listedFile.ModTime()) {
+		return fmt.Errorf("file %s changed during the upload; deploy again, or exclude it in .cirrusignore", s.entry.Path)
 	}
 	return nil
 }

@@ -64,7 +64,9 @@ func TestScanAcceptsTheOutputOfPnpmDeploy(t *testing.T) {
 
 func importHeader(t *testing.T, header *tar.Header) error {
 	var archive bytes.Buffer
-	require.NoError(t, tar.NewWriter(&archive).WriteHeader(header))
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.WriteHeader(header))
+	require.NoError(t, writer.Close())
 	_, err := ImportTar(&archive, nil, func(string, []byte) error { return nil })
 	return err
 }

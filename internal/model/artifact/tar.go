@@ -2,28 +2,28 @@ package artifact
 
 import (
 	"archive/tar"
-	"bufio"
 	"bytes"
 	"cmp"
-	"compress/gzip"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"path"
+	"strings"
 )
 
-const gzipMagic = "\x1f\x8b"
-
-// tarImporter builds a manifest from a stream, and holds one blob in memory.
+// tarImporter builds a manifest from a stream, and holds it and one blob in memory.
 type tarImporter struct {
 	manifest    Manifest
 	directories map[string]bool
 	exclude     ExcludeFunc
 	// excludedPaths has the results of exclude that were true.
 	excludedPaths map[string]bool
-	totalSize     int64
-	pending       bytes.Buffer
-	putBlob       func(digest string, data []byte) error
+	// listSize is the encoded size of the entries that are kept in manifest or excludedPaths.
+	listSize  int
+	totalSize int64
+	pending   bytes.Buffer
+	putBlob   func(digest string, data []byte) error
 }
 
 // ImportTar converts a tar archive, plain or gzipped, and returns the artifact's digest.
@@ -33,32 +33,37 @@ func ImportTar(input io.Reader, exclude ExcludeFunc, putBlob func(digest string,
 		manifest: Manifest{Version: manifestVersion}, directories: map[string]bool{".": true},
 		exclude: exclude, excludedPaths: map[string]bool{}, putBlob: putBlob,
 	}
-	if err := importer.readArchive(bufio.NewReader(input)); err != nil {
+	if err := importer.readArchive(input); err != nil {
 		return "", fmt.Errorf("read the tar archive: %w", err)
 	}
-	content, err := importer.manifest.encode()
+	digest, data, err := importer.encodeManifest()
 	if err != nil {
 		return "", err
 	}
-	return ComputeDigest(content), putBlob(ComputeDigest(content), EncodeBlob(content))
+	return digest, putBlob(digest, data)
 }
 
-func (t *tarImporter) readArchive(input *bufio.Reader) error {
-	archive := tar.NewReader(input)
-	magic, err := input.Peek(len(gzipMagic))
+func (t *tarImporter) encodeManifest() (digest string, data []byte, err error) {
+	if t.listSize > maxChunkSize {
+		largeBlobMutex.Lock()
+		defer largeBlobMutex.Unlock()
+	}
+	content, err := t.manifest.encode()
+	return ComputeDigest(content), EncodeBlob(content), err
+}
+
+func (t *tarImporter) readArchive(input io.Reader) error {
+	stream, err := openTarStream(input)
 	if err != nil {
 		return err
 	}
-	if string(magic) == gzipMagic {
-		decompressor, err := gzip.NewReader(input)
-		if err != nil {
-			return err
-		}
-		archive = tar.NewReader(decompressor)
-	}
+	archive := tar.NewReader(stream)
 	for {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
+			if err := stream.verifyChecksum(); err != nil {
+				return err
+			}
 			return t.flushBlob()
 		}
 		if err == nil {
@@ -102,6 +107,13 @@ func (t *tarImporter) addEntry(entry Entry) (isIncluded bool, err error) {
 		return false, err
 	}
 	if isIncluded, err := t.addEntry(Entry{Path: path.Dir(entry.Path), Type: TypeDirectory}); err != nil || !isIncluded {
+		return false, err
+	}
+	// archive/tar returns substrings of a PAX header, which has up to 1 MiB.
+	entry.Path, entry.Target = strings.Clone(entry.Path), strings.Clone(entry.Target)
+	encoded, err := json.Marshal(entry)
+	t.listSize += len(encoded)
+	if err := cmp.Or(err, checkListSize(t.listSize)); err != nil {
 		return false, err
 	}
 	if t.exclude != nil && t.exclude(entry.Path, entry.Type == TypeDirectory) {
