@@ -20,6 +20,8 @@ import (
 	"cirrus.example/cirrus/internal/util/atomicfile"
 )
 
+const earlierBackupSuffix = ".before-loss"
+
 func init() {
 	registerCommand(newBackupCommand)
 	registerCommand(newRestoreCommand)
@@ -59,11 +61,19 @@ func runBackup(ctx context.Context, call *invocation, keyFile string) error {
 	}
 	defer os.Remove(file.Name())
 	var size int64
-	if err = downloadBackup(ctx, call, key, file); err == nil {
+	lacksFiles, err := downloadBackup(ctx, call, key, file)
+	if err == nil {
 		size, err = verifyBackup(key, file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
+	}
+	if lacksFiles { // The earlier backup may have their only copy.
+		if err := os.Link(path, path+earlierBackupSuffix); err == nil {
+			call.printWarning("kept the earlier backup as " + path + earlierBackupSuffix)
+		} else if !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	if err := errors.Join(os.Rename(file.Name(), path), atomicfile.SyncDirectory(filepath.Dir(path))); err != nil {
 		return err
@@ -75,22 +85,24 @@ func runBackup(ctx context.Context, call *invocation, keyFile string) error {
 	return err
 }
 
-func downloadBackup(ctx context.Context, call *invocation, key *backup.Key, output io.Writer) error {
+func downloadBackup(ctx context.Context, call *invocation, key *backup.Key, output io.Writer) (lacksFiles bool, err error) {
 	encryptor, err := key.Encrypt(output)
 	if err != nil {
-		return err
+		return false, err
 	}
 	chunks, err := call.CreateBackup(ctx, &cirrusv1.CreateBackupRequest{})
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer chunks.Close()
 	for chunks.Receive() {
+		lacksFiles = lacksFiles || chunks.Msg().Warning != ""
+		call.printWarning(chunks.Msg().Warning)
 		if _, err := encryptor.Write(chunks.Msg().Data); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return errors.Join(chunks.Err(), encryptor.Close())
+	return lacksFiles, errors.Join(chunks.Err(), encryptor.Close())
 }
 
 func verifyBackup(key *backup.Key, file *os.File) (size int64, err error) {

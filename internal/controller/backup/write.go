@@ -13,11 +13,13 @@ import (
 	"fmt"
 	"io"
 
+	"connectrpc.com/connect"
 	"github.com/klauspost/compress/zstd"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/credentials"
+	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 )
@@ -49,8 +51,18 @@ type entry struct {
 
 type artifactName struct{ project, digest string }
 
-// Write writes the archive of one store revision to output.
-func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifacts.Repository, files credentials.Files) error {
+type revisionName struct {
+	serviceKey string
+	revision   uint64
+}
+
+func (n revisionName) String() string {
+	return fmt.Sprintf("%s %s", n.serviceKey, naming.Revision(n.revision))
+}
+
+// Write writes the archive of one store revision to output. It omits an artifact of which
+// every controller has lost a blob, and calls warn for each revision that uses it.
+func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifacts.Repository, files credentials.Files, warn func(message string) error) error {
 	entries, artifacts, err := readRecords(ctx, s, files)
 	if err != nil {
 		return err
@@ -67,19 +79,31 @@ func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifac
 		}
 	}
 	isWritten := map[string]bool{}
-	for name := range artifacts {
-		if err := writeArtifact(ctx, archive, blobs, name, isWritten); err != nil {
-			return fmt.Errorf("back up artifact %s of project %s: %w", name.digest, name.project, err)
+	for name, revisions := range artifacts {
+		err := writeArtifact(ctx, archive, blobs, name, isWritten)
+		if connect.CodeOf(err) == connect.CodeUnavailable { // The read that finds a copy corrupt deletes it.
+			err = writeArtifact(ctx, archive, blobs, name, isWritten)
+		}
+		if err == nil {
+			continue
+		}
+		if connect.CodeOf(err) != connect.CodeNotFound {
+			return rpcerror.New(connect.CodeOf(err), "back up the files of %s: %w", revisions[0], err)
+		}
+		for _, revision := range revisions {
+			if err := warn(fmt.Sprintf("the backup lacks the files of %s, which the controllers have lost; deploy them again", revision)); err != nil {
+				return err
+			}
 		}
 	}
 	return errors.Join(writeEntry(archive, entry{name: entryEnd}), archive.Close(), compressor.Close())
 }
 
 // readRecords reads into memory, so that compaction cannot overtake a slow client.
-func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName]bool, error) {
+func readRecords(ctx context.Context, s *store.Store, files credentials.Files) ([]entry, map[artifactName][]revisionName, error) {
 	cluster, revision := s.Cluster.Get(store.SingletonKey), s.GetRevision()
 	encodedHeader, headerError := json.Marshal(header{formatVersion, store.FormatVersion, cluster.Domain, naming.GetShardLayout(cluster).InitialCount, files})
-	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName]bool{}
+	entries, artifacts := []entry{{entryHeader, encodedHeader}}, map[artifactName][]revisionName{}
 	addRecord := func(key string, value []byte) error {
 		entries = append(entries, entry{entryRecords + "/" + key, value})
 		return nil
@@ -88,7 +112,8 @@ func readRecords(ctx context.Context, s *store.Store, files credentials.Files) (
 	scanError := s.Services.Scan(ctx, "", revision, func(key string, record *clusterv1.ServiceRecord) error {
 		project := naming.ResolveProjectID(key, record.ProjectId)
 		for _, retained := range record.Revisions {
-			artifacts[artifactName{project, retained.ArtifactDigest}] = true
+			name := artifactName{project, retained.ArtifactDigest}
+			artifacts[name] = append(artifacts[name], revisionName{key, retained.Revision})
 		}
 		return nil
 	})
@@ -105,7 +130,6 @@ func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *artifacts.Re
 		if isWritten[entryName] {
 			continue
 		}
-		isWritten[entryName] = true
 		data, _, err := blobs.GetBlob(ctx, name.project, digest)
 		if err == nil {
 			err = writeEntry(archive, entry{entryName, data})
@@ -113,6 +137,7 @@ func writeArtifact(ctx context.Context, archive *tar.Writer, blobs *artifacts.Re
 		if err != nil {
 			return err
 		}
+		isWritten[entryName] = true
 	}
 	return writeEntry(archive, entry{name: entryArtifacts + "/" + store.FormatArtifactKey(name.project, name.digest)})
 }
