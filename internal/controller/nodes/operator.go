@@ -2,23 +2,42 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
+// ErrLastInService is why RemoveNode refuses the only host, or the only router, that is in service.
+var ErrLastInService = errors.New("no other node of the role is in service")
+
+// FindOtherInService returns a node in service that has the role of the named one, or nil.
+func (s *Service) FindOtherInService(name string) *clusterv1.NodeRecord {
+	role := s.store.Nodes.Get(name).GetRole()
+	for _, other := range s.store.Nodes.List() {
+		if other.Name != name && other.Role == role && store.IsInService(other) {
+			return other
+		}
+	}
+	return nil
+}
+
 // DrainNode makes a host or router hand over its duties and take no new ones,
-// also after a restart. With draining false it undoes that, and a pending
-// removal. Errors have Connect codes.
+// also after a restart. With draining false it undoes that, and the pending
+// removal of a silent host. Errors have Connect codes.
 func (s *Service) DrainNode(ctx context.Context, name string, draining bool) error {
-	return s.updateNode(ctx, name, func(record *membership.Record) error {
+	return s.updateNode(ctx, name, func(_ *store.Transaction, record *membership.Record) error {
 		if record.State == membership.Removed {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q was removed", name))
+		}
+		if !draining && record.RemovalRequested && (record.State == membership.Active || record.Phase != membership.Running) {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is shutting down for its removal, which cannot be cancelled; join it again afterwards", name))
 		}
 		record.DrainRequested = draining
 		record.RemovalRequested = record.RemovalRequested && draining
@@ -31,7 +50,14 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // deadline has passed. If that takes too long,
 // RemoveNode returns an error and the removal continues. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string) error {
-	err := s.updateNode(ctx, name, func(record *membership.Record) error {
+	err := s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
+		if store.IsInService(s.store.Nodes.Get(name)) {
+			other := s.FindOtherInService(name)
+			if other == nil {
+				return ErrLastInService
+			}
+			s.store.Nodes.Expect(txn, other.Name, other.StoreRevision) // A concurrent call may remove it.
+		}
 		record.RemovalRequested = true
 		return nil
 	})
@@ -60,7 +86,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 }
 
 // updateNode applies an operator's change to the record of a node.
-func (s *Service) updateNode(ctx context.Context, name string, update func(*membership.Record) error) error {
+func (s *Service) updateNode(ctx context.Context, name string, update func(*store.Transaction, *membership.Record) error) error {
 	if _, err := s.store.Sync(ctx); err != nil {
 		return convertError(err)
 	}
@@ -70,7 +96,7 @@ func (s *Service) updateNode(ctx context.Context, name string, update func(*memb
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no host or router is named %q", name))
 		}
 		record := previous
-		err := update(&record)
+		err := update(txn, &record)
 		// Rewriting a Suspect record restarts the wait before the host is fenced.
 		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested {
 			s.nodes.putRecord(txn, record)

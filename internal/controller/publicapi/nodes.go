@@ -3,6 +3,7 @@ package publicapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,8 +15,8 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
-	"cirrus.example/cirrus/internal/controller/store"
 )
 
 // States of a node in the API.
@@ -148,10 +149,11 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 		return &cirrusv1.RemoveNodeResponse{}, nil // The call is a repetition.
 	}
 	warning := s.describeOutageWithout(request.Name)
-	if warning != "" && store.IsInService(s.Store.Nodes.Get(request.Name)) {
-		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", warning, request.Name)
+	err := s.Members.RemoveNode(ctx, request.Name)
+	if errors.Is(err, nodes.ErrLastInService) {
+		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", s.describeOutageWithout(request.Name), request.Name)
 	}
-	return &cirrusv1.RemoveNodeResponse{Warning: warning}, s.Members.RemoveNode(ctx, request.Name)
+	return &cirrusv1.RemoveNodeResponse{Warning: warning}, err
 }
 
 func formatRole(role clusterv1.NodeRole) string {
@@ -161,10 +163,8 @@ func formatRole(role clusterv1.NodeRole) string {
 // describeOutageWithout returns "" if another node with the role of the named one is in service.
 func (s *Server) describeOutageWithout(name string) string {
 	role := s.Store.Nodes.Get(name).GetRole()
-	for _, other := range s.Store.Nodes.List() {
-		if other.Name != name && other.Role == role && store.IsInService(other) {
-			return ""
-		}
+	if s.Members.FindOtherInService(name) != nil {
+		return ""
 	}
 	return fmt.Sprintf("no %s other than %q is in service, so no service can answer without it", formatRole(role), name)
 }
