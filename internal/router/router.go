@@ -43,13 +43,15 @@ const tableFileName = "routing-table"
 
 // router holds the parts of one running router.
 type router struct {
-	config      Config
-	metrics     *prometheus.Registry
-	controllers *clusterclient.Client
-	agent       *agent.Agent
-	witness     *agent.Witness
-	table       routing.Table
-	ingress     ingress.Config
+	config       Config
+	metrics      *prometheus.Registry
+	controllers  *clusterclient.Client
+	agent        *agent.Agent
+	witness      *agent.Witness
+	table        routing.Table
+	acmeStorage  *certificates.ClusterStorage
+	certificates *certificates.Store
+	ingress      ingress.Config
 
 	tableLoaded chan struct{}
 	// isDrainRequested follows `cirrus node drain`; statusSignal reports that it may have changed.
@@ -87,17 +89,18 @@ func Run(ctx context.Context, config Config) error {
 	if err := r.createAgent(clusterListener.Addr(), listeners); err != nil {
 		return err
 	}
-	store, err := certificates.NewStore(config.Certificates, &r.table, certificates.NewClusterStorage(r.controllers, filepath.Join(config.DataDir, "acme")), listeners.TLS)
+	r.acmeStorage = certificates.NewClusterStorage(r.controllers, filepath.Join(config.DataDir, "acme"))
+	r.certificates, err = certificates.NewStore(config.Certificates, &r.table, r.acmeStorage, listeners.TLS)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
+	defer r.certificates.Close()
 	accessLog, closeAccessLog, err := r.openAccessLog()
 	if err != nil {
 		return err
 	}
 	defer closeAccessLog()
-	if err := r.startLoops(store.BuildTLSConfig(), accessLog); err != nil {
+	if err := r.startLoops(r.certificates.BuildTLSConfig(), accessLog); err != nil {
 		return err
 	}
 	defer r.ingress.Loops.Close()
@@ -188,6 +191,7 @@ func (r *router) runTasks(ctx context.Context, listeners ingress.Listeners, clus
 	tasks.Go(func() error { return r.config.ServeAdmin(lifetime, r.metrics, r.checkReady) })
 	tasks.Go(func() error { return r.agent.Run(lifetime) })
 	tasks.Go(func() error { return r.followTable(lifetime, follower) })
+	tasks.Go(func() error { return r.certificates.RunPrefetch(lifetime, r.acmeStorage) })
 	tasks.Go(func() error {
 		defer stop()
 		return r.serveClients(lifetime, shutdown, listeners)
@@ -216,6 +220,7 @@ func (r *router) newFollower() *clusterclient.Follower {
 		if r.table.Apply(update); r.table.IsLoaded() {
 			markLoaded()
 		}
+		r.certificates.QueuePrefetch(update.Domains)
 		if len(update.Nodes) > 0 {
 			r.ingress.Connections.ReserveDescriptors(r.ingress.Dispatchers.ComputeMaxSessions())
 			r.ingress.Dispatchers.OpenSessions(update.Nodes)

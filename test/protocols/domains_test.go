@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,11 +59,15 @@ func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing
 	}
 	issued := fetchCertificates(ordering.TLSAddress)
 	require.Contains(t, issued, "Pebble")
-	require.Equal(t, issued, fetchCertificates(validating.TLSAddress))
+	harness.WaitUntil(t, "the other router has copied the certificate without a handshake", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(validating.DataDir, "acme/certificates/*/shop.test/shop.test.*"))
+		return len(paths) == 3
+	})
 	require.Error(t, newCurl(t, ordering.TLSAddress, "--cacert", rootFile, "https://unregistered.test/").Run())
 
 	cluster.SignalNode("controller-0", syscall.SIGSTOP)
 	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
+	require.Equal(t, issued, fetchCertificates(validating.TLSAddress))
 	cluster.SignalNode(ordering.Name, syscall.SIGKILL)
 	harness.WaitUntil(t, "the router has restarted", func() bool {
 		return cluster.GetNode(ordering.Name).PID != ordering.PID && isListening(ordering.TLSAddress)

@@ -2,6 +2,7 @@ package domains
 
 import (
 	"context"
+	"path"
 	"strings"
 	"time"
 
@@ -47,10 +48,23 @@ func (a *AcmeStorage) GetAcmeValue(ctx context.Context, request *connect.Request
 
 // PutAcmeValue creates or replaces a value.
 func (a *AcmeStorage) PutAcmeValue(ctx context.Context, request *connect.Request[clusterv1.PutAcmeValueRequest]) (*connect.Response[clusterv1.PutAcmeValueResponse], error) {
-	key, txn := request.Msg.Key, a.store.Begin()
-	a.store.AcmeValues.Put(txn, key, &controllerv1.AcmeRecord{SealedValue: a.dataKey.Seal(request.Msg.Value, formatAcmeContext(key)), ModifiedUnixNanos: time.Now().UnixNano()})
-	_, err := txn.Commit(ctx)
+	key := request.Msg.Key
+	_, err := a.store.Update(ctx, func(txn *store.Transaction) error {
+		a.store.AcmeValues.Put(txn, key, &controllerv1.AcmeRecord{SealedValue: a.dataKey.Seal(request.Msg.Value, formatAcmeContext(key)), ModifiedUnixNanos: time.Now().UnixNano()})
+		a.announceCertificate(txn, key)
+		return nil
+	})
 	return connect.NewResponse(&clusterv1.PutAcmeValueResponse{}), err
+}
+
+// announceCertificate rewrites the record of the domain unchanged if key has the
+// form certificates/ISSUER/DOMAIN/FILE. The feed then makes every router copy the certificate.
+func (a *AcmeStorage) announceCertificate(txn *store.Transaction, key string) {
+	record := a.store.Domains.Get(path.Base(path.Dir(key)))
+	if strings.HasPrefix(key, "certificates/") && record != nil && !record.Deleted {
+		a.store.Domains.Expect(txn, record.Name, record.StoreRevision)
+		a.store.Domains.Put(txn, record.Name, record)
+	}
 }
 
 // DeleteAcmeValue deletes a key and the keys below it.

@@ -19,6 +19,8 @@ const (
 	// stream then ends, and the next one starts from the current state.
 	maxPendingCount   = 100_000
 	recordsPerMessage = 2000
+	// domainsPerMessage is lower because a domain may carry 32 KiB of certificates.
+	domainsPerMessage = 100
 	// sendIntervalPerSubscriber bounds a controller to 20,000 messages a second. When
 	// thousands of nodes register at once, each message then carries many records.
 	sendIntervalPerSubscriber = 50 * time.Microsecond
@@ -126,11 +128,11 @@ func (h *Hub) sendUpdates(ctx context.Context, stream *subscriber, send func(*cl
 // splitUpdate bounds the size of a message, so that a large update does not look like silence.
 func splitUpdate(update *clusterv1.FeedUpdate) []*clusterv1.FeedUpdate {
 	var messages []*clusterv1.FeedUpdate
-	if len(update.Services)+len(update.Domains) > recordsPerMessage {
+	if len(update.Services) > recordsPerMessage || len(update.Domains) > domainsPerMessage {
 		for services := range slices.Chunk(update.Services, recordsPerMessage) {
 			messages = append(messages, &clusterv1.FeedUpdate{Services: services})
 		}
-		for domains := range slices.Chunk(update.Domains, recordsPerMessage) {
+		for domains := range slices.Chunk(update.Domains, domainsPerMessage) {
 			messages = append(messages, &clusterv1.FeedUpdate{Domains: domains})
 		}
 		update.Services, update.Domains = nil, nil

@@ -26,18 +26,18 @@ const (
 	acmeChallengeProtocol = "acme-tls/1"
 	// handshakeRestTimeout is what remains for a handshake that waited for an issuance.
 	handshakeRestTimeout = 10 * time.Second
-	// failureBackoff keeps handshakes for a domain that cannot be validated from
-	// using up the account's rate limit, which all tenants share.
-	failureBackoff = 5 * time.Minute
+	// issuanceWaitTimeout bounds how long a handshake holds its connection for an issuance. It exceeds lockTTL.
+	issuanceWaitTimeout = 45 * time.Second
 )
 
 // acmeClient obtains a custom domain's certificate during its first handshake,
 // which normally shows that its DNS record is in place, and renews it during later ones.
 type acmeClient struct {
-	cache    *certmagic.Cache
-	config   *certmagic.Config
-	table    *routing.Table
-	failures sync.Map // names whose issuance failed within failureBackoff
+	cache         *certmagic.Cache
+	config        *certmagic.Config
+	table         *routing.Table
+	failures      sync.Map // names whose issuance failed within failureBackoff
+	prefetchQueue sync.Map // names whose local copy may be outdated
 }
 
 // cancelKey is the context key of the function that ends a handshake's issuance.
@@ -61,7 +61,7 @@ func newACMEClient(options Options, table *routing.Table, storage certmagic.Stor
 		Logger:           logger,
 	})
 	client.config = certmagic.New(client.cache, certmagic.Config{
-		Storage:             storage,
+		Storage:             &pairStorage{Storage: storage},
 		OnDemand:            &certmagic.OnDemandConfig{DecisionFunc: client.checkCustomDomain},
 		OnEvent:             client.handleEvent,
 		OCSP:                certmagic.OCSPConfig{DisableStapling: true},
@@ -106,14 +106,13 @@ func (c *acmeClient) checkCustomDomain(_ context.Context, name string) error {
 }
 
 func (c *acmeClient) handleEvent(ctx context.Context, event string, data map[string]any) error {
-	switch name := data["identifier"]; event {
+	switch name, _ := data["identifier"].(string); event {
 	case "cert_obtaining":
-		if _, hasFailed := c.failures.Load(name); hasFailed {
-			return certmagic.ErrNoRetry{Err: newBackoffError(name)}
+		if err := c.checkBackoff(ctx, name); err != nil {
+			return certmagic.ErrNoRetry{Err: err}
 		}
 	case "cert_failed":
-		c.failures.Store(name, struct{}{})
-		time.AfterFunc(failureBackoff, func() { c.failures.Delete(name) })
+		c.recordFailure(ctx, name)
 		// certmagic would hold the handshake and the cluster's lock until its retry, a minute later.
 		if cancel, isHandshake := ctx.Value(cancelKey{}).(context.CancelFunc); isHandshake {
 			cancel()
@@ -129,14 +128,30 @@ func (c *acmeClient) getCertificate(hello *tls.ClientHelloInfo) (*tls.Certificat
 	if _, hasFailed := c.failures.Load(name); hasFailed && !isChallenge {
 		return c.findValidCertificate(hello.Context(), name)
 	}
-	// Other handshakes wait for the same issuance, so it must outlive this one.
-	ctx, cancel := context.WithCancel(context.WithoutCancel(hello.Context()))
-	defer cancel()
-	certificate, err := c.config.GetCertificateWithContext(context.WithValue(ctx, cancelKey{}, cancel), hello)
+	certificate, err := c.waitForCertificate(hello)
 	if err != nil || isChallenge {
 		return certificate, err
 	}
 	return certificate, hello.Conn.SetDeadline(time.Now().Add(handshakeRestTimeout))
+}
+
+// waitForCertificate lets an issuance outlive the handshake, since other handshakes wait for the same one.
+func (c *acmeClient) waitForCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	var certificate *tls.Certificate
+	result := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithCancel(context.WithoutCancel(hello.Context()))
+		defer cancel()
+		var err error
+		certificate, err = c.config.GetCertificateWithContext(context.WithValue(ctx, cancelKey{}, cancel), hello)
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		return certificate, err
+	case <-time.After(issuanceWaitTimeout):
+		return nil, fmt.Errorf("no certificate for %q was issued within %v", hello.ServerName, issuanceWaitTimeout)
+	}
 }
 
 // findValidCertificate serves during a back-off, when certmagic would take the
@@ -151,8 +166,4 @@ func (c *acmeClient) findValidCertificate(ctx context.Context, name string) (*tl
 		return &stored.Certificate, nil
 	}
 	return nil, newBackoffError(name)
-}
-
-func newBackoffError(name any) error {
-	return fmt.Errorf("issuance for %q failed less than %v ago", name, failureBackoff)
 }

@@ -138,6 +138,7 @@ func TestRouterInBackoffServesTheCertificateOfAnotherRouter(t *testing.T) {
 		authority.isFailing.Store(true)
 		require.Nil(t, fetchCertificate(router))
 		authority.isFailing.Store(false)
+		require.NoError(t, authority.Delete(t.Context(), failurePrefix+testDomain)) // as if the record had not reached the storage
 		issued := fetchCertificate(authority.startRouter(t))
 		require.NotNil(t, issued)
 		require.Equal(t, issued, fetchCertificate(router))

@@ -26,17 +26,17 @@ const (
 
 type clusterService = clusterv1connect.ClusterServiceClient
 
-// clusterStorage keeps ACME accounts, challenges and certificates in the
+// ClusterStorage keeps ACME accounts, challenges and certificates in the
 // controllers, so that any router can answer a challenge and each certificate is
 // ordered once. A local copy of the certificates serves while no controller does.
-type clusterStorage struct {
+type ClusterStorage struct {
 	clusterLocker
 	local certmagic.FileStorage
 }
 
 // NewClusterStorage returns storage with its local copy in directory.
-func NewClusterStorage(client *clusterclient.Client, directory string) certmagic.Storage {
-	return &clusterStorage{clusterLocker: clusterLocker{client: client}, local: certmagic.FileStorage{Path: directory}}
+func NewClusterStorage(client *clusterclient.Client, directory string) *ClusterStorage {
+	return &ClusterStorage{clusterLocker: clusterLocker{client: client}, local: certmagic.FileStorage{Path: directory}}
 }
 
 func invokeWithTimeout[Request, Response any](
@@ -54,7 +54,8 @@ func invokeWithTimeout[Request, Response any](
 	return response, err
 }
 
-func (s *clusterStorage) Store(ctx context.Context, key string, value []byte) error {
+// Store implements certmagic.Storage.
+func (s *ClusterStorage) Store(ctx context.Context, key string, value []byte) error {
 	if _, err := invokeWithTimeout(ctx, s.client, clusterService.PutAcmeValue, &clusterv1.PutAcmeValueRequest{Key: key, Value: value}); err != nil {
 		return fmt.Errorf("store %s: %w", key, err)
 	}
@@ -62,8 +63,8 @@ func (s *clusterStorage) Store(ctx context.Context, key string, value []byte) er
 	return nil
 }
 
-func (s *clusterStorage) storeLocalCopy(ctx context.Context, key string, value []byte) {
-	if !strings.HasPrefix(key, "certificates/") {
+func (s *ClusterStorage) storeLocalCopy(ctx context.Context, key string, value []byte) {
+	if !strings.HasPrefix(key, certificatePrefix) {
 		return
 	}
 	if err := s.local.Store(ctx, key, value); err != nil {
@@ -71,22 +72,22 @@ func (s *clusterStorage) storeLocalCopy(ctx context.Context, key string, value [
 	}
 }
 
-func (s *clusterStorage) Load(ctx context.Context, key string) ([]byte, error) {
+// Load implements certmagic.Storage.
+func (s *ClusterStorage) Load(ctx context.Context, key string) ([]byte, error) {
 	value, err := s.loadValue(ctx, key)
 	return value.GetValue(), err
 }
 
-func (s *clusterStorage) loadValue(ctx context.Context, key string) (*clusterv1.AcmeValue, error) {
+func (s *ClusterStorage) loadValue(ctx context.Context, key string) (*clusterv1.AcmeValue, error) {
 	localCopy, localErr := s.local.Load(ctx, key)
 	if localErr == nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, refreshTimeout)
 		defer cancel()
 	}
-	value, err := invokeWithTimeout(ctx, s.client, clusterService.GetAcmeValue, &clusterv1.GetAcmeValueRequest{Key: key})
+	value, err := s.fetchValue(ctx, key)
 	switch {
 	case err == nil:
-		s.storeLocalCopy(ctx, key, value.GetValue())
 		return value, nil
 	case localErr == nil && !errors.Is(err, fs.ErrNotExist):
 		return &clusterv1.AcmeValue{Value: localCopy}, nil
@@ -94,17 +95,29 @@ func (s *clusterStorage) loadValue(ctx context.Context, key string) (*clusterv1.
 	return nil, fmt.Errorf("load %s: %w", key, err)
 }
 
-func (s *clusterStorage) Delete(ctx context.Context, key string) error {
+// fetchValue reads from a controller, and updates the local copy.
+func (s *ClusterStorage) fetchValue(ctx context.Context, key string) (*clusterv1.AcmeValue, error) {
+	value, err := invokeWithTimeout(ctx, s.client, clusterService.GetAcmeValue, &clusterv1.GetAcmeValueRequest{Key: key})
+	if err == nil {
+		s.storeLocalCopy(ctx, key, value.GetValue())
+	}
+	return value, err
+}
+
+// Delete implements certmagic.Storage.
+func (s *ClusterStorage) Delete(ctx context.Context, key string) error {
 	_, err := invokeWithTimeout(ctx, s.client, clusterService.DeleteAcmeValue, &clusterv1.DeleteAcmeValueRequest{Key: key})
 	return errors.Join(err, s.local.Delete(ctx, key))
 }
 
-func (s *clusterStorage) Exists(ctx context.Context, key string) bool {
+// Exists implements certmagic.Storage.
+func (s *ClusterStorage) Exists(ctx context.Context, key string) bool {
 	_, err := s.Stat(ctx, key)
 	return err == nil
 }
 
-func (s *clusterStorage) Stat(ctx context.Context, key string) (certmagic.KeyInfo, error) {
+// Stat implements certmagic.Storage.
+func (s *ClusterStorage) Stat(ctx context.Context, key string) (certmagic.KeyInfo, error) {
 	value, err := s.loadValue(ctx, key)
 	if errors.Is(err, fs.ErrNotExist) {
 		_, err = s.List(ctx, key, false)
@@ -113,7 +126,8 @@ func (s *clusterStorage) Stat(ctx context.Context, key string) (certmagic.KeyInf
 	return certmagic.KeyInfo{Key: key, Modified: time.Unix(0, value.GetModifiedUnixNanos()), Size: int64(len(value.GetValue())), IsTerminal: true}, err
 }
 
-func (s *clusterStorage) List(ctx context.Context, path string, recursive bool) ([]string, error) {
+// List implements certmagic.Storage.
+func (s *ClusterStorage) List(ctx context.Context, path string, recursive bool) ([]string, error) {
 	prefix := strings.TrimSuffix(path, "/") + "/"
 	response, err := invokeWithTimeout(ctx, s.client, clusterService.ListAcmeKeys, &clusterv1.ListAcmeKeysRequest{Prefix: prefix})
 	keys := response.GetKeys()
