@@ -42,6 +42,14 @@ func (p *Pins) Add(exchange *Exchange) {
 	}
 }
 
+// Remove unpins service.
+func (p *Pins) Remove(service string) {
+	if service == p.firstService {
+		p.firstRevision = 0
+	}
+	delete(p.others, service)
+}
+
 // IsFull reports that the connection must close after its open requests, since a pin is never evicted.
 func (p *Pins) IsFull() bool { return len(p.others) >= maxPinCount }
 

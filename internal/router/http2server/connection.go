@@ -62,6 +62,11 @@ type connection struct {
 
 	state  connectionState
 	goAway goAwayPhase
+	// isGRPCClient leaves the close after GOAWAY to the client. At the router's FIN,
+	// grpc-js would fail each call whose messages it has received and not yet consumed.
+	isGRPCClient bool
+	// failsAtGoAway marks Java's HttpClient, which in JDK 17 fails its open streams at any GOAWAY.
+	failsAtGoAway bool
 }
 
 // getFramer returns a framer that writes to c. Its writes go to memory, and fail only for invalid arguments.
@@ -103,29 +108,50 @@ func (c *connection) detach() {
 }
 
 // startHeadTimer limits the whole connection: no other frame may interrupt a
-// field block, so its stream cannot be refused alone.
+// field block, so its stream cannot be refused alone. It therefore waits for the open streams.
 func (c *connection) startHeadTimer() {
 	if !c.headTimer.IsActive() {
 		c.worker.Loop.StartTimer(&c.headTimer, c.worker.server.config.HeaderTimeout, reactor.TimerFunc(func() {
+			if len(c.streams) > 0 {
+				c.startHeadTimer()
+				return
+			}
 			c.writeFinalGoAway(http2.ErrCodeProtocol)
 			c.close(false)
 		}))
 	}
 }
 
-// checkIdle closes a connection without streams, at once after the final GOAWAY and else after the idle timeout.
+// checkIdle closes a connection without streams after the final GOAWAY, which follows the idle timeout at the latest.
 func (c *connection) checkIdle() {
 	switch {
 	case len(c.streams) > 0 || c.state == stateClosed:
-	case c.goAway == goAwayFinal:
+	case c.goAway != goAwayFinal:
+		c.startIdleTimer(c.worker.server.config.IdleTimeout)
+		if c.goAway == goAwayDeferred {
+			c.announceGoAway()
+		}
+	case !c.isGRPCClient:
 		c.close(true)
+	case c.worker.server.IsDraining():
+		c.startIdleTimer(c.worker.server.config.IdleTimeout)
 	default:
-		c.idleTime = c.worker.Loop.Now()
-		c.worker.Loop.StartTimer(&c.idleTimer, c.worker.server.config.IdleTimeout, c)
+		c.startIdleTimer(unreadResponseTimeout)
 	}
 }
 
-func (c *connection) OnTimer() { c.announceGoAway() }
+func (c *connection) startIdleTimer(timeout time.Duration) {
+	c.idleTime = c.worker.Loop.Now()
+	c.worker.Loop.StartTimer(&c.idleTimer, timeout, c)
+}
+
+func (c *connection) OnTimer() {
+	if c.goAway == goAwayFinal {
+		c.close(true)
+	} else {
+		c.announceGoAway()
+	}
+}
 
 func (c *connection) writeReset(streamID uint32, code http2.ErrCode) {
 	c.maxResetStreamID = max(c.maxResetStreamID, streamID)

@@ -2,9 +2,11 @@ package http2server
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
@@ -14,6 +16,8 @@ type goAwayPhase uint8
 
 const (
 	goAwayNone goAwayPhase = iota
+	// goAwayDeferred waits for the last stream of a client that failsAtGoAway.
+	goAwayDeferred
 	// goAwayAnnounced follows a GOAWAY with the maximum stream ID, and a PING. Streams
 	// that the client opened before it read them are still served. goAwayTimer runs.
 	goAwayAnnounced
@@ -28,11 +32,35 @@ var goAwayPingData = [8]byte{'s', 'h', 'u', 't', 'd', 'o', 'w', 'n'}
 
 // announceGoAway asks the client to open no more streams. The connection closes after its last one.
 func (c *connection) announceGoAway() {
-	if c.goAway == goAwayNone {
+	switch {
+	case c.goAway >= goAwayAnnounced:
+	case c.failsAtGoAway && len(c.streams) > 0:
+		c.goAway = goAwayDeferred
+	default:
 		c.goAway = goAwayAnnounced
 		_ = c.getFramer().WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
 		_ = c.getFramer().WritePing(false, goAwayPingData)
 		c.startGoAwayTimer()
+	}
+}
+
+func (c *connection) startDrain() {
+	if c.goAway == goAwayFinal {
+		c.checkIdle() // shortens the wait for the client's close
+	} else {
+		c.announceGoAway()
+	}
+}
+
+// classifyClient records how the client reacts to the end of a connection.
+func (c *connection) classifyClient(fields []hpack.HeaderField) {
+	for _, field := range fields {
+		switch field.Name {
+		case "content-type":
+			c.isGRPCClient = c.isGRPCClient || field.Value == "application/grpc" || strings.HasPrefix(field.Value, "application/grpc+")
+		case "user-agent":
+			c.failsAtGoAway = c.failsAtGoAway || !c.peer.IsPooling && strings.HasPrefix(field.Value, "Java-http-client/")
+		}
 	}
 }
 

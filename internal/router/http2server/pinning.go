@@ -34,6 +34,18 @@ func (s *stream) handleLease(leased *dispatch.Exchange) {
 	s.releaseSiblings(failure.None)
 }
 
+// releasePin makes the client's later requests for service choose a revision anew, normally on a new connection.
+func (c *connection) releasePin(service string) {
+	switch {
+	case !c.failsAtGoAway:
+		c.announceGoAway()
+	case c.pins.IsFull():
+		c.pins = dispatch.Pins{}
+	default:
+		c.pins.Remove(service)
+	}
+}
+
 // releaseSiblings does nothing unless s is the first stream of its service.
 func (s *stream) releaseSiblings(refusalCode failure.Code) {
 	if !s.isFirst {

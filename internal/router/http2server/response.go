@@ -31,7 +31,7 @@ func (s *stream) sendHead(head *session.ResponseHead, shouldClose bool) {
 		return
 	}
 	if shouldClose || c.pins.IsFull() {
-		c.announceGoAway()
+		c.releasePin(s.route.Service)
 	}
 	if head.BodyLength == 0 {
 		s.bodilessHead = bytes.Clone(head.Text)

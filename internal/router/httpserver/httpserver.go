@@ -20,8 +20,7 @@ type Config struct {
 	LargeUploads *uploads.LargeBuffers
 	// HeaderTimeout bounds each request head from its first byte, and the HTTP/2 preface.
 	HeaderTimeout time.Duration
-	// IdleTimeout closes a connection that has no request. It also resets an HTTP/2
-	// stream whose response has ended and that has accepted none of the rest for so long.
+	// IdleTimeout closes a connection that has no request.
 	IdleTimeout time.Duration
 	// ChargeConnection counts a connection against the project of service, unless that is at its limit.
 	ChargeConnection func(charge *quota.Charge, service string) bool

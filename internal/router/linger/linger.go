@@ -49,20 +49,23 @@ func (c *Closer) ComputeTimeout(conn *reactor.Conn, deadline *time.Duration) tim
 }
 
 // IsOutputAcknowledged reports whether the client's kernel has received everything written to conn.
-func IsOutputAcknowledged(conn *reactor.Conn) bool {
-	unacknowledgedBytes, _ := unix.IoctlGetInt(conn.FD(), unix.SIOCOUTQ) // zero on an error
-	return conn.Buffered() == 0 && unacknowledgedBytes == 0
+func IsOutputAcknowledged(conn *reactor.Conn) bool { return countUnacknowledgedBytes(conn) == 0 }
+
+func countUnacknowledgedBytes(conn *reactor.Conn) int {
+	kernelBytes, _ := unix.IoctlGetInt(conn.FD(), unix.SIOCOUTQ) // zero on an error
+	return conn.Buffered() + kernelBytes
 }
 
 // connection is the reactor.Handler of a closing connection.
 type connection struct {
 	reactor.NopHandler
-	closer       *Closer
-	conn         *reactor.Conn
-	onSent       func()
-	timer        reactor.Timer
-	deadline     time.Duration
-	expectsInput bool
+	closer              *Closer
+	conn                *reactor.Conn
+	onSent              func()
+	timer               reactor.Timer
+	deadline            time.Duration
+	unacknowledgedBytes int // at the start of timer
+	expectsInput        bool
 }
 
 func (c *connection) closeOrWait() {
@@ -70,6 +73,7 @@ func (c *connection) closeOrWait() {
 		c.close()
 		return
 	}
+	c.unacknowledgedBytes = countUnacknowledgedBytes(c.conn)
 	c.conn.Loop().StartTimer(&c.timer, c.closer.ComputeTimeout(c.conn, &c.deadline), c)
 }
 
@@ -90,9 +94,12 @@ func (c *connection) OnError(error) { c.release() }
 // OnTimer closes the connection, unless the kernel is still sending to a slow
 // client, whose next input would then cause a reset.
 func (c *connection) OnTimer() {
-	if loop := c.conn.Loop(); c.conn.Buffered() == 0 && !IsOutputAcknowledged(c.conn) && loop.Now() < c.deadline+c.closer.OutputTimeout {
+	switch loop := c.conn.Loop(); {
+	case c.conn.Buffered() > 0 && countUnacknowledgedBytes(c.conn) < c.unacknowledgedBytes:
+		c.closeOrWait()
+	case c.conn.Buffered() == 0 && !IsOutputAcknowledged(c.conn) && loop.Now() < c.deadline+c.closer.OutputTimeout:
 		loop.StartTimer(&c.timer, c.closer.SilenceTimeout, c)
-	} else {
+	default:
 		c.close()
 	}
 }

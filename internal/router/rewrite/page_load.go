@@ -35,7 +35,9 @@ func IsPageLoad(request *http1.Request, peer *Peer) bool {
 		case http1.EqualFold(field.Name, "referer"):
 			_, location, _ := bytes.Cut(field.Value, []byte("://"))
 			host, _, _ := bytes.Cut(location, []byte("/"))
-			isSameHost = bytes.Equal(host, request.Host)
+			isSameHost = isSameHost || bytes.Equal(host, request.Host)
+		case http1.EqualFold(field.Name, "sec-fetch-site") && string(field.Value) == "same-origin":
+			isSameHost = true // a Referrer-Policy can suppress Referer
 		case http1.EqualFold(field.Name, "user-agent"):
 			isBrowser = http1.HasPrefixFold(field.Value, "mozilla/")
 		}
