@@ -37,6 +37,7 @@ import (
 func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publicapi.Server, err error) {
 	services, hosts := catalog.New(s), hostpool.New(s, c.config.Identity)
 	storage := artifacts.Config{Identity: c.config.Identity, Store: s, Catalog: services, ListMembers: c.member.ListMembers, GarbageRetention: c.config.GarbageRetention}
+	storage.ConfirmStore = c.member.ConfirmStore
 	if storage.Disk, err = blobdisk.Open(c.config.DataDir, c.config.ReservedDiskBytes); err != nil {
 		return nil, err
 	}

@@ -58,7 +58,7 @@ func (r *Repository) copyToMajority(ctx context.Context, project, digest string,
 
 func (r *Repository) requestCopy(ctx context.Context, voter *controllerv1.Member, project, digest string, blobs []string) (err error) {
 	if voter.Name == r.config.Identity.Name {
-		err = r.copyToDisk(ctx, project, blobs)
+		err = r.copyToDisk(ctx, project, digest, blobs)
 	} else {
 		_, err = r.newPeerClient(voter).CopyArtifact(ctx, connect.NewRequest(&controllerv1.CopyArtifactRequest{Project: project, Digest: digest}))
 	}
@@ -75,7 +75,7 @@ func (r *Repository) CopyArtifact(ctx context.Context, request *connect.Request[
 	r.preferredPeer.Store(int64(max(0, slices.IndexFunc(r.config.ListMembers(), isCaller))))
 	blobs, _, err := r.ListBlobs(ctx, request.Msg.Project, request.Msg.Digest)
 	if err == nil {
-		err = r.copyToDisk(ctx, request.Msg.Project, blobs)
+		err = r.copyToDisk(ctx, request.Msg.Project, request.Msg.Digest, blobs)
 	}
 	return connect.NewResponse(&controllerv1.CopyArtifactResponse{}), err
 }

@@ -74,9 +74,9 @@ func (r *Repository) recordRepair(key string, err error) {
 func (r *Repository) Maintain(ctx context.Context, shouldScrub bool) error {
 	var leaderError error
 	if r.config.Store.IsLeader() {
-		leaderError = errors.Join(r.collectRecords(ctx), r.sweepBucket(ctx))
+		leaderError = r.collectRecords(ctx)
 	}
-	return errors.Join(leaderError, r.config.Disk.Sweep(r.config.GarbageRetention, func() (func(project, digest string) bool, error) {
+	return errors.Join(leaderError, r.sweepBucket(ctx), r.config.Disk.Sweep(r.config.GarbageRetention, func() (func(project, digest string) bool, error) {
 		return r.repairAll(ctx, shouldScrub)
 	}))
 }
@@ -87,6 +87,7 @@ func (r *Repository) repairAll(ctx context.Context, shouldScrub bool) (isLive fu
 		return nil, err
 	}
 	liveBlobs, uncertainProjects := map[[2]string]bool{}, map[string]bool{}
+	diskOnlySizes := map[string]int64{}
 	for _, key := range r.config.Store.Artifacts.ListKeys() {
 		project, _ := splitKey(key)
 		blobs, err := r.repairArtifact(ctx, key, shouldScrub)
@@ -99,13 +100,17 @@ func (r *Repository) repairAll(ctx context.Context, shouldScrub bool) (isLive fu
 			// Without the manifest, any blob of the project may belong to the artifact.
 			uncertainProjects[project] = uncertainProjects[project] || blobs == nil
 		}
+		isDiskOnly := r.config.Bucket != nil && r.config.Store.Artifacts.Get(key).GetDurable() && !r.config.Store.Artifacts.Get(key).GetInBucket()
 		for _, digest := range blobs {
+			if isDiskOnly && !liveBlobs[[2]string{project, digest}] {
+				diskOnlySizes[project] += r.config.Disk.GetBlobSize(project, digest)
+			}
 			liveBlobs[[2]string{project, digest}] = true
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.hasRepairedAll = true
+	r.hasRepairedAll, r.diskOnlySizes = true, diskOnlySizes
 	maps.DeleteFunc(r.repairErrors, func(key string, _ error) bool { return r.config.Store.Artifacts.Get(key) == nil })
 	return func(project, digest string) bool {
 		return uncertainProjects[project] || liveBlobs[[2]string{project, digest}]
@@ -133,7 +138,7 @@ func (r *Repository) repairArtifact(ctx context.Context, key string, shouldScrub
 	if len(missing) == 0 {
 		return blobs, nil
 	}
-	return blobs, r.copyToDisk(ctx, project, missing)
+	return blobs, r.copyToDisk(ctx, project, digest, missing)
 }
 
 // collectRecords marks each unreferenced artifact record, and deletes it in a later pass; see AddReference.
@@ -166,8 +171,25 @@ func (r *Repository) collectRecords(ctx context.Context) error {
 	return nil
 }
 
+// isStoreConfirmed reports whether ConfirmStore succeeds, and first did so at least GarbageRetention
+// ago. Within that time the nodes reconnect to the feed, which can also reveal a rollback.
+func (r *Repository) isStoreConfirmed(ctx context.Context) bool {
+	if err := r.config.ConfirmStore(ctx, r.config.Store); err != nil {
+		slog.Info("postponing the deletion of unused objects in the bucket", "cause", err)
+		return false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.confirmedAt.IsZero() {
+		r.confirmedAt = time.Now()
+	}
+	return time.Since(r.confirmedAt) >= r.config.GarbageRetention
+}
+
+// sweepBucket needs a confirmed store, because an old disk lacks the storage IDs of later deploys.
+// Followers confirm it too, so that a new leader need not wait again.
 func (r *Repository) sweepBucket(ctx context.Context) error {
-	if r.config.Bucket == nil {
+	if r.config.Bucket == nil || !r.isStoreConfirmed(ctx) || !r.config.Store.IsLeader() {
 		return nil
 	}
 	return r.config.Bucket.Sweep(ctx, func() (map[string]bool, error) {

@@ -42,6 +42,13 @@ func (r *Repository) tryPersist(ctx context.Context, project, digest string) err
 	}
 	key := store.FormatArtifactKey(project, digest)
 	record := r.config.Store.Artifacts.Get(key)
+	if !record.GetDurable() && r.config.Bucket != nil {
+		release, err := r.reserveBucketSpace(project, size)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	if record == nil {
 		record = &controllerv1.ArtifactRecord{StorageId: rand.Text()}
 		if record.StoreRevision, err = r.replaceRecord(ctx, key, 0, record); err != nil {
@@ -128,12 +135,18 @@ func (r *Repository) ListBlobs(ctx context.Context, project, digest string) (dig
 	return slices.Compact(digests), manifest.ComputeSize(), nil
 }
 
-// copyToDisk returns nil once this disk has a verified, durable copy of each blob.
-func (r *Repository) copyToDisk(ctx context.Context, project string, blobs []string) error {
+// copyToDisk returns nil once this disk has a verified, durable copy of each blob. The quota applies
+// unless the artifact is already durable, because its blobs may have been uploaded to several controllers.
+func (r *Repository) copyToDisk(ctx context.Context, project, artifactDigest string, blobs []string) error {
+	isDurable := r.config.Store.Artifacts.Get(store.FormatArtifactKey(project, artifactDigest)).GetDurable()
+	projectRecord := r.findProject(project)
 	err := forEachParallel(ctx, blobs, func(ctx context.Context, _ int, digest string) error {
-		r.config.Disk.Retain(project, digest)
+		isStored := r.config.Disk.Retain(project, digest)
 		// GetBlob verifies a local file and deletes a corrupt one. Put skips one that exists.
 		data, _, err := r.GetBlob(ctx, project, digest)
+		if err == nil && !isStored && !isDurable {
+			err = CheckQuota(projectRecord, r.GetStorageSize(project)+int64(len(data)))
+		}
 		if err != nil {
 			return err
 		}

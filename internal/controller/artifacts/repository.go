@@ -45,6 +45,8 @@ type Config struct {
 	// Bucket, if not nil, stores new artifacts, and Disk only caches them.
 	Bucket      *bucket.Bucket
 	ListMembers func() []*controllerv1.Member
+	// ConfirmStore returns nil if other nodes confirm that the store does not stem from an old disk.
+	ConfirmStore func(context.Context, *store.Store) error
 	// GarbageRetention is how long an unreferenced artifact or blob is kept, and the
 	// interval between two passes of repair and collection.
 	GarbageRetention time.Duration
@@ -70,6 +72,12 @@ type Repository struct {
 	repairErrors map[string]error
 	// hasRepairedAll is set by the first pass over all artifacts.
 	hasRepairedAll bool
+	// diskOnlySizes has, by project, the bytes of the artifacts that were stored before the cluster had a bucket.
+	diskOnlySizes map[string]int64
+	// reservedSizes has, by project, the bytes of the new artifacts that are being copied to the bucket.
+	reservedSizes map[string]int64
+	// confirmedAt is when ConfirmStore first succeeded, or zero.
+	confirmedAt time.Time
 
 	verifications verificationGroup
 }
@@ -82,6 +90,7 @@ func New(config Config) *Repository {
 		repairQueue:   make(chan string, repairQueueLength),
 		bucketSizes:   map[string]int64{},
 		passSignal:    make(chan struct{}, 1),
+		reservedSizes: map[string]int64{},
 		repairErrors:  map[string]error{},
 		manifestBytes: semaphore.NewWeighted(artifact.MaxBlobSize),
 	}
@@ -104,19 +113,6 @@ func splitKey(artifactKey string) (project, digest string) {
 	return project, digest
 }
 
-func getBucketSize(record *controllerv1.ArtifactRecord) int64 {
-	if !record.GetInBucket() {
-		return 0
-	}
-	return record.SizeBytes
-}
-
-// GetStorageSize returns the bytes that count against the storage quota of project.
-func (r *Repository) GetStorageSize(project string) (size int64) {
-	r.config.Store.View(func(int64) { size = r.bucketSizes[project] })
-	return max(size, r.config.Disk.GetSize(project))
-}
-
 func validateBlobName(project, digest string) error {
 	return rpcerror.CheckArguments(naming.ValidateName("project", project), artifact.ValidateDigest(digest))
 }
@@ -127,12 +123,19 @@ func (r *Repository) FindMissingBlobs(ctx context.Context, project string, diges
 		return nil, rpcerror.NewInvalidArgument("digests has %d entries, above the maximum of %d", len(digests), maxDigestCount)
 	}
 	isPresent := make([]bool, len(digests))
-	err := forEachParallel(ctx, digests, func(ctx context.Context, index int, digest string) (err error) {
+	err := forEachParallel(ctx, digests, func(ctx context.Context, index int, digest string) error {
 		if err := validateBlobName(project, digest); err != nil {
 			return err
 		}
-		if isPresent[index] = r.config.Disk.Retain(project, digest); !isPresent[index] && r.config.Bucket != nil {
-			isPresent[index], err = r.config.Bucket.Contains(ctx, project, digest)
+		isPresent[index] = r.config.Disk.Retain(project, digest)
+		if isPresent[index] || r.config.Bucket == nil {
+			return nil
+		}
+		// A corrupt object counts as missing, since only an upload can replace it.
+		_, err := r.config.Bucket.Get(ctx, project, digest, artifact.NewBlobVerifier(digest))
+		isPresent[index] = err == nil
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
 		return err
 	})

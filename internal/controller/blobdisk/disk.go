@@ -116,6 +116,15 @@ func (d *Disk) Contains(project, digest string) bool {
 	return err == nil
 }
 
+// GetBlobSize returns the size of the blob's file, or 0 if there is none.
+func (d *Disk) GetBlobSize(project, digest string) int64 {
+	info, err := os.Stat(d.getPath(project, digest))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
 // Retain reports whether the blob exists. It resets the blob's age, and protects
 // it from a Sweep that is in progress.
 func (d *Disk) Retain(project, digest string) bool {

@@ -8,18 +8,27 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"cirrus.example/cirrus/internal/model/artifact"
 )
+
+// maxObjectSize exceeds the encoded size of any blob.
+const maxObjectSize = artifact.MaxBlobSize + 1<<20
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
@@ -31,6 +40,10 @@ type Bucket struct {
 // Open parses http[s]://ENDPOINT/BUCKET[/PREFIX]. namespace separates clusters that
 // share a prefix. AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY give the credentials.
 func Open(bucketURL, namespace string) (*Bucket, error) {
+	return openWithTimeout(bucketURL, namespace, stallTimeout)
+}
+
+func openWithTimeout(bucketURL, namespace string, timeout time.Duration) (*Bucket, error) {
 	parsed, err := url.Parse(bucketURL)
 	if err != nil {
 		return nil, err
@@ -39,7 +52,12 @@ func Open(bucketURL, namespace string) (*Bucket, error) {
 	if name == "" || parsed.User != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not of the form https://ENDPOINT/BUCKET[/PREFIX]", parsed.Redacted())
 	}
-	client, err := minio.New(parsed.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: parsed.Scheme == "https", MaxRetries: 4})
+	isSecure := parsed.Scheme == "https"
+	transport, err := newTransport(isSecure, timeout)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.New(parsed.Host, &minio.Options{Creds: credentials.NewEnvAWS(), Secure: isSecure, Transport: transport, MaxRetries: 4})
 	return &Bucket{client: client, name: name, prefix: path.Join(prefix, namespace, "blobs-v1")}, err
 }
 
@@ -56,28 +74,36 @@ func (b *Bucket) listObjects(ctx context.Context, directory string) ([]string, e
 	return keys, ctx.Err()
 }
 
-// Contains reports whether any artifact of project has the blob.
-func (b *Bucket) Contains(ctx context.Context, project, digest string) (bool, error) {
-	keys, err := b.listObjects(ctx, path.Join(b.prefix, project, digest))
-	return len(keys) > 0, err
+// Get returns the first copy of a blob that verify accepts, or fs.ErrNotExist if every copy is absent or corrupt.
+func (b *Bucket) Get(ctx context.Context, project, digest string, verify func(data []byte) error) ([]byte, error) {
+	keys, failures := b.listObjects(ctx, path.Join(b.prefix, project, digest))
+	for _, key := range keys {
+		data, err := b.readVerifiedObject(ctx, key, verify)
+		if err == nil {
+			return data, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+		}
+	}
+	return nil, cmp.Or(failures, fs.ErrNotExist)
 }
 
-// Get returns the first copy of a blob that verify accepts, or fs.ErrNotExist if there is no copy.
-func (b *Bucket) Get(ctx context.Context, project, digest string, verify func(data []byte) error) ([]byte, error) {
-	keys, err := b.listObjects(ctx, path.Join(b.prefix, project, digest))
-	if err == nil && len(keys) == 0 {
+// readVerifiedObject returns fs.ErrNotExist for an absent or corrupt object. It leaves a corrupt
+// one for Put to overwrite, because the fault may be in this one read of the only copy.
+func (b *Bucket) readVerifiedObject(ctx context.Context, key string, verify func(data []byte) error) ([]byte, error) {
+	data, err := b.readObject(ctx, key)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	}
-	for _, key := range keys {
-		data, readError := b.readObject(ctx, key)
-		if readError == nil {
-			if readError = verify(data); readError == nil {
-				return data, nil
-			}
-		}
-		err = errors.Join(err, fmt.Errorf("read %s in bucket %s: %w", key, b.name, readError))
+	if err != nil {
+		return nil, fmt.Errorf("read %s in bucket %s: %w", key, b.name, err)
 	}
-	return nil, err
+	if err := verify(data); err != nil {
+		slog.Error("an object in the bucket is corrupt; deploy its files again", "bucket", b.name, "key", key, "error", err)
+		return nil, fs.ErrNotExist
+	}
+	return data, nil
 }
 
 func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, error) {
@@ -86,7 +112,7 @@ func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	defer object.Close()
-	return io.ReadAll(object)
+	return io.ReadAll(io.LimitReader(object, maxObjectSize))
 }
 
 func (b *Bucket) writeObject(ctx context.Context, key string, data []byte) error {
@@ -94,20 +120,24 @@ func (b *Bucket) writeObject(ctx context.Context, key string, data []byte) error
 	return err
 }
 
-// Put gives storageID a copy of the blob. It calls readData only if the server cannot copy an existing object.
+// Put gives storageID an intact copy of the blob. It calls readData only if that object, or
+// the server-side copy of another, is absent or corrupt.
 func (b *Bucket) Put(ctx context.Context, project, digest, storageID string, readData func() ([]byte, error)) error {
 	key := path.Join(b.prefix, project, digest, storageID)
 	sources, err := b.listObjects(ctx, path.Dir(key))
 	if err != nil {
 		return err
 	}
-	for _, source := range sources {
-		if source == key {
-			return nil
-		}
-		// The collector may delete source at any moment.
-		if _, err := b.client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: key}, minio.CopySrcOptions{Bucket: b.name, Object: source}); err == nil {
-			return nil
+	hasObject := slices.Contains(sources, key)
+	for index := 0; !hasObject && index < len(sources); index++ {
+		// The collector may delete a source at any moment.
+		_, err := b.client.CopyObject(ctx, minio.CopyDestOptions{Bucket: b.name, Object: key}, minio.CopySrcOptions{Bucket: b.name, Object: sources[index]})
+		hasObject = err == nil
+	}
+	if hasObject {
+		_, err := b.readVerifiedObject(ctx, key, artifact.NewBlobVerifier(digest))
+		if !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
 	data, err := readData()

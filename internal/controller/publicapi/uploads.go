@@ -6,28 +6,37 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"connectrpc.com/connect"
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/semaphore"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller/access"
+	"cirrus.example/cirrus/internal/controller/artifacts"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/model/appconfig"
 	"cirrus.example/cirrus/internal/model/artifact"
 )
 
-const maxProjectUploadCount = 32
+const (
+	maxProjectUploadCount = 32
+	// maxProjectArchiveCount is lower, because an import holds its whole list of files.
+	maxProjectArchiveCount = 4
+	uploadStallTimeout     = 30 * time.Second
+)
 
 // limitUploads bounds the request bodies that one project's tokens have in memory. Further uploads wait unread.
-func limitUploads(handler http.Handler) http.Handler {
+// An upload that sends nothing for stallTimeout fails, and so releases its slot.
+func limitUploads(handler http.Handler, maxCount int64, stallTimeout time.Duration) http.Handler {
 	var semaphores sync.Map
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		value, _ := semaphores.LoadOrStore(access.GetPrincipal(r.Context()).Project, semaphore.NewWeighted(maxProjectUploadCount))
+		value, _ := semaphores.LoadOrStore(access.GetPrincipal(r.Context()).Project, semaphore.NewWeighted(maxCount))
 		if uploads := value.(*semaphore.Weighted); uploads.Acquire(r.Context(), 1) == nil {
 			defer uploads.Release(1)
-			handler.ServeHTTP(w, r)
+			limited := *r // The server inspects the type of r.Body to decide whether to drain it.
+			limited.Body = uploadBody{r.Body, r.Context(), http.NewResponseController(w), stallTimeout}
+			handler.ServeHTTP(w, &limited)
 		} else {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -54,9 +63,8 @@ func (s *Server) UploadBlob(ctx context.Context, request *cirrusv1.UploadBlobReq
 }
 
 func (s *Server) putBlob(project, projectID, digest string, data []byte) error {
-	limit := s.Store.Projects.Get(project).GetQuota().GetMaxStorageBytes()
-	if limit > 0 && s.Repository.GetStorageSize(projectID)+int64(len(data)) > limit {
-		return rpcerror.New(connect.CodeResourceExhausted, "the upload would exceed the storage quota of project %q, which is %s", project, humanize.IBytes(uint64(limit)))
+	if err := artifacts.CheckQuota(s.Store.Projects.Get(project), s.Repository.GetStorageSize(projectID)+int64(len(data))); err != nil {
+		return err
 	}
 	return s.Repository.PutBlob(projectID, digest, data)
 }

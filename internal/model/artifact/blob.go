@@ -81,6 +81,14 @@ func EncodeBlob(content []byte) []byte {
 	return getEncoder().EncodeAll(content, nil)
 }
 
+// NewBlobVerifier returns a function that checks an encoded blob against digest.
+func NewBlobVerifier(digest string) func(data []byte) error {
+	return func(data []byte) error {
+		_, err := DecodeBlob(digest, data)
+		return err
+	}
+}
+
 // DecodeBlob is the inverse of EncodeBlob. It verifies the content against digest.
 func DecodeBlob(digest string, data []byte) ([]byte, error) {
 	content, err := getDecoder().DecodeAll(data, nil)
