@@ -109,7 +109,9 @@ func testCredentialFilesAreNotServed(t *testing.T, cluster *harness.Cluster) {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, path), []byte("content"), 0o600))
 	}
 	var archive bytes.Buffer
-	require.NoError(t, tar.NewWriter(&archive).AddFS(os.DirFS(directory)))
+	writer := tar.NewWriter(&archive)
+	require.NoError(t, writer.AddFS(os.DirFS(directory)))
+	require.NoError(t, writer.Close())
 	file := cluster.ReadClusterFile()
 	request, err := http.NewRequest(http.MethodPost, file.APIURL+"/v1/artifacts?include=.env.public", &archive)
 	require.NoError(t, err)
