@@ -31,6 +31,8 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"process_tree", "shared_memory", "files", "pipes_and_events", "unix_sockets",
 		"internet_sockets", "signals", "timers", "threads_and_attributes",
 		"client_connection", "file_metadata", "guard_pages", "cpu_time",
+		"named_semaphore", "kernel_settings", "library_identity", "exited_leaders", "next_pid", "shared_port",
+		"fifo_without_writer", "unnamed_file", "disarmed_watch", "mapping_lock", "scratch_mode", "advice_after_mremap",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -77,6 +79,12 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 		"alarm":                 "a pending alarm",
 		"locked_memory":         "memory locked with mlock",
 		"scheduling_policy":     "scheduling policy 5",
+		"directory_scan":        "a partly read directory",
+		"deleted_executable":    `the deleted or replaced executable "/tmp/sleep"`,
+		"foreign_group":         "the membership of process",
+		"exited_process_file":   "which the app can no longer open",
+		"read_only_mapped_file": `"/tmp/file", which the app can no longer open`,
+		"highest_descriptor":    "needs an RLIMIT_NOFILE",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -226,14 +234,30 @@ func TestImageDamagedAfterOpenIsNotExecuted(t *testing.T) {
 
 func TestChangedSystemFileMakesTheImageIncompatible(t *testing.T) {
 	t.Parallel()
-	saved := bootScenario(t, "report_clocks").saveImage()
+	requireIncompatibleAfterChange(t, "report_clocks", "/usr/bin/python3")
+}
+
+func requireIncompatibleAfterChange(t *testing.T, scenario, path string) {
+	saved := bootScenario(t, scenario).saveImage()
 	prologue := syscallvm.NewProgram()
-	prologue.Call("replace Python", unix.SYS_MOUNT, "/mnt/server", "/usr/bin/python3", 0, unix.MS_BIND, 0)
+	prologue.Call("replace the file", unix.SYS_MOUNT, "/mnt/server", path, 0, unix.MS_BIND, 0)
 	s := startSandbox(t, 1)
 	startRestore := s.prepareRestore(saved, restore.Options{})
 	require.NoError(t, s.target.StartPrologue(prologue))
 	require.NoError(t, startRestore())
 	err := s.target.Wait(s.ctx)
 	require.ErrorIs(t, err, image.ErrIncompatible)
-	require.ErrorContains(t, err, "/usr/bin/python3")
+	require.ErrorContains(t, err, path)
+}
+
+func TestChangedOpenSystemFileMakesTheImageIncompatible(t *testing.T) {
+	t.Parallel()
+	requireIncompatibleAfterChange(t, "keep_system_file_open", "/usr/share/common-licenses/GPL-3")
+}
+
+func TestRemainingTimeOfAWaitCountsTheTimeAsleep(t *testing.T) {
+	t.Parallel()
+	saved := bootScenario(t, "check_remaining_time").saveImage()
+	saved.Realtime -= int64(6 * time.Hour)
+	require.Equal(t, "ok", restoreImage(t, saved, plan.Mapped).getBody("/check"))
 }

@@ -95,13 +95,15 @@ type saver struct {
 	initStat   *procfs.Stat
 
 	inodeByPath   map[string]int
-	unlinkedInode map[procfs.FileID]int
+	scratchInode  map[procfs.FileID]int // the first name of each scratch file
+	unlinkedInode map[procfs.FileID]int // by the ID that maps shows
 	openFiles     []openFile            // parallel to state.Files
 	sharedMemory  map[int][]image.Range // the saved positions of inodes that have only mappings
 	mappingCount  int
 	watchCount    int
 	queuedBytes   int
 
+	stopTime       time.Time
 	clocksReadAt   time.Time
 	relativeTimers []relativeTimer
 }
@@ -127,6 +129,7 @@ func Save(ctx context.Context, options Options) error {
 	s := &saver{
 		Options:       options,
 		inodeByPath:   map[string]int{},
+		scratchInode:  map[procfs.FileID]int{},
 		unlinkedInode: map[procfs.FileID]int{},
 		sharedMemory:  map[int][]image.Range{},
 	}
@@ -211,6 +214,9 @@ func (s *saver) checkSize(size uint64) error {
 func (s *saver) finishImage() error {
 	for _, process := range s.processes {
 		s.state.Processes = append(s.state.Processes, process.Process)
+	}
+	if err := s.checkRestorable(); err != nil {
+		return err
 	}
 	s.writer.WritePageHistories(s.pageHistories)
 	return plan.FinishImage(s.writer, &s.state)

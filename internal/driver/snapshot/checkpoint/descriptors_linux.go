@@ -1,8 +1,10 @@
 package checkpoint
 
 import (
+	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"unsafe"
 
@@ -84,6 +86,9 @@ func (s *saver) readDescriptorTable(p *process, numbers []int, filesByID map[pro
 	}
 	defer unix.Close(pidfd)
 	for _, number := range numbers {
+		if err := s.checkAbort(); err != nil {
+			return err
+		}
 		open := openFile{owner: p, number: number}
 		if open.info, err = procfs.ReadFields(p.hostPID, "fdinfo/"+strconv.Itoa(number)); err != nil {
 			return err
@@ -111,11 +116,17 @@ func (s *saver) internFile(open openFile, pidfd int, filesByID map[procfs.FileID
 		return 0, fmt.Errorf("stat: %w", err)
 	}
 	open.id = procfs.FileID{Device: open.status.Dev, Inode: open.status.Ino}
-	for _, index := range filesByID[open.id] {
+	// All eventfds have the same inode, so each list is sorted in the order of kcmp.
+	position, found := slices.BinarySearchFunc(filesByID[open.id], &open, func(index int, target *openFile) int {
 		other := &s.openFiles[index]
-		if same, err := isSameResource(open.owner.hostPID, other.owner.hostPID, kcmpFile, open.number, other.number); same || err != nil {
-			return index, err
-		}
+		order, compareErr := compareResources(other.owner.hostPID, target.owner.hostPID, kcmpFile, other.number, target.number)
+		err = cmp.Or(err, compareErr)
+		return order
+	})
+	if err != nil {
+		return 0, err
+	} else if found {
+		return filesByID[open.id][position], nil
 	}
 	if open.path, open.deleted, err = s.readPathLink(open.owner.hostPID, name); err != nil {
 		return 0, err
@@ -124,7 +135,7 @@ func (s *saver) internFile(open openFile, pidfd int, filesByID map[procfs.FileID
 		return 0, fmt.Errorf("pidfd_getfd: %w", err)
 	}
 	index = len(s.openFiles)
-	filesByID[open.id] = append(filesByID[open.id], index)
+	filesByID[open.id] = slices.Insert(filesByID[open.id], position, index)
 	s.openFiles = append(s.openFiles, open)
 	return index, nil
 }

@@ -38,10 +38,13 @@ func (s *saver) saveFile(index int, inherited map[int]int) (err error) {
 		err = s.saveAnonymousFile(open, file)
 	case !open.deleted:
 		file.Kind, file.Inode, file.Position = image.FileInode, s.internPath(open.path), int64(open.info.GetInt("pos"))
-		if strings.HasPrefix(open.path, "/proc/") {
+		switch {
+		case strings.HasPrefix(open.path, "/proc/"):
 			file.Kind = image.FileProc
-		} else if fileType == unix.S_IFREG {
-			err = checkDatabaseFile(open, flags)
+		case fileType == unix.S_IFDIR:
+			err = checkDirectoryPosition(open, file.Position)
+		case fileType == unix.S_IFREG && !strings.HasPrefix(open.path, "/sys/"):
+			file.Inode, err = s.internMappedPath(open.path), checkDatabaseFile(open, flags)
 		}
 	case fileType == unix.S_IFREG && open.status.Nlink == 0:
 		file.Kind, file.Position = image.FileInode, int64(open.info.GetInt("pos"))
@@ -123,6 +126,9 @@ func (s *saver) savePipe(index int) error {
 	}
 	if file.Kind = image.FilePipe; strings.HasPrefix(open.path, "/") && !open.deleted {
 		file.Kind, file.Inode = image.FileInode, s.internPath(open.path)
+		request := []unix.PollFd{{Fd: int32(open.descriptor)}}
+		_, _ = unix.Poll(request, 0) // A signal can interrupt it only if there is no event.
+		file.AwaitsWriter = file.Flags&(unix.O_ACCMODE|unix.O_PATH) == unix.O_RDONLY && request[0].Revents&unix.POLLHUP == 0
 	}
 	for s.openFiles[file.Peer].id != open.id {
 		file.Peer++

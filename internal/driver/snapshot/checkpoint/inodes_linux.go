@@ -2,12 +2,15 @@ package checkpoint
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -54,9 +57,9 @@ func (s *saver) internPath(sandboxPath string) int {
 	return index
 }
 
-// internMappedPath is internPath for a mapped file. If that is one of the host's
+// internMappedPath is internPath for a mapped or open file. If that is one of the host's
 // own files, a restore checks that it is unchanged: saved memory holds pointers
-// into a library, and is meaningless with another version of it.
+// into a library, or offsets into an archive, and is meaningless with another version of it.
 func (s *saver) internMappedPath(sandboxPath string) int {
 	index := s.internPath(sandboxPath)
 	if inode := &s.state.Inodes[index]; inode.Kind == image.InodeExisting {
@@ -70,16 +73,16 @@ func (s *saver) internMappedPath(sandboxPath string) int {
 }
 
 func (s *saver) saveScratchDirectories() error {
-	firstLinks := map[procfs.FileID]string{}
 	for _, directory := range s.ScratchDirectories {
-		if err := s.saveDirectory(path.Clean(directory), firstLinks); err != nil {
+		if err := s.saveEntry(path.Clean(directory)); err != nil {
 			return fmt.Errorf("scratch directory %s: %w", directory, err)
 		}
+		s.state.Inodes[s.internPath(path.Clean(directory))].Kind = image.InodeScratchRoot
 	}
 	return nil
 }
 
-func (s *saver) saveDirectory(directory string, firstLinks map[procfs.FileID]string) error {
+func (s *saver) saveDirectory(directory string) error {
 	file, err := s.root.OpenFile("."+directory, os.O_RDONLY|unix.O_DIRECTORY, 0)
 	if err != nil {
 		return err
@@ -92,14 +95,14 @@ func (s *saver) saveDirectory(directory string, firstLinks map[procfs.FileID]str
 		return err
 	}
 	for _, name := range names {
-		if err := s.saveEntry(path.Join(directory, name), firstLinks); err != nil {
+		if err := s.saveEntry(path.Join(directory, name)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string) error {
+func (s *saver) saveEntry(entryPath string) error {
 	if len(s.state.Inodes) >= maxInodeCount || len(entryPath) >= unix.PathMax {
 		return newUnsupportedError("more than %d files, or a path of more than %d bytes,", maxInodeCount, unix.PathMax-1)
 	}
@@ -112,16 +115,16 @@ func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string)
 	inode := &s.state.Inodes[index]
 	inode.Mode, inode.ModTime, inode.AccessTime = status.Mode&permissionBits, status.Mtim.Nano(), status.Atim.Nano()
 	id := procfs.FileID{Device: status.Dev, Inode: status.Ino}
-	if first, found := firstLinks[id]; found && !info.IsDir() {
-		inode.Kind, inode.Target = image.InodeHardLink, first
+	if first, found := s.scratchInode[id]; found && !info.IsDir() {
+		inode.Kind, inode.Target = image.InodeHardLink, s.state.Inodes[first].Path
 		return nil
 	}
-	firstLinks[id] = entryPath
+	s.scratchInode[id] = index
 
 	switch info.Mode().Type() {
 	case fs.ModeDir:
 		inode.Kind = image.InodeDirectory
-		return s.saveDirectory(entryPath, firstLinks)
+		return s.saveDirectory(entryPath)
 	case fs.ModeSymlink:
 		inode.Kind = image.InodeSymlink
 		inode.Target, err = s.root.Readlink("." + entryPath)
@@ -146,14 +149,15 @@ func (s *saver) saveEntry(entryPath string, firstLinks map[procfs.FileID]string)
 
 // saveUnlinkedFile returns the index of the inode of a deleted file or a memfd.
 func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
-	if index, found := s.unlinkedInode[open.id]; found {
-		return index, nil
-	}
 	file, err := open.openForReading()
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
+	id, err := readMappedFileID(file)
+	if index, found := s.unlinkedInode[id]; found || err != nil {
+		return index, err
+	}
 	defer func() { _, _ = file.Seek(int64(open.info.GetInt("pos")), io.SeekStart) }() // the position was valid
 	inode := image.Inode{
 		Kind: image.InodeUnlinked, Path: open.path,
@@ -165,12 +169,62 @@ func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
 			return 0, err
 		}
 	}
+	if path.Base(open.path) == "#"+strconv.FormatUint(id.Inode, 10) { // It is from O_TMPFILE, so linkat can give it a name.
+		if info, err := s.root.Lstat("." + path.Dir(open.path)); err == nil && info.IsDir() && info.Mode()&0o300 == 0o300 {
+			inode.Target = path.Dir(open.path)
+		}
+	}
 	if err := s.writeFileContent(&inode, file); err != nil {
 		return 0, err
 	}
-	s.unlinkedInode[open.id] = len(s.state.Inodes)
+	s.unlinkedInode[id] = len(s.state.Inodes)
 	s.state.Inodes = append(s.state.Inodes, inode)
-	return s.unlinkedInode[open.id], nil
+	return s.unlinkedInode[id], nil
+}
+
+// readMappedFileID returns the ID that maps shows for file. On an overlay, stat shows another.
+func readMappedFileID(file *os.File) (procfs.FileID, error) {
+	address, err := unix.MmapPtr(int(file.Fd()), 0, nil, image.PageSize, unix.PROT_NONE, unix.MAP_PRIVATE)
+	if err != nil {
+		return procfs.FileID{}, fmt.Errorf("mmap: %w", err)
+	}
+	defer func() { _ = unix.MunmapPtr(address, image.PageSize) }()
+	finder, err := procfs.OpenAreaFinder(os.Getpid())
+	if err != nil {
+		return procfs.FileID{}, err
+	}
+	defer finder.Close()
+	areas, err := finder.FindAreas(image.Range{Start: uint64(uintptr(address)), End: uint64(uintptr(address)) + 1})
+	if len(areas) == 0 {
+		return procfs.FileID{}, cmp.Or(err, errors.New("maps omits a new mapping"))
+	}
+	return areas[0].File, nil
+}
+
+// saveMappingLock finds a flock whose descriptor the app has closed after it mapped the file.
+func (s *saver) saveMappingLock(index int) error {
+	inode := &s.state.Inodes[index]
+	if inode.Kind == image.InodeHost {
+		return nil
+	}
+	file, err := s.root.OpenFile("."+inode.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil || slices.ContainsFunc(s.openFiles, func(open openFile) bool {
+		return open.id == procfs.FileID{Device: status.Dev, Inode: status.Ino} && strings.Contains(strings.Join(open.info.GetAll("lock"), " "), "FLOCK")
+	}) {
+		return err
+	}
+	defer func() { _ = unix.Flock(int(file.Fd()), unix.LOCK_UN) }() // A child that the host is forking can delay the close.
+	if unix.Flock(int(file.Fd()), unix.LOCK_SH|unix.LOCK_NB) != nil {
+		inode.MappingLock = unix.LOCK_EX
+	} else if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		inode.MappingLock = unix.LOCK_SH
+	}
+	return nil
 }
 
 // writeFileContent saves the parts of file that are not holes.

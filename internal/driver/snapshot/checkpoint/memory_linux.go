@@ -22,13 +22,14 @@ const maxSegmentGap = 64 * image.PageSize
 // The meanings of the VmFlags in smaps.
 var (
 	mapFlagByName = map[string]int{"gd": unix.MAP_GROWSDOWN, "nr": unix.MAP_NORESERVE}
-	adviceByName  = map[string]int{"dc": unix.MADV_DONTFORK, "wf": unix.MADV_WIPEONFORK, "hg": unix.MADV_HUGEPAGE}
 
 	unsupportedByName = map[string]string{
 		"ht": "hugetlb memory", "io": "device memory", "pf": "device memory", "ss": "a shadow stack",
 		"um": "userfaultfd memory", "uw": "userfaultfd memory", "ui": "userfaultfd memory",
 		"lo": "memory locked with mlock", "sl": "memory sealed with mseal",
 	}
+	// ignoredNames follow from the arguments of mmap, are saved elsewhere, or affect only speed and core dumps.
+	ignoredNames = strings.Fields("rd wr ex sh mr mw me ms dw de ac sd mm dp gu sr rr nh mg dd")
 )
 
 func (s *saver) saveMappings(p *process, areas []procfs.Area) error {
@@ -99,8 +100,10 @@ func describeArea(area *procfs.Area) (image.Mapping, error) {
 			return mapping, newUnsupportedError("%s", description)
 		}
 		mapping.Flags |= mapFlagByName[name]
-		if advice, found := adviceByName[name]; found {
+		if advice, found := procfs.AdviceByFlag[name]; found {
 			mapping.Advice |= 1 << advice
+		} else if mapFlagByName[name] == 0 && !slices.Contains(ignoredNames, name) {
+			return mapping, newUnsupportedError("memory with the unknown flag %q", name)
 		}
 	}
 	return mapping, nil
@@ -126,9 +129,16 @@ func (s *saver) saveMapping(p *process, area *procfs.Area, isExecutable bool) (i
 	if area.File.Inode != 0 {
 		path, deleted := s.parsePath(area.Path)
 		inode, known := s.unlinkedInode[area.File]
+		if scratch, hasOtherName := s.scratchInode[area.File]; deleted && hasOtherName { // as after sem_open
+			path, deleted = s.state.Inodes[scratch].Path, false
+		}
 		switch {
 		case !deleted && strings.HasPrefix(path, "/"):
-			inode = s.internMappedPath(path)
+			if inode = s.internMappedPath(path); area.Shared {
+				if err := s.saveMappingLock(inode); err != nil {
+					return mapping, err
+				}
+			}
 		case area.Shared:
 			if inode, err = s.saveSharedMemory(p, area); err != nil {
 				return mapping, err

@@ -28,11 +28,17 @@ const (
 )
 
 func isSameResource(firstPID, secondPID, resource, firstIndex, secondIndex int) (bool, error) {
+	order, err := compareResources(firstPID, secondPID, resource, firstIndex, secondIndex)
+	return order == 0 && err == nil, err
+}
+
+// compareResources returns -1, 0 or 1 for the kernel's arbitrary but stable order.
+func compareResources(firstPID, secondPID, resource, firstIndex, secondIndex int) (int, error) {
 	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(firstPID), uintptr(secondPID), uintptr(resource), uintptr(firstIndex), uintptr(secondIndex), 0)
 	if errno != 0 {
-		return false, fmt.Errorf("kcmp of resource type %d (needs CONFIG_CHECKPOINT_RESTORE): %w", resource, errno)
+		return 0, fmt.Errorf("kcmp of resource type %d (needs CONFIG_CHECKPOINT_RESTORE): %w", resource, errno)
 	}
-	return order == 0, nil
+	return [...]int{0, -1, 1}[min(order, 2)], nil
 }
 
 // queryKernel injects a system call that writes to outputAddress, and decodes
@@ -79,15 +85,20 @@ func (s *saver) saveProcess(p *process) error {
 	}
 	// Timers precede signals, so that an expiry between the two is not lost.
 	for _, step := range []func(*process) error{
-		s.saveClocks, s.saveAttributes, s.saveLimits,
-		(*process).saveLayout, s.saveThreads, (*process).saveCPUTimes, s.countWaitingThreads,
-		s.saveTimers, (*process).saveSignals,
+		s.saveClocks, s.saveLastPID, s.saveAttributes, (*process).saveMemoryAttributes, s.saveLimits,
+		(*process).saveLayout, s.saveThreads, (*process).saveThreadPolicies, (*process).saveCPUTimes, s.countWaitingThreads,
+		s.saveRemainingTimes, s.saveTimers, (*process).saveSignals,
 	} {
 		if err := cmp.Or(step(p), s.checkAbort()); err != nil {
 			return err
 		}
 	}
-	return s.saveMappings(p, areas)
+	if err := s.saveMappings(p, areas); err != nil {
+		return err
+	}
+	p.dropConstantTimeouts()
+	s.invalidateLibraryIDs(p, areas)
+	return s.checkPathAccess(p)
 }
 
 // checkSupported rejects what a restore would silently drop.
@@ -160,10 +171,10 @@ func (s *saver) saveAttributes(p *process) error {
 	executable, deleted, err := s.readPathLink(p.hostPID, "exe")
 	if err != nil {
 		return err
+	} else if deleted {
+		return newUnsupportedError("the deleted or replaced executable %q", executable)
 	}
-	if p.Executable = image.NoIndex; !deleted {
-		p.Executable = s.internPath(executable)
-	}
+	p.Executable = s.internPath(executable)
 	p.Umask = int(p.status.GetNumber("Umask", 8))
 
 	const queryPersonality = 0xffffffff

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -61,6 +62,7 @@ func (s *saver) stopTree() error {
 		}
 		previous = order
 	}
+	s.stopTime = time.Now()
 	ordered := make([]*process, len(previous))
 	for index, hostPID := range previous {
 		ordered[index] = known[hostPID]

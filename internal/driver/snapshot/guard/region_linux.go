@@ -53,8 +53,11 @@ func replaceWithZeros(thread *tracee.Thread, r region) error {
 // over r. The new pages are charged to the app's cgroup.
 func copyToAnonymous(thread *tracee.Thread, r region) error {
 	var memory *procfs.Memory
+	var areas []procfs.Area
 	if err := retryWhileExhausted(func() (err error) {
-		memory, err = procfs.OpenMemory(thread.ID)
+		if areas, err = procfs.ReadAreas(thread.ID, "smaps"); err == nil {
+			memory, err = procfs.OpenMemory(thread.ID)
+		}
 		return err
 	}); err != nil {
 		return err
@@ -74,10 +77,7 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 		return err
 	}
 	for _, source := range sources {
-		if err := memory.VisitNonzeroPages(source, func(address uint64, page []byte) error {
-			_, err := memory.WriteAt(page, int64(destination+address-r.Start))
-			return err
-		}); err != nil {
+		if err := movePages(thread, memory, source, destination+source.Start-r.Start); err != nil {
 			return err
 		}
 	}
@@ -86,6 +86,40 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 			return err
 		}
 	}
-	_, err = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MREMAP, destination, r.Size(), r.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, r.Start)
-	return err
+	if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MREMAP, destination, r.Size(), r.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, r.Start); err != nil {
+		return err
+	}
+	return repeatAdvice(thread, areas, r.Range)
+}
+
+// movePages frees source while it copies it, so that the app's memory use does not double.
+func movePages(thread *tracee.Thread, memory *procfs.Memory, source image.Range, destination uint64) error {
+	const chunkSize = 2 << 20
+	for start := source.Start; start < source.End; start += chunkSize {
+		chunk := image.Range{Start: start, End: min(start+chunkSize, source.End)}
+		if err := memory.VisitNonzeroPages(chunk, func(address uint64, page []byte) error {
+			_, err := memory.WriteAt(page, int64(destination+address-source.Start))
+			return err
+		}); err != nil {
+			return err
+		}
+		// It fails for locked pages, which the final mremap frees.
+		_, _ = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MADVISE, chunk.Start, chunk.Size(), unix.MADV_DONTNEED)
+	}
+	return nil
+}
+
+// repeatAdvice gives each part of addresses the advice of the area that it has replaced.
+func repeatAdvice(thread *tracee.Thread, replaced []procfs.Area, addresses image.Range) error {
+	for _, area := range replaced {
+		for _, flag := range area.Flags {
+			if advice, found := procfs.AdviceByFlag[flag]; found && area.Overlaps(addresses) {
+				part := area.Intersect(addresses)
+				if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MADVISE, part.Start, part.Size(), uint64(advice)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
 }

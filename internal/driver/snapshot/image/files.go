@@ -8,7 +8,7 @@ import (
 // InodeKind tells how a restore obtains an Inode.
 type InodeKind uint8
 
-// The kinds of inode. A restore creates all but the first two.
+// The kinds of inode. A restore creates all but the first two and the last.
 const (
 	InodeExisting InodeKind = iota // provided by the sandbox
 	InodeHost                      // a system file, whose Size and ModTime must be unchanged
@@ -18,7 +18,8 @@ const (
 	InodeHardLink
 	InodeFIFO
 	InodeSocket
-	InodeUnlinked // a deleted file, a memfd or shared anonymous memory
+	InodeUnlinked    // a deleted file, a memfd or shared anonymous memory
+	InodeScratchRoot // a scratch directory itself, which gets only its mode and times
 )
 
 // Inode is a file system object that the app has open, has mapped, or created in
@@ -26,13 +27,15 @@ const (
 type Inode struct {
 	Kind       InodeKind
 	Path       string
-	Target     string // of a link
+	Target     string // of a link, or the directory of a file from O_TMPFILE
 	Mode       uint32
 	Size       uint64
 	ModTime    int64 // nanoseconds since the Unix epoch
 	AccessTime int64
 	Seals      int
 	Segments   []Segment // the content; the rest is zero
+	// MappingLock is the operation of a flock that only a mapping keeps, or 0.
+	MappingLock int
 }
 
 // Descriptor is one entry of a process's descriptor table.
@@ -88,6 +91,8 @@ type File struct {
 	Flags int // access mode and status flags
 	// SignalOwner is the pid that receives SIGIO, or 0 without O_ASYNC.
 	SignalOwner int
+	// AwaitsWriter is set for the read end of a FIFO that does not report POLLHUP.
+	AwaitsWriter bool
 
 	Number     int
 	Inode      int

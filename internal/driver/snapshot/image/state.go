@@ -31,6 +31,7 @@ type State struct {
 	Inodes    []Inode // a directory precedes its entries
 	Listener  int     // index into Files of the socket that receives requests
 	Patches   []Patch
+	LastPID   int // the ID that the namespace assigned last
 }
 
 // Patch is a write to an app's memory that every restore applies before the app
@@ -50,7 +51,7 @@ type Process struct {
 	Zombie     bool
 	WaitStatus int
 
-	Executable       int // index into Inodes, or NoIndex if it was deleted
+	Executable       int // index into Inodes, or NoIndex
 	WorkingDirectory string
 	Umask            int
 	Personality      uint64
@@ -59,6 +60,10 @@ type Process struct {
 	Limits           []Limit
 	// ProtectionKeyCount keys are allocated again, but not assigned to memory.
 	ProtectionKeyCount uint8
+	// BarrierRegistrations has the bit of each registration command of membarrier that is in effect.
+	BarrierRegistrations uint64
+	// HugePageDisabling is the result of PR_GET_THP_DISABLE.
+	HugePageDisabling uint64
 
 	Layout          [11]uint64 // the addresses in struct prctl_mm_map
 	AuxiliaryVector []byte
@@ -130,6 +135,15 @@ type Thread struct {
 	RseqAddress       uint64
 	RseqLength        uint32
 	RseqSignature     uint32
+	TimerSlack        uint64 // in nanoseconds
+	RemainingTime     RemainingTime
+}
+
+// RemainingTime is the output of an interrupted wait, which a restore sets to the time until Deadline.
+type RemainingTime struct {
+	Address         uint64 // of a struct timespec or timeval, or 0
+	HasMicroseconds bool
+	Deadline        TimerSetting // on CLOCK_MONOTONIC
 }
 
 // Registers has the fields of unix.PtraceRegs on amd64, so the two convert.

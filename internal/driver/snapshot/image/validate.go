@@ -62,7 +62,7 @@ func (s *State) Validate(dataSize uint64) error {
 	}
 	for _, patch := range s.Patches {
 		target := Range{patch.Address, patch.Address + uint64(max(len(patch.Data), patch.RandomLength))}
-		if process := live[patch.PID]; process == nil || !process.isWritable(target) {
+		if process := live[patch.PID]; process == nil || !process.IsWritable(target) {
 			return fmt.Errorf("patch of %d bytes at %#x is not in writable memory of process %d", target.Size(), patch.Address, patch.PID)
 		}
 	}
@@ -141,6 +141,9 @@ func (s *State) validateProcess(process *Process, dataSize uint64) error {
 		if len(thread.ExtendedState) < minExtendedState {
 			return fmt.Errorf("thread %d has an XSAVE area of %d bytes", thread.ID, len(thread.ExtendedState))
 		}
+		if address := thread.RemainingTime.Address; address != 0 && !process.IsWritable(Range{address, address + 16}) {
+			return fmt.Errorf("the timeout of thread %d at %#x is not in writable memory", thread.ID, address)
+		}
 		for _, address := range []uint64{thread.ClearTIDAddress, thread.RobustList, thread.RseqAddress} {
 			if reservedRange.Overlaps(Range{address, address + PageSize}) {
 				return fmt.Errorf("thread %d registered the address %#x, which restores reserve", thread.ID, address)
@@ -160,7 +163,8 @@ func validateSegments(segments []Segment, bounds Range, dataSize uint64) error {
 	return nil
 }
 
-func (p *Process) isWritable(target Range) bool {
+// IsWritable reports whether writable mappings cover target.
+func (p *Process) IsWritable(target Range) bool {
 	const protectionWrite = 2
 	for index := range p.Mappings {
 		mapping := &p.Mappings[index]

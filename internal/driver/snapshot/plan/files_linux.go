@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"golang.org/x/sys/unix"
@@ -37,13 +38,28 @@ func (c *compiler) createFiles() {
 		}
 	}
 	for index := range c.state.Files {
-		if !needsProcess(&c.state.Files[index]) {
+		if file := &c.state.Files[index]; !needsProcess(file) && file.Kind != image.FileKeptConnection {
 			c.createFile(index)
 		}
 	}
-	// A datagram socket may be connected to one that is bound after it.
+	// These steps follow every bind and every open of a FIFO. A datagram socket may be connected
+	// to a later one, and a listener excludes the sockets that share its port through SO_REUSEADDR.
 	for index := range c.state.Files {
-		c.connectSocket(c.getFileDescriptor(index), &c.state.Files[index].Socket)
+		file, descriptor := &c.state.Files[index], c.getFileDescriptor(index)
+		c.connectSocket(descriptor, &file.Socket)
+		if file.Socket.Listening && index != c.state.Listener {
+			c.Call("listen", unix.SYS_LISTEN, descriptor, cmp.Or(file.Socket.Backlog, ListenBacklog))
+		}
+		if file.AwaitsWriter { // The first description has seen the temporary writer of openFile leave.
+			c.moveDescriptor(c.openInode(file.Inode, unix.O_RDONLY|unix.O_NONBLOCK), descriptor)
+			c.Call("set status flags", unix.SYS_FCNTL, descriptor, unix.F_SETFL, file.Flags)
+		}
+	}
+	// The relay's end of a kept connection occupies the destination's port, on which the app may listen too.
+	for index := range c.state.Files {
+		if c.state.Files[index].Kind == image.FileKeptConnection {
+			c.createFile(index)
+		}
 	}
 }
 
@@ -209,10 +225,28 @@ func (c *compiler) restoreDescriptors(process *image.Process) {
 // restoreWatches fills an epoll interest list. The kernel keys each entry by the
 // descriptor number that added it, and a signalfd by the process that added it.
 func (c *compiler) restoreWatches(index int) {
-	for _, watch := range c.state.Files[index].Watches {
-		event := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, watch.Events), watch.Data)
+	const eventSize = 12
+	epoll := c.getFileDescriptor(index)
+	setWatch := func(operation int, watch image.Watch, events uint32) {
+		event := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32(nil, events), watch.Data)
 		c.duplicateDescriptor(c.getFileDescriptor(watch.File), watch.Number, 0)
-		c.Call("epoll_ctl", unix.SYS_EPOLL_CTL, c.getFileDescriptor(index), unix.EPOLL_CTL_ADD, watch.Number, event)
+		c.Call("epoll_ctl", unix.SYS_EPOLL_CTL, epoll, operation, watch.Number, event)
+	}
+	// epoll_ctl always adds EPOLLHUP and EPOLLERR, and only a delivery removes them from a one-shot entry.
+	// Those entries come first, so that no other event is consumed.
+	for _, watch := range c.state.Files[index].Watches {
+		if watch.Events&unix.EPOLLHUP == 0 {
+			isDisarmed := c.NewLabel()
+			setWatch(unix.EPOLL_CTL_ADD, watch, watch.Events|unix.EPOLLIN|unix.EPOLLOUT)
+			c.JumpIfEqual(c.CallResult("disarm an epoll entry", unix.SYS_EPOLL_WAIT, epoll, c.Buffer(eventSize), 1, 0), 1, isDisarmed)
+			setWatch(unix.EPOLL_CTL_MOD, watch, watch.Events)
+			c.Bind(isDisarmed)
+		}
+	}
+	for _, watch := range c.state.Files[index].Watches {
+		if watch.Events&unix.EPOLLHUP != 0 {
+			setWatch(unix.EPOLL_CTL_ADD, watch, watch.Events)
+		}
 	}
 }
 

@@ -42,10 +42,11 @@ func (c *compiler) createInodes() {
 			c.writeContent(description, descriptor, inode)
 			c.closeDescriptor(descriptor)
 		case image.InodeUnlinked:
-			name := fmt.Sprintf("%.60s", strings.TrimPrefix(path.Base(inode.Path), "memfd:"))
-			descriptor := c.CallResult(description, unix.SYS_MEMFD_CREATE, name, unix.MFD_ALLOW_SEALING)
+			descriptor := c.createUnlinkedFile(description, inode)
 			c.writeContent(description, descriptor, inode)
-			c.Call(description, unix.SYS_FCNTL, descriptor, unix.F_ADD_SEALS, inode.Seals)
+			if inode.Seals != 0 {
+				c.Call(description, unix.SYS_FCNTL, descriptor, unix.F_ADD_SEALS, inode.Seals)
+			}
 			// Each description is reopened through /proc, which needs the owner's access.
 			c.Call(description, unix.SYS_FCHMOD, descriptor, inode.Mode|0o600)
 			c.Call(description, unix.SYS_UTIMENSAT, descriptor, 0, c.encodeFileTimes(inode), 0)
@@ -54,13 +55,21 @@ func (c *compiler) createInodes() {
 	}
 }
 
+func (c *compiler) createUnlinkedFile(description string, inode *image.Inode) syscallvm.Value {
+	if inode.Target != "" {
+		return c.CallResult(description, unix.SYS_OPEN, inode.Target, unix.O_TMPFILE|unix.O_RDWR, 0o600)
+	}
+	name := fmt.Sprintf("%.60s", strings.TrimPrefix(path.Base(inode.Path), "memfd:"))
+	return c.CallResult(description, unix.SYS_MEMFD_CREATE, name, unix.MFD_ALLOW_SEALING)
+}
+
 // restoreInodeAttributes follows createFiles, which binds sockets and fills FIFOs.
 // A directory may deny access to its entries, so it follows them.
 func (c *compiler) restoreInodeAttributes() {
 	for _, inode := range slices.Backward(c.state.Inodes) {
 		description := fmt.Sprintf("set the attributes of %q", inode.Path)
 		switch inode.Kind {
-		case image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket:
+		case image.InodeScratchRoot, image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket:
 			c.Call(description, unix.SYS_CHMOD, inode.Path, inode.Mode)
 			fallthrough
 		case image.InodeSymlink:

@@ -44,6 +44,9 @@ func (c *compiler) restoreMemory(process *image.Process) {
 	}
 	for _, key := range sources {
 		descriptor := c.openInode(key.inode, key.accessMode)
+		if operation := c.state.Inodes[key.inode].MappingLock; operation != 0 {
+			c.CallOptional("flock", unix.SYS_FLOCK, descriptor, operation|unix.LOCK_NB) // fails if another mapping has restored it
+		}
 		for _, mapping := range mappingsBySource[key] {
 			c.restoreMapping(mapping, 0, descriptor)
 		}

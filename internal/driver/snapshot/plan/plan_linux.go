@@ -10,7 +10,6 @@ package plan
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -66,6 +65,18 @@ func AssignDescriptors(summary *image.Summary) Descriptors {
 	}
 }
 
+// CountRequiredDescriptors returns the RLIMIT_NOFILE that the program of state needs.
+func CountRequiredDescriptors(state *image.State) int {
+	summary := state.Summarize()
+	count := AssignDescriptors(&summary).Listener + 1 + len(state.Files)
+	for index := range state.Inodes {
+		if state.Inodes[index].Kind == image.InodeUnlinked {
+			count++
+		}
+	}
+	return count
+}
+
 // ErrnoChangedFile is the errno with which a program fails when a system file
 // differs from the one that the app had mapped.
 const ErrnoChangedFile = unix.ESTALE
@@ -83,6 +94,7 @@ type compiler struct {
 	unlinkedInodes map[int]int  // inode index -> staging descriptor
 	usedIDs        map[int]bool // of processes, groups, sessions and threads
 	threadTrees    map[*image.Process]*threadTree
+	remainingTimes map[*image.Thread]syscallvm.Value
 	stages         image.Stages
 	stageByPID     map[int]int
 }
@@ -95,7 +107,8 @@ func Compile(state *image.State, mode Mode) *syscallvm.Program {
 		Program: syscallvm.NewProgram(), state: state, mode: mode, descriptors: AssignDescriptors(&summary),
 		children: map[int][]*image.Process{}, entryPoints: map[*image.Process]syscallvm.Value{},
 		watched: map[int]bool{}, unlinkedInodes: map[int]int{}, usedIDs: map[int]bool{},
-		threadTrees: map[*image.Process]*threadTree{}, stages: summary.Stages, stageByPID: state.AssignResumeStages(),
+		remainingTimes: map[*image.Thread]syscallvm.Value{},
+		threadTrees:    map[*image.Process]*threadTree{}, stages: summary.Stages, stageByPID: state.AssignResumeStages(),
 	}
 	for index := range state.Processes {
 		process := &state.Processes[index]
@@ -153,7 +166,7 @@ func (c *compiler) compileStart() {
 	// Paths come from the app, so they are opened with no more access than it had.
 	c.setCapabilities(1 << unix.CAP_CHECKPOINT_RESTORE)
 	// Otherwise a new process would at once get the pid of one that just exited.
-	lastPID := strconv.Itoa(slices.Max(slices.Collect(maps.Keys(c.usedIDs))))
+	lastPID := strconv.Itoa(c.state.LastPID)
 	c.Call("set ns_last_pid", unix.SYS_WRITE, LastPIDDescriptor, lastPID, len(lastPID))
 	threadCount := 0
 	for index := range c.state.Processes {
@@ -169,15 +182,8 @@ func (c *compiler) compileStart() {
 	c.createInodes()
 	c.createFiles()
 	c.restoreInodeAttributes()
-	var root *image.Process
-	for _, child := range c.children[image.InitPID] {
-		if child.PID == image.RootPID {
-			root = child
-		} else if !child.Zombie { // init would reap it at once
-			c.cloneTask(child.PID, unix.CLONE_PARENT, 0, c.entryPoints[child])
-		}
-	}
-	c.Jump(c.entryPoints[root])
+	root := slices.IndexFunc(c.state.Processes, func(process image.Process) bool { return process.PID == image.RootPID })
+	c.Jump(c.entryPoints[&c.state.Processes[root]])
 }
 
 // setCapabilities sets the calling thread's effective and permitted sets, and

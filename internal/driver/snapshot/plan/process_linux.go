@@ -18,6 +18,10 @@ func (c *compiler) cloneTask(id int, flags uint64, exitSignal unix.Signal, entry
 }
 
 func (c *compiler) forkProcess(child *image.Process) {
+	if child.ParentPID == image.InitPID {
+		c.cloneTask(child.PID, unix.CLONE_PARENT, 0, c.entryPoints[child])
+		return
+	}
 	c.cloneTask(child.PID, 0, unix.SIGCHLD, c.entryPoints[child])
 	if child.Zombie {
 		c.Call("wait for a zombie", unix.SYS_WAITID, unix.P_PID, child.PID, 0, unix.WEXITED|unix.WNOWAIT, 0)
@@ -30,25 +34,22 @@ func (c *compiler) forkProcess(child *image.Process) {
 // session or group, according to which the child inherited.
 func (c *compiler) forkChildren(process *image.Process) {
 	var inheriting []*image.Process
+	if process.PID == image.RootPID {
+		inheriting = c.forkOrphans(process)
+	}
 	for _, child := range c.children[process.PID] {
-		if child.SessionID == process.PID || child.GroupID == process.PID {
+		if inheritsNewGroup(child, process) {
 			inheriting = append(inheriting, child)
 		} else {
 			c.forkProcess(child)
 		}
 	}
-	switch process.PID {
-	case process.SessionID:
-		c.Call("setsid", unix.SYS_SETSID)
-	case process.GroupID:
-		c.Call("setpgid", unix.SYS_SETPGID, 0, 0)
-	}
+	c.startGroup(process)
 	for _, child := range inheriting {
 		c.forkProcess(child)
 	}
-	// As in a shell pipeline, the parent moves a child to the group of a sibling.
 	for _, child := range c.children[process.PID] {
-		if child.GroupID != process.GroupID && child.SessionID == process.SessionID && child.GroupID > image.InitPID {
+		if isMovedByParent(child, process) { // After FindUnrestorableGroup, it can fail only for a zombie.
 			c.CallOptional("setpgid", unix.SYS_SETPGID, child.PID, child.GroupID)
 		}
 	}
@@ -77,6 +78,7 @@ func (c *compiler) compileProcess(process *image.Process) {
 	c.startThread(threads, 0)
 	c.restoreMemory(process)
 	c.restoreLayout(process)
+	c.computeRemainingTimes(process)
 	c.restoreDescriptors(process)
 	c.passGate(c.descriptors.WrittenGate, progress.isWrittenTierLoaded)
 	c.restoreTimers(process)
@@ -115,6 +117,7 @@ func (c *compiler) finishThread(process *image.Process, index int, progress proc
 		if index == 0 {
 			c.passGate(c.descriptors.Gate, progress.isLoaded)
 			c.applyPatches(process.PID)
+			c.storeRemainingTimes(process)
 		} else if slices.ContainsFunc(partitions[index], func(step prefaultStep) bool { return step.kind == readImage }) {
 			c.waitForFlag(progress.isLoaded, futexPrivate)
 		}
@@ -157,6 +160,15 @@ func (c *compiler) restoreAttributes(process *image.Process) {
 	c.Call("PR_SET_DUMPABLE", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, dumpable)
 	if process.ChildSubreaper {
 		c.Call("PR_SET_CHILD_SUBREAPER", unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1)
+	}
+	// A registration takes an RCU grace period once the process has a second thread.
+	for command := uint64(1); command != 0 && command <= process.BarrierRegistrations; command <<= 1 {
+		if process.BarrierRegistrations&command != 0 {
+			c.Call("register for membarrier", unix.SYS_MEMBARRIER, command, 0, 0)
+		}
+	}
+	if process.HugePageDisabling != 0 {
+		c.Call("PR_SET_THP_DISABLE", unix.SYS_PRCTL, unix.PR_SET_THP_DISABLE, 1, process.HugePageDisabling&^1, 0, 0)
 	}
 	for range process.ProtectionKeyCount {
 		c.Call("pkey_alloc", unix.SYS_PKEY_ALLOC, 0, 0)

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
@@ -46,9 +45,6 @@ func (c *compiler) createSocket(index int) {
 			c.CallOptional("remove a stale Unix socket", unix.SYS_UNLINK, path)
 		}
 		c.Call("bind a socket", unix.SYS_BIND, target, socket.Address, len(socket.Address))
-	}
-	if socket.Listening {
-		c.Call("listen", unix.SYS_LISTEN, target, cmp.Or(socket.Backlog, ListenBacklog))
 	}
 }
 

@@ -13,6 +13,12 @@ import (
 // threadFanOut is how many threads each thread but the leader creates.
 const threadFanOut = 4
 
+const defaultTimerSlack = 50_000 // nanoseconds
+
+// maxPrefaultingTaskCount bounds the tasks of a tree that has temporary threads. It is far
+// below a sandbox's limit, because such threads may still exist when the app starts others.
+const maxPrefaultingTaskCount = 256
+
 // threadTree is the order in which the threads of a process create each other.
 // The leader is at index 0.
 type threadTree struct {
@@ -32,9 +38,10 @@ func (c *compiler) buildThreadTree(process *image.Process) *threadTree {
 	for index := range process.Threads {
 		tree.ids = append(tree.ids, process.Threads[index].ID)
 	}
-	for len(tree.ids) < len(tree.partitions) {
+	for len(tree.ids) < len(tree.partitions) && len(c.usedIDs) < maxPrefaultingTaskCount {
 		tree.ids = append(tree.ids, c.allocateThreadID())
 	}
+	tree.partitions = tree.partitions[:min(len(tree.partitions), len(tree.ids))] // The app faults in the rest.
 	for range tree.ids {
 		tree.entries = append(tree.entries, c.NewLabel())
 	}
@@ -97,6 +104,9 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 	}
 	if process.Personality != 0 {
 		c.Call("personality", unix.SYS_PERSONALITY, process.Personality)
+	}
+	if thread.TimerSlack != defaultTimerSlack {
+		c.Call("PR_SET_TIMERSLACK", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, thread.TimerSlack)
 	}
 	if thread.Nice > 0 {
 		c.CallOptional("setpriority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, thread.Nice)

@@ -30,6 +30,9 @@ type Area struct {
 	AnonymousBytes uint64 // resident or swapped
 }
 
+// AdviceByFlag has the madvise operations that set those of Area.Flags which a restore keeps.
+var AdviceByFlag = map[string]int{"dc": unix.MADV_DONTFORK, "wf": unix.MADV_WIPEONFORK, "hg": unix.MADV_HUGEPAGE}
+
 // IsVDSO reports whether the area is the vDSO or one of its data areas.
 func (a *Area) IsVDSO() bool { return a.Path == "[vdso]" || strings.HasPrefix(a.Path, "[vvar") }
 

@@ -7,9 +7,11 @@ import mmap
 import os
 import resource
 import select
+import shutil
 import signal
 import socket
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -513,6 +515,197 @@ def create_reserved_mapping():
 
 def create_reserved_tid_address():
     call_kernel(218, 0x5200_0000_1000)  # set_tid_address
+    yield
+
+
+def check_named_semaphore():
+    libc.sem_open.restype = ctypes.c_void_p
+    created = ctypes.c_void_p(libc.sem_open(b"/name", os.O_CREAT, 0o600, 0))
+    yield
+    libc.sem_post(created)
+    assert Path("/dev/shm/sem.name").read_bytes()[0] == 1
+
+
+def check_kernel_settings():
+    assert call_kernel(324, 16, 0, 0) == 0  # MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED
+    assert call_kernel(157, 29, 123456, 0, 0, 0) == 0  # PR_SET_TIMERSLACK
+    assert call_kernel(157, 41, 1, 0, 0, 0) == 0  # PR_SET_THP_DISABLE
+    yield
+    assert (call_kernel(324, 8, 0, 0), call_kernel(157, 30, 0, 0, 0, 0), call_kernel(157, 42, 0, 0, 0, 0)) == (0, 123456, 1)
+
+
+def check_library_identity():
+    """The device number of the next tmpfs is unpredictable, so this reads the loader's record."""
+    path = shutil.copy("/usr/lib/x86_64-linux-gnu/libutil.so.1", "/tmp/library.so")
+    identity, library = struct.pack("QQ", os.stat(path).st_dev, os.stat(path).st_ino), ctypes.CDLL(path)
+    os.unlink(path)
+    assert identity in ctypes.string_at(library._handle, 1152)
+    yield
+    assert identity not in ctypes.string_at(library._handle, 1152)
+
+
+def start_orphan(prepare):
+    reader, writer = os.pipe()
+    wait_for_exit(start_child(lambda: prepare() or os.write(writer, b"%d" % start_child(signal.pause))))
+    return int(os.read(reader, 16))
+
+
+def check_exited_leaders():
+    orphans = [start_orphan(os.setsid), start_orphan(os.setpgrp)]
+    os.setsid()
+    orphans.append(start_orphan(lambda: None))
+    expected = [(os.getpgid(pid), os.getsid(pid)) for pid in orphans]
+    yield
+    assert expected == [(os.getpgid(pid), os.getsid(pid)) for pid in orphans]
+
+
+def check_next_pid():
+    previous = start_child(lambda: 0)
+    wait_for_exit(previous)
+    yield
+    assert start_child(lambda: 0) > previous
+
+
+def check_shared_port():
+    sockets = [socket.socket(), socket.socket()]
+    for member in sockets:
+        member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        member.bind(("127.0.0.1", 9000))
+    sockets[0].listen()
+    yield
+    socket.create_connection(("127.0.0.1", 9000))
+
+
+def check_fifo_without_writer():
+    os.mkfifo("/tmp/fifo")
+    reader = os.open("/tmp/fifo", os.O_RDONLY | os.O_NONBLOCK)
+    yield
+    assert not select.select([reader], [], [], 0)[0]
+    os.close(os.open("/tmp/fifo", os.O_WRONLY))
+    assert select.select([reader], [], [], 0)[0]
+
+
+def check_unnamed_file():
+    descriptor = os.open("/tmp", os.O_TMPFILE | os.O_RDWR)
+    os.write(descriptor, b"content")
+    yield
+    assert libc.linkat(-100, b"/proc/self/fd/%d" % descriptor, -100, b"/tmp/name", 0x400) == 0  # AT_SYMLINK_FOLLOW
+    assert Path("/tmp/name").read_text() == "content"
+
+
+def check_disarmed_watch():
+    epoll, closed, empty, pending = select.epoll(), os.pipe(), os.pipe(), os.pipe()
+    for reader, writer in closed, empty:
+        epoll.register(reader, select.EPOLLIN | select.EPOLLONESHOT)
+        os.write(writer, b"x")
+    assert len(epoll.poll(0)) == 2
+    os.close(closed[1])
+    os.read(empty[0], 1)
+    epoll.register(pending[1], select.EPOLLOUT | select.EPOLLONESHOT)
+    yield
+    os.write(empty[1], b"x")
+    assert epoll.poll(0) == [(pending[1], select.EPOLLOUT)]
+
+
+def map_new_file(path, prepare):
+    with open(path, "w+b") as file:
+        file.truncate(4096)
+        call_kernel(9, 0, 4096, mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), 0)
+        prepare(file.fileno())
+
+
+def check_mapping_lock():
+    map_new_file("/tmp/lock", lambda descriptor: fcntl.flock(descriptor, fcntl.LOCK_EX))
+    yield
+    assert get_errno(fcntl.flock, open("/tmp/lock"), fcntl.LOCK_SH | fcntl.LOCK_NB) == errno.EAGAIN
+
+
+def check_scratch_mode():
+    os.chmod("/tmp", 0o700)
+    yield
+    assert os.stat("/tmp").st_mode & 0o7777 == 0o700
+
+
+def check_advice_after_mremap():
+    memory = mmap.mmap(-1, 1 << 20, mmap.MAP_PRIVATE)
+    memory[0] = 42
+    yield
+    memory.madvise(18)  # MADV_WIPEONFORK
+    memory[-1] = 42
+    memory.resize(64 << 20)
+    assert (memory[0], wait_for_exit(start_child(lambda: memory[0]))) == (42, 0)
+
+
+def check_remaining_time():
+    """Each thread repeats its call with the remaining time, as sleep(1) does."""
+    def wait(seconds, number, build_arguments):
+        timeout = (ctypes.c_long * 2)(seconds, 0)
+        while call_kernel(number, *build_arguments(timeout)) == -errno.EINTR:
+            pass
+
+    calls = {
+        35: lambda timeout: (timeout, timeout),  # nanosleep
+        230: lambda timeout: (0, 0, timeout, timeout),  # clock_nanosleep
+        23: lambda timeout: (0, 0, 0, 0, timeout),  # select
+        270: lambda timeout: (0, 0, 0, 0, timeout, 0),  # pselect6
+        271: lambda timeout: (0, 0, timeout, 0, 0),  # ppoll
+    }
+    overdue, pending = ([threading.Thread(target=wait, args=(hours * 3600, *call)) for call in calls.items()] for hours in (1, 12))
+    for thread, number in zip(overdue + pending, 2 * list(calls)):
+        thread.start()
+        while not Path(f"/proc/self/task/{thread.native_id}/syscall").read_text().startswith(f"{number} "):
+            time.sleep(0.001)
+    yield
+    for thread in overdue:
+        thread.join(10)
+        assert not thread.is_alive()
+    assert all(thread.is_alive() for thread in pending)
+
+
+def keep_system_file_open():
+    _file = open("/usr/share/common-licenses/GPL-3")
+    yield
+
+
+def create_directory_scan():
+    for index in range(3000):
+        Path(f"/tmp/{index}").touch()
+    entries = os.scandir("/tmp")
+    next(entries)
+    yield
+
+
+def create_deleted_executable():
+    _child = subprocess.Popen([shutil.copy("/bin/sleep", "/tmp"), "infinity"])
+    os.unlink("/tmp/sleep")
+    yield
+
+
+def create_foreign_group():
+    leader, member = start_child(signal.pause), start_child(signal.pause)
+    os.setpgid(leader, leader)
+    os.setpgid(member, leader)
+    os.kill(leader, signal.SIGKILL)
+    wait_for_exit(leader)
+    yield
+
+
+def create_exited_process_file():
+    child = start_child(lambda: 0)
+    _file = open(f"/proc/{child}/status")
+    wait_for_exit(child)
+    yield
+
+
+def create_read_only_mapped_file():
+    map_new_file("/tmp/file", lambda descriptor: os.fchmod(descriptor, 0o444))
+    yield
+
+
+def create_highest_descriptor():
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    os.dup2(0, limit - 1)
     yield
 
 

@@ -1,0 +1,80 @@
+package checkpoint
+
+import (
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+)
+
+// checkPathAccess rejects a path that a restore, which has the app's permissions, could not open again.
+func (s *saver) checkPathAccess(p *process) error {
+	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK}
+	for _, descriptor := range p.Descriptors {
+		file := &s.state.Files[descriptor.File]
+		// A restore opens the descriptors of scratch files before it sets their modes.
+		if file.Kind != image.FileInode && file.Kind != image.FileProc || s.state.Inodes[file.Inode].Kind != image.InodeExisting {
+			continue
+		}
+		accessByMode := map[int]uint64{unix.O_RDONLY: unix.R_OK, unix.O_WRONLY: unix.W_OK, unix.O_RDWR: unix.R_OK | unix.W_OK}
+		accessByPath[s.state.Inodes[file.Inode].Path] |= accessByMode[file.Flags&(unix.O_ACCMODE|unix.O_PATH)]
+	}
+	for index := range p.Mappings {
+		mapping := &p.Mappings[index]
+		if mapping.Kind != image.MappingFile {
+			continue
+		}
+		if inode := &s.state.Inodes[mapping.Inode]; inode.Kind != image.InodeHost && inode.Kind != image.InodeUnlinked {
+			accessByPath[inode.Path] |= unix.R_OK
+			if mapping.MayWriteFile {
+				accessByPath[inode.Path] |= unix.W_OK
+			}
+		}
+	}
+	for path, access := range accessByPath {
+		if _, err := p.injectPathCall(unix.SYS_ACCESS, path, access); errors.Is(err, unix.EACCES) || errors.Is(err, unix.ENOENT) {
+			return newUnsupportedError("the use of %q, which the app can no longer open,", path)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRestorable rejects a complete state that the restore program could not recreate.
+func (s *saver) checkRestorable() error {
+	if process := plan.FindUnrestorableGroup(&s.state, s.initStatus.GetInt("NSpgid"), s.initStatus.GetInt("NSsid")); process != nil {
+		return newUnsupportedError("the membership of process %d in group %d and session %d", process.PID, process.GroupID, process.SessionID)
+	}
+	limits, err := procfs.ReadLimits(s.InitPID)
+	if count := uint64(plan.CountRequiredDescriptors(&s.state)); slices.ContainsFunc(limits, func(limit image.Limit) bool {
+		return limit.Resource == unix.RLIMIT_NOFILE && limit.Hard < count
+	}) {
+		return newUnsupportedError("a descriptor table whose restore needs an RLIMIT_NOFILE of %d", count)
+	}
+	return err
+}
+
+// checkDirectoryPosition rejects a partly read directory, whose entries have another order after a restore.
+func checkDirectoryPosition(open *openFile, position int64) error {
+	if position == 0 {
+		return nil
+	}
+	directory, err := unix.Open(open.formatProcPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(directory)
+	if _, err := unix.Seek(directory, position, unix.SEEK_SET); err != nil {
+		return err
+	}
+	size, err := unix.Getdents(directory, make([]byte, image.PageSize))
+	if size > 0 {
+		return newUnsupportedError("a partly read directory")
+	}
+	return err
+}
