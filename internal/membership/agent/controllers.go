@@ -73,7 +73,9 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if !a.config.Controllers.BindCluster(response.Msg.ClusterId) {
+		// A router without a grant follows no feed, and so would never notice that its cluster was replaced.
+		mustBind := response.Msg.Verdict == membershipv1.Verdict_VERDICT_GRANTED || message.ClusterId != ""
+		if mustBind && !a.config.Controllers.BindCluster(response.Msg.ClusterId) {
 			return fmt.Errorf("the controller's cluster_id %q differs from this node's %q", response.Msg.ClusterId, a.config.Controllers.GetClusterID())
 		}
 		reply = wire.DecodeRenewReply(response.Msg)
