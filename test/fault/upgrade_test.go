@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"flag"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,11 +14,6 @@ import (
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/test/fault/testbed"
 	"cirrus.example/cirrus/test/harness"
-)
-
-var (
-	previousExecutable     = flag.String("previous-executable", "", "TestRollingUpgrade...: a cirrus binary with the same cluster protocol version")
-	incompatibleExecutable = flag.String("incompatible-executable", "", "TestUpgradeAcrossProtocolVersions: a cirrus binary with an older cluster protocol version")
 )
 
 // loadUpgradeWorkload has no stream above 8 s, because a node exits only after its last.
@@ -82,11 +76,9 @@ func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Ma
 }
 
 func startPreviousRelease(t *testing.T) *testbed.Cluster {
-	if *previousExecutable == "" {
-		t.Skip("needs -previous-executable")
-	}
 	t.Parallel()
-	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return *previousExecutable }})
+	released := harness.BuildRelease(t, harness.SecondRelease)
+	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
 }
 
 func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
@@ -125,10 +117,8 @@ func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {
 }
 
 func TestUpgradeAcrossProtocolVersions(t *testing.T) {
-	if *incompatibleExecutable == "" {
-		t.Skip("needs -incompatible-executable")
-	}
 	t.Parallel()
+	released := harness.BuildRelease(t, harness.FirstRelease)
 	// The first release has no boot mode or suspension, and keeps the promises only to plain HTTP/1.1 clients.
 	description := loadUpgradeWorkload(t)
 	description.Groups = slices.DeleteFunc(description.Groups, func(group workload.Group) bool { return group.Broker != "" })
@@ -139,7 +129,7 @@ func TestUpgradeAcrossProtocolVersions(t *testing.T) {
 	for _, group := range description.Groups {
 		delete(group.Settings, "start-mode")
 	}
-	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: description, BuildExecutable: func() string { return *incompatibleExecutable }})
+	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: description, BuildExecutable: func() string { return released }})
 	cluster.UpgradeAllNodes(harness.BuildProgram(t, "cmd/cirrus"), func() {
 		harness.WaitUntil(t, "the upgraded controller names the mismatch", func() bool {
 			log, _ := os.ReadFile(cluster.Controllers[0].LogFile)

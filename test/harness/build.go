@@ -49,14 +49,40 @@ func GetRepositoryPath(path string) string {
 // It returns the path of the executable, which is alone in its directory.
 func BuildProgram(t testing.TB, packagePath string) string {
 	t.Helper()
+	return buildOnce(t, packagePath, func(executable string) *exec.Cmd {
+		return exec.Command("go", "build", "-C", packagePath, "-ldflags=-w", "-o", executable, ".")
+	})
+}
+
+// The commits of the releases.
+const (
+	FirstRelease  = "eb3fcdb"
+	SecondRelease = "2161006"
+)
+
+// BuildRelease is BuildProgram for cmd/cirrus at commit. It skips the test in a checkout without that history.
+func BuildRelease(t testing.TB, commit string) string {
+	t.Helper()
+	if err := exec.Command("git", "-C", GetRepositoryPath("."), "cat-file", "-e", commit).Run(); err != nil {
+		t.Skipf("this checkout lacks commit %s: %v", commit, err)
+	}
+	return buildOnce(t, commit+"/cirrus", func(executable string) *exec.Cmd {
+		const script = `mkdir -p "$2" && git archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -ldflags=-w -o "$0" ./cmd/cirrus`
+		return exec.Command("sh", "-c", script, executable, commit, filepath.Join(buildDirectory, commit, "source"))
+	})
+}
+
+// buildOnce runs the result of newCommand in the repository's root, once for each name.
+func buildOnce(t testing.TB, name string, newCommand func(executable string) *exec.Cmd) string {
+	t.Helper()
 	require.NotEmpty(t, buildDirectory, "TestMain must call harness.Main")
-	build, _ := builds.LoadOrStore(packagePath, sync.OnceValues(func() (string, error) {
-		executable := filepath.Join(buildDirectory, packagePath, filepath.Base(packagePath))
-		command := exec.Command("go", "build", "-ldflags=-w", "-o", executable, ".")
-		command.Dir = GetRepositoryPath(packagePath)
+	build, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) {
+		executable := filepath.Join(buildDirectory, name, filepath.Base(name))
+		command := newCommand(executable)
+		command.Dir = GetRepositoryPath(".")
 		command.Env = append(os.Environ(), "CGO_ENABLED=0")
 		if output, err := command.CombinedOutput(); err != nil {
-			return "", fmt.Errorf("build %s: %w\n%s", packagePath, err, output)
+			return "", fmt.Errorf("build %s: %w\n%s", name, err, output)
 		}
 		return executable, nil
 	}))

@@ -96,6 +96,13 @@ func TestOverloadFlagRefusesQueuedRequests(t *testing.T) {
 
 func TestSentRequestOnAPausedHostEndsAtItsDeadlineAndStaysCounted(t *testing.T) {
 	t.Parallel()
+	for attempt := 1; !checkRequestOnPausedHost(t); attempt++ {
+		require.Less(t, attempt, 20, "the host never paused within session.HoldAge")
+	}
+}
+
+// checkRequestOnPausedHost returns false if the host paused so late that it may have held the request.
+func checkRequestOnPausedHost(t *testing.T) (isChecked bool) {
 	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) {
 		f.Dispatch.WaitTimeout = 2 * time.Second
 		f.Dispatch.SessionTimeouts = session.Timeouts{Silence: time.Second, Unresponsive: time.Hour}
@@ -108,13 +115,14 @@ func TestSentRequestOnAPausedHostEndsAtItsDeadlineAndStaysCounted(t *testing.T) 
 	defer f.Hosts[0].PauseLoop(t)()
 	f.NewClient("http1").StartRequests("other", 1)
 	f.WaitForCount(&f.Hosts[0].AcquireCount, 3)
-	if elapsed := time.Since(startTime); elapsed >= session.HoldAge {
-		t.Skipf("the host paused only after %v, so it may have held the request", elapsed)
+	if time.Since(startTime) >= session.HoldAge {
+		return false
 	}
 	client.ReadResponse().RequireRefusal(t, failure.HostLost)
 	counts, err := f.Dispatchers.CountRequests(t.Context(), []string{"host-0"})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, counts["host-0"]["app"])
+	return true
 }
 
 func TestManyRequestsShareTheirRetriesAndAreServedAfterAnOutage(t *testing.T) {
