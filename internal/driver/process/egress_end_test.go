@@ -22,6 +22,7 @@ const remoteServerAddress = sandboxtest.RemoteAddress + ":7000"
 // interpreterServer executes the Python code in each request, and responds with its output.
 const interpreterServer = `
 import contextlib, http.server, io, os, socket, time, urllib.parse
+boot_hostname = socket.gethostname()
 def connect(port=7000, timeout=None): return socket.create_connection(("` + sandboxtest.RemoteAddress + `", port), timeout)
 def read_to_end(connection):
     length = 0

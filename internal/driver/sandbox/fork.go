@@ -53,7 +53,7 @@ func (p *Pool) buildForkPrograms() {
 // buildForkProgram returns the program of a slot parent and its next sandbox.
 // addSlotSteps is nil except for a slot's first sandbox.
 func buildForkProgram(use sandboxUse, addSlotSteps func(*syscallvm.Program)) *syscallvm.Program {
-	return syscallvm.NewForkProgram(unix.CLONE_NEWPID|unix.CLONE_NEWNS, addWaitForSandbox, func(program *syscallvm.Program) {
+	return syscallvm.NewForkProgram(unix.CLONE_NEWPID|unix.CLONE_NEWNS|unix.CLONE_NEWUTS, addWaitForSandbox, func(program *syscallvm.Program) {
 		addSetName(program, "cirrus-init")
 		// Not setsid, which allocates a scheduler autogroup on every CPU (journal 023).
 		program.Call("create a process group", unix.SYS_SETPGID, 0, 0)

@@ -51,6 +51,7 @@ func addMountScratch(program *syscallvm.Program) {
 // program, and then closes them.
 func (s *Sandbox) addMountApp(program *syscallvm.Program, layers []string) (descriptors []int, err error) {
 	s.addMountView(program)
+	s.addHostnames(program)
 	names := make([]string, len(layers))
 	for index, directory := range layers {
 		tree, err := s.pool.access.openLayer(s.slot, directory)

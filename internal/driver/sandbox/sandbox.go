@@ -35,14 +35,15 @@ var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memo
 // Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
 // then Release. The other methods are safe for concurrent use at any time.
 type Sandbox struct {
-	pool    *Pool
-	slot    *slot
-	channel *syscallvm.Channel // to the sandbox's init
-	target  *restore.Target
-	memory  *pager.Memory // set by StartRestore
-	output  *os.File
-	scratch int // descriptor of the root of the scratch filesystem
-	view    resourceview.View
+	pool      *Pool
+	slot      *slot
+	channel   *syscallvm.Channel // to the sandbox's init
+	target    *restore.Target
+	memory    *pager.Memory // set by StartRestore
+	output    *os.File
+	scratch   int // descriptor of the root of the scratch filesystem
+	view      resourceview.View
+	hostnames Hostnames
 
 	sampleAccessesOnce func() workingset.Accesses // set by StartRestore
 
@@ -78,7 +79,7 @@ func (s *Sandbox) receiveHandles() error {
 
 // activate makes an idle sandbox usable.
 func (s *Sandbox) activate(limits cgroup.Limits) error {
-	s.view = resourceview.NewView(limits)
+	s.view, s.hostnames = resourceview.NewView(limits), newHostnames()
 	s.slot.guard.SetMachine(s.view)
 	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
 		return err

@@ -3,7 +3,7 @@
 // Package seccomp assembles the system call filter of a sandbox.
 //
 // The filter is installed before the sandbox is built and the app restored, so
-// it allows mount, setns and clone with namespace flags. The kernel refuses
+// it allows mount, setns, sethostname and clone with namespace flags. The kernel refuses
 // those to the app, which has no capability and cannot create a user namespace.
 package seccomp
 
@@ -31,7 +31,7 @@ var forbiddenCalls = []uint32{
 	unix.SYS_MODIFY_LDT, unix.SYS_MOUNT_SETATTR, unix.SYS_MOVE_PAGES, unix.SYS_OPEN_BY_HANDLE_AT,
 	unix.SYS_OPEN_TREE, unix.SYS_PERF_EVENT_OPEN, unix.SYS_PIVOT_ROOT, unix.SYS_PROCESS_MADVISE,
 	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PTRACE, unix.SYS_QUOTACTL,
-	unix.SYS_QUOTACTL_FD, unix.SYS_REBOOT, unix.SYS_SETDOMAINNAME, unix.SYS_SETHOSTNAME,
+	unix.SYS_QUOTACTL_FD, unix.SYS_REBOOT, unix.SYS_SETDOMAINNAME,
 	unix.SYS_SETTIMEOFDAY, unix.SYS_SWAPOFF, unix.SYS_SWAPON, unix.SYS_SYSFS, unix.SYS_SYSLOG,
 	unix.SYS_UMOUNT2, unix.SYS_USELIB, unix.SYS_USERFAULTFD, unix.SYS_USTAT, unix.SYS_VHANGUP,
 	unix.SYS_VMSPLICE,
