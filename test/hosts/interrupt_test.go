@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -63,4 +64,27 @@ func TestSIGINTEndsAHostThatDrainsForItsRemoval(t *testing.T) {
 	})
 	cluster.SignalNode(host.Name, syscall.SIGINT)
 	harness.WaitUntil(t, "the host exits", func() bool { return strings.Contains(cluster.ReadOutput(), fmt.Sprintf("%s stopped", host.Name)) })
+}
+
+func TestPauseOfTheHostDoesNotUseUpTheShutdownTimeout(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
+	store := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		cluster.SignalNode("host-0", syscall.SIGSTOP)
+		time.Sleep(5 * time.Second)
+		cluster.SignalNode("host-0", syscall.SIGCONT)
+		time.Sleep(200 * time.Millisecond)
+	}))
+	defer store.Close()
+	source := strings.Replace(flushingServer, "() => process.exit())", `() => process.exit(console.log("flushed")))`, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(source), 0o644))
+	flags := []string{"--suspend=never", "--idle-timeout=100ms", "--shutdown-timeout=5s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+	cluster.Deploy(t, "web", directory, flags, []string{"node", "server.js"})
+	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/write").Status)
+	var log string
+	harness.WaitUntil(t, "the instance ends", func() bool {
+		log, _ = cluster.TryCommand("logs", "web")
+		return strings.Contains(log, "flushed") || strings.Contains(log, "killing the app")
+	})
+	require.NotContains(t, log, "killing the app")
 }

@@ -239,7 +239,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			if b.reportHazard(nil) != nil {
 				manifest.AfterRestorePath = "" // The image stands for a suspended instance, which gets no such request.
 			}
-			return writeAttachment(output, manifest, b.spec.Secrets, upper)
+			return writeAttachment(output, manifest, b.spec.Secrets, box.Hostnames().AtBoot, upper)
 		},
 	})
 }

@@ -45,11 +45,11 @@ type instance struct {
 	sockets        *sandbox.SocketInspector
 	stopYielding   atomic.Pointer[context.CancelFunc] // see setBackground
 
-	mutex         sync.Mutex
-	killTimer     *time.Timer // set by the first Stop with a grace period
-	isStopping    bool
-	exitError     error
-	endObservedAt map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
+	mutex          sync.Mutex
+	hasGracePeriod bool // the first Stop had one
+	isStopping     bool
+	exitError      error
+	endObservedAt  map[int]time.Time // by pid: when IsCrashing first saw that the process had ended
 }
 
 // newInstance must precede the start of the app in box.
@@ -97,9 +97,6 @@ func (i *instance) supervise(completeStart func() error) {
 	i.sandbox.Release()
 
 	i.mutex.Lock()
-	if i.killTimer != nil {
-		i.killTimer.Stop()
-	}
 	switch {
 	case restoreError != nil && errors.Is(exitError, sandbox.ErrMemoryLimit):
 		i.exitError = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, exitError)
@@ -117,7 +114,7 @@ func (i *instance) supervise(completeStart func() error) {
 // logExit records the status of every exit, because ExitError omits that of an instance that is stopping.
 func (i *instance) logExit(status error) {
 	i.mutex.Lock()
-	isStopping, hasGracePeriod := i.isStopping, i.killTimer != nil
+	isStopping, hasGracePeriod := i.isStopping, i.hasGracePeriod
 	i.mutex.Unlock()
 	slog.Info("an instance exited", "project", i.origin.spec.Project, "snapshot", i.origin.spec.SnapshotPath, "status", status,
 		"is_stopping", isStopping, "has_grace_period", hasGracePeriod, "age", time.Since(i.createTime))

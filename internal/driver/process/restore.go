@@ -105,6 +105,7 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 		box.DisableEgress()
 	}
 	clone := d.newInstance(box, source, spec, options)
+	box.SetHostnames(source.hostnames)
 	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory), source.lastLoadBytes.Load()); err != nil {
 		box.Discard()
 		source.layer.removeInstance()

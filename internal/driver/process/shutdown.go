@@ -33,12 +33,26 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 			time.AfterFunc(gracePeriod/4, func() { i.setBackground(false) })
 			i.sandbox.Terminate(appPort, gracePeriod, i.exited)
 		}()
-		i.killTimer = time.AfterFunc(gracePeriod, func() {
-			i.log.writeNotice(fmt.Sprintf("killing the app, which still runs %v after SIGTERM (see --shutdown-timeout)", gracePeriod))
-			i.sandbox.SendSignal(unix.SIGKILL)
-		})
+		i.hasGracePeriod = true
+		go i.killAfter(gracePeriod)
 	}
 	i.isStopping = true
+}
+
+// killAfter counts ticks, of which a pause of the host drops all but one. The
+// app cannot use that time, since the host serves its pages and connections.
+func (i *instance) killAfter(gracePeriod time.Duration) {
+	const tickCount = 20
+	ticks := time.Tick(gracePeriod/tickCount + 1)
+	for range tickCount {
+		select {
+		case <-ticks:
+		case <-i.exited:
+			return
+		}
+	}
+	i.log.writeNotice(fmt.Sprintf("killing the app, which still runs %v after SIGTERM (see --shutdown-timeout)", gracePeriod))
+	i.sandbox.SendSignal(unix.SIGKILL)
 }
 
 func (i *instance) getShutdownTimeout() time.Duration {

@@ -42,7 +42,8 @@ type manifest struct {
 // storedManifest adds what snapshots cannot share.
 type storedManifest struct {
 	manifest
-	Secrets []byte `json:"secrets,omitempty"` // a secretList
+	Secrets  []byte `json:"secrets,omitempty"` // a secretList
+	Hostname string `json:"hostname,omitempty"`
 }
 
 // secretList holds values that each end with NUL, which no environment variable can contain.
@@ -52,8 +53,8 @@ func newSecretList(secrets []string) secretList {
 	return secretList(strings.Join(append(slices.Clip(secrets), ""), "\x00"))
 }
 
-func writeAttachment(output io.Writer, manifest *manifest, secrets []string, upper *os.Root) error {
-	if err := json.NewEncoder(output).Encode(storedManifest{*manifest, []byte(newSecretList(secrets))}); err != nil {
+func writeAttachment(output io.Writer, manifest *manifest, secrets []string, hostname string, upper *os.Root) error {
+	if err := json.NewEncoder(output).Encode(storedManifest{*manifest, []byte(newSecretList(secrets)), hostname}); err != nil {
 		return err
 	}
 	return layer.Archive(output, upper, sandbox.ScratchBytes)
@@ -65,6 +66,8 @@ type snapshot struct {
 	manifest *manifest       // shared between snapshots
 	layer    *extractedLayer // nil if the app's directory has no layer above the artifact
 	secrets  secretList
+	// hostnames.Own is empty unless the snapshot is that of a suspended instance.
+	hostnames sandbox.Hostnames
 	// lastLoadBytes is what the pager loaded for the latest wake.
 	lastLoadBytes atomic.Int64
 	// unavailableStartCount counts the calls of RecordUnavailableStart.
@@ -96,6 +99,7 @@ func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot,
 	opened := &snapshot{metadata: verified.Metadata}
 	err = readAttachment(verified, func(decoded storedManifest, archive io.Reader) (err error) {
 		opened.manifest, opened.secrets = intern.ShareValue(decoded.manifest), secretList(decoded.Secrets)
+		opened.hostnames.AtBoot = decoded.Hostname
 		if archive != nil && !decoded.IsLayerConfidential {
 			opened.layer, err = d.layers.extractToDisk(archive)
 		}

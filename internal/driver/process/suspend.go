@@ -229,6 +229,7 @@ func (s *suspension) commitImage() error {
 	}
 	s.instance.origin.isSuspended.Store(true)
 	result.snapshot.secrets, result.withheldOutput = s.instance.snapshot.secrets, s.instance.output.withheld
+	result.snapshot.hostnames = s.instance.sandbox.Hostnames()
 	result.snapshot.lastLoadBytes.Store(s.instance.snapshot.lastLoadBytes.Load())
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
 	return nil

@@ -3,6 +3,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"crypto/rand"
 	"path/filepath"
 	"strings"
@@ -28,8 +29,10 @@ func newHostnames() Hostnames {
 // Hostnames returns the sandbox's names, which are random unless SetHostnames was called.
 func (s *Sandbox) Hostnames() Hostnames { return s.hostnames }
 
-// SetHostnames precedes StartRestore.
-func (s *Sandbox) SetHostnames(names Hostnames) { s.hostnames = names }
+// SetHostnames precedes StartRestore. An empty names.Own stays random.
+func (s *Sandbox) SetHostnames(names Hostnames) {
+	s.hostnames = Hostnames{Own: cmp.Or(names.Own, s.hostnames.Own), AtBoot: names.AtBoot}
+}
 
 // addHostnames requires the root of the scratch filesystem as the working directory. The size
 // and time of each file are constant, because a snapshot identifies an open file by them.
