@@ -34,19 +34,16 @@ func loadUpgradeWorkload(t *testing.T) *workload.Workload {
 	return description
 }
 
-// readSnapshotTimes returns the modification time of each snapshot file of hosts.
-func readSnapshotTimes(t *testing.T, hosts []*testbed.Machine) map[string]time.Time {
-	times := map[string]time.Time{}
+// listSnapshotClasses returns the directories of hosts that each hold the snapshots of one compatibility class.
+func listSnapshotClasses(t *testing.T, hosts []*testbed.Machine) (directories []string) {
 	for _, host := range hosts {
-		paths, err := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "*", strings.Repeat("?", 64)))
+		paths, err := filepath.Glob(filepath.Join(host.DataDir, "snapshots", "[^.]*", strings.Repeat("?", 64)))
 		require.NoError(t, err)
 		for _, path := range paths {
-			if info, err := os.Stat(path); err == nil {
-				times[path] = info.ModTime()
-			}
+			directories = append(directories, filepath.Dir(path))
 		}
 	}
-	return times
+	return slices.Compact(directories)
 }
 
 func TestRollingUpgrade(t *testing.T) {
@@ -83,10 +80,10 @@ func startPreviousRelease(t *testing.T) *testbed.Cluster {
 
 func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
 	cluster := startPreviousRelease(t)
-	storedSnapshots := readSnapshotTimes(t, cluster.Hosts)
-	require.NotEmpty(t, storedSnapshots)
+	releasedClasses := listSnapshotClasses(t, cluster.Hosts)
+	require.NotEmpty(t, releasedClasses)
 	upgradeCluster(cluster)
-	require.Subset(t, readSnapshotTimes(t, cluster.Hosts), storedSnapshots, "a stored snapshot was replaced")
+	require.NotSubset(t, releasedClasses, listSnapshotClasses(t, cluster.Hosts), "the snapshots of the release are unsafe, and must be rebuilt")
 
 	records := cluster.RequirePromises()
 	// The checker treats a restarting router as failed, since the clients have no load balancer.
@@ -101,7 +98,7 @@ func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
 		spreadHosts[hostNamePattern.FindString(r.Instance)] = true
 	}
 	require.Greater(t, len(spreadHosts), 3, "hosts of spread-0")
-	t.Logf("figure: %d operations, %d deploys, %d stored snapshots", len(records), len(selectRecords(records, isAcknowledgedDeploy)), len(storedSnapshots))
+	t.Logf("figure: %d operations, %d deploys", len(records), len(selectRecords(records, isAcknowledgedDeploy)))
 }
 
 func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {

@@ -81,7 +81,7 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 	if unix.Fsetxattr(memoryFile, "user.probe", []byte("y"), 0) == nil {
 		script += "rmdir replaced; mkdir replaced; " // overlayfs needs user attributes on tmpfs, from Linux 6.6
 	}
-	script += "ln -s /etc/hostname replaced/link; echo scratch > /tmp/file; exec ./probe"
+	script += "ln -s /proc/sys/kernel/ostype replaced/link; echo scratch > /tmp/file; exec ./probe"
 	spec := completeSpec(t, driver.BuildSpec{Command: []string{"sh", "-ec", script}, ArtifactDirectory: copyArtifact()})
 	require.NoError(t, startDriver(t, Config{}).BuildSnapshot(t.Context(), spec))
 
@@ -94,7 +94,7 @@ func TestFilesWrittenDuringBootReachAnotherHost(t *testing.T) {
 	}
 	require.NoError(t, opened.Close())
 	for _, restored := range instances {
-		require.Equal(t, "original\nboot\nscratch\ncirrus\ndata probe replaced replaced/link",
+		require.Equal(t, "original\nboot\nscratch\nLinux\ndata probe replaced replaced/link",
 			callApp(t, restored, "/shell", "cat data/file /tmp/file replaced/link; echo * replaced/*; echo later | tee -a data/file > /tmp/file"))
 		restored.Stop(0)
 	}
