@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"cirrus.example/cirrus/api/cirrus/v1/cirrusv1connect"
 )
@@ -119,7 +120,7 @@ func (c *Client) Retry(ctx context.Context, call func() error) error {
 // isTransient reports whether the controller said that it is unavailable, or the connection to it broke.
 func isTransient(err error) bool {
 	callError, ok := errors.AsType[*connect.Error](err)
-	if !ok {
+	if !ok || (callError.Code() == connect.CodeInternal && errors.Is(err, proto.Error)) { // The request cannot be encoded.
 		return false
 	}
 	switch callError.Code() {

@@ -88,7 +88,7 @@ func (f *revisionFlags) apply(file *appconfig.File, call *invocation) error {
 			}
 		}
 	}
-	return naming.ValidateName("service name", request.Service)
+	return cmp.Or(file.CheckSecrets(), naming.ValidateName("service name", request.Service))
 }
 
 func (f *revisionFlags) printResult(call *invocation, result *cirrusv1.DeployResponse) error {

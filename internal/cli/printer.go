@@ -35,7 +35,7 @@ func (p printer) printTable(result proto.Message, rows ...row) error {
 		if err != nil {
 			return err
 		}
-		return json.NewEncoder(p.stdout).Encode(json.RawMessage(data))
+		return p.printJSON(data)
 	}
 	buffer := bufio.NewWriter(p.stdout) // The tabwriter writes each cell separately.
 	table := tabwriter.NewWriter(buffer, 0, 0, 2, ' ', 0)
@@ -47,6 +47,29 @@ func (p printer) printTable(result proto.Message, rows ...row) error {
 		fmt.Fprintln(table, strings.Join(texts, "\t"))
 	}
 	return errors.Join(table.Flush(), buffer.Flush())
+}
+
+// printJSON prints data on one line. It also escapes the control characters that JSON allows in a string.
+func (p printer) printJSON(data json.RawMessage) error {
+	compact, err := json.Marshal(data)
+	if err != nil {
+		return err
+	}
+	var line strings.Builder
+	for _, character := range string(compact) {
+		if isTerminalControl(character) {
+			fmt.Fprintf(&line, `\u%04x`, character)
+		} else {
+			line.WriteRune(character)
+		}
+	}
+	_, err = fmt.Fprintln(p.stdout, line.String())
+	return err
+}
+
+// isTerminalControl includes the characters that reorder the text around them.
+func isTerminalControl(character rune) bool {
+	return unicode.In(character, unicode.Cc, unicode.Bidi_Control)
 }
 
 // printLine prints one formatted line, or with --json prints result.
@@ -78,7 +101,7 @@ func (p printer) warnUnreachable(hosts []string) {
 func escapeControlCharacters(text, allowed string) string {
 	var escaped strings.Builder
 	for _, character := range text {
-		if unicode.IsControl(character) && !strings.ContainsRune(allowed, character) {
+		if isTerminalControl(character) && !strings.ContainsRune(allowed, character) {
 			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
 		} else {
 			escaped.WriteRune(character)

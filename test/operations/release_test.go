@@ -35,6 +35,10 @@ func TestInstalledProgramRunsOutsideTheCheckout(t *testing.T) {
 
 	released := filepath.Join(directory, "cirrus-v0.0.0-test-linux-amd64", "cirrus")
 	require.Contains(t, runProgram(t, directory, nil, released, "version"), "v0.0.0-test")
+	require.FileExists(t, filepath.Join(filepath.Dir(released), "api/cirrus/v1/cirrus.proto"))
+	for _, example := range []string{"go-http", "go-grpc"} {
+		runProgram(t, filepath.Join(filepath.Dir(released), "examples", example), nil, "go", "build", "-o", "server")
+	}
 	for _, executable := range []string{released, filepath.Join(directory, "cirrus")} {
 		harness.RunExample(t, harness.Options{Executable: executable})
 	}

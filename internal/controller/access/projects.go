@@ -13,6 +13,7 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -117,5 +118,5 @@ func (m *Manager) deleteDependents(ctx context.Context, name string) error {
 		project, _ := naming.SplitKey(key)
 		return project != name
 	})
-	return errors.Join(m.store.Tokens.DeleteKeys(ctx, tokenIDs), m.store.Usage.DeleteKeys(ctx, usageKeys))
+	return errors.Join(m.store.Tokens.DeleteKeys(ctx, tokenIDs), usage.DeleteRecords(ctx, m.store, usageKeys))
 }

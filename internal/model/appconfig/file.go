@@ -27,15 +27,18 @@ const (
 // File is a parsed cirrus.toml.
 type File struct {
 	// Request holds what the file sets. A missing file counts as an empty one.
+	// It may be sent only after CheckSecrets.
 	Request *cirrusv1.DeployRequest
 
 	path        string
 	lineNumbers map[string]int // by top-level key
+	// secretErrors has, by name, why a secret of the file cannot be copied from the environment.
+	secretErrors map[string]error
 }
 
 // LoadFile reads the cirrus.toml in directory.
 func LoadFile(directory string) (*File, error) {
-	file := &File{Request: &cirrusv1.DeployRequest{}, path: filepath.Join(directory, FileName)}
+	file := &File{Request: &cirrusv1.DeployRequest{}, path: filepath.Join(directory, FileName), secretErrors: map[string]error{}}
 	text, err := readOptionalText(file.path)
 	if err != nil {
 		return nil, err
@@ -118,9 +121,33 @@ func (f *File) applyKey(key string, value any) (err error) {
 		if err != nil {
 			return err
 		}
+		if key == "secret" {
+			option.set = f.addFileSecret
+		}
 		return option.Apply(f.Request, values)
 	}
 	return fmt.Errorf("unknown key; the keys are %s", strings.Join(validKeys, ", "))
+}
+
+// addFileSecret defers an error of the environment to CheckSecrets, because a flag may override the secret.
+func (f *File) addFileSecret(r *request, text string) error {
+	err := addSecret(r, text)
+	if err == nil || strings.Contains(text, "=") {
+		return err
+	}
+	f.secretErrors[text] = fmt.Errorf("%s:%d: secret: %w", f.path, f.lineNumbers["secret"], err)
+	return addSecret(r, text+"=")
+}
+
+// CheckSecrets returns an error if a secret of the file has no value. It must follow the last Override.
+func (f *File) CheckSecrets() error {
+	for _, name := range f.Request.GetConfigFile().GetVariables() {
+		_, isSet := f.Request.Secrets[name]
+		if err := f.secretErrors[name]; err != nil && isSet {
+			return err
+		}
+	}
+	return nil
 }
 
 // formatScalar refuses floats and dates, whose spelling (such as 1.10) the parser does not preserve.
@@ -151,7 +178,7 @@ func formatList(value any) ([]string, error) {
 		}
 	case map[string]any:
 		for _, key := range slices.Sorted(maps.Keys(value)) {
-			if key == "command" || slices.ContainsFunc(Options, func(option Option) bool { return option.getKey() == key }) {
+			if key == "command" || key == "project" || slices.ContainsFunc(Options, func(option Option) bool { return option.getKey() == key }) {
 				return nil, fmt.Errorf("the setting %s is inside this table; move it above the table's header", key)
 			}
 			text, err := formatScalar(value[key])

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -126,7 +127,11 @@ func ParseCores(text string, target **int32) error {
 	if err != nil || math.IsNaN(cores) || math.Abs(cores) > math.MaxInt32/1000 {
 		return fmt.Errorf("%q is not a number of cores such as 0.5 or 4", text)
 	}
-	*target = new(int32(math.Round(cores * 1000)))
+	millicores := int32(math.Round(cores * 1000))
+	if millicores == 0 && cores != 0 { // A quota of 0 is unlimited.
+		return fmt.Errorf("%q is below the minimum of 0.001 cores", text)
+	}
+	*target = &millicores
 	return nil
 }
 
@@ -135,6 +140,9 @@ func ParseSize(text string, target **int64) error {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") { // "1,5GB" would parse as 15 GB.
 		return fmt.Errorf("%q is not a size such as 512MiB or 1.5GiB", text)
+	}
+	if size == 0 && strings.ContainsAny(text, "123456789") { // A quota of 0 is unlimited.
+		return fmt.Errorf("%q is less than one byte", text)
 	}
 	*target = new(int64(size))
 	return nil
@@ -159,12 +167,16 @@ func removeVariable(r *request, key string) {
 	delete(r.Secrets, key)
 }
 
-func setVariable(r *request, variables *map[string]string, key, value string) {
+func setVariable(r *request, variables *map[string]string, key, value string) error {
+	if !utf8.ValidString(key + "=" + value) {
+		return fmt.Errorf("variable %q is not valid UTF-8; encode a binary value, for example with base64", key)
+	}
 	removeVariable(r, key)
 	if *variables == nil {
 		*variables = map[string]string{}
 	}
 	(*variables)[key] = value
+	return nil
 }
 
 func addVariable(r *request, text string) error {
@@ -172,8 +184,7 @@ func addVariable(r *request, text string) error {
 	if !hasValue || key == "" {
 		return fmt.Errorf("%q is not of the form KEY=VALUE", text)
 	}
-	setVariable(r, &r.Env, key, value)
-	return nil
+	return setVariable(r, &r.Env, key, value)
 }
 
 // addSecret never quotes text in an error, since a mistyped argument may be the secret itself.
@@ -185,6 +196,5 @@ func addSecret(r *request, text string) error {
 	if !hasValue || key == "" {
 		return errors.New("expected KEY=VALUE, or the KEY of a variable that is set in this environment")
 	}
-	setVariable(r, &r.Secrets, key, value)
-	return nil
+	return setVariable(r, &r.Secrets, key, value)
 }
