@@ -3,11 +3,11 @@ import http.server, os, random, signal, socket, sys, time
 
 host, port = os.environ["DATABASE_ADDRESS"].split(":")
 options = sys.argv[1:]
-shared = socket.create_connection((host, port)) if "connected" in options else None
+shared = socket.create_connection((host, int(port))) if "connected" in options else None
 
 
 def send_event(event):
-    connection = shared or socket.create_connection((host, port))
+    connection = shared or socket.create_connection((host, int(port)))
     # This directory has a new modification time in each sandbox, which tells clones apart.
     connection.sendall(f"{os.environ['NAME']}|{os.stat('/proc/1').st_mtime_ns}|{event}\n".encode())
     connection.recv(100)
