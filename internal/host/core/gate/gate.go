@@ -44,7 +44,6 @@ func NewDefaultConfig() Config {
 
 // ScaleToMachine sets the parameters that depend on the machine's size.
 func (c *Config) ScaleToMachine(cpuCount int) {
-	const restoresPerCPU = 4 // enough that short wakes pass a few long ones
 	c.CPUCount, c.MaxParallelRestores = cpuCount, restoresPerCPU*cpuCount
 }
 
@@ -88,7 +87,9 @@ type Gate struct {
 	restoreQueue []*pool
 	// wakingInstances holds the instances with isWaking.
 	wakingInstances []*instance
-	spreadCount     int
+	// withheldWakeSlots lowers Config.MaxParallelRestores while wakes are starved.
+	withheldWakeSlots int
+	spreadCount       int
 	// Until wakeOverloadEndTime, projects with refusedProjectSlotCount wake slots or more are in a lasting overload.
 	wakeOverloadEndTime     time.Duration
 	refusedProjectSlotCount int

@@ -35,6 +35,8 @@ type instance struct {
 	consecutiveFailures            int
 	// isWaking lasts until the first response, or until the restore or that response is slow.
 	isWaking bool
+	// isWakeStarved means that the latest sample of the wake found it runnable with less than minWakeCPUShare.
+	isWakeStarved bool
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool
 	// isResume is set by ReportResume.
@@ -120,7 +122,8 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 	service := instance.pool.service
 	switch instance.state {
 	case Restoring:
-		if !instance.isSlow && g.isDue(service, instance.startedAt+g.config.SlowRestoreTimeout, now) {
+		// A second restore beside a starved one would only halve its share.
+		if !instance.isSlow && !g.isDelayedByOtherWakes(instance) && g.isDue(service, instance.startedAt+g.config.SlowRestoreTimeout, now) {
 			instance.isSlow = true
 			if instance.pool.bootTimeout == 0 {
 				g.endWake(instance)
@@ -131,7 +134,7 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 			g.stopInstance(instance)
 		}
 	case Ready, Retiring:
-		if instance.isWaking && (instance.requestCount == 0 || g.isDue(service, instance.readyAt+g.config.SlowRestoreTimeout, now)) {
+		if instance.isWaking && (instance.requestCount == 0 || !g.isDelayedByOtherWakes(instance) && g.isDue(service, instance.readyAt+g.config.SlowRestoreTimeout, now)) {
 			g.endWake(instance)
 		}
 		if g.isReapable(instance, now) {

@@ -25,17 +25,12 @@ func (g *Gate) endWake(ended *instance) {
 	if ended.isWaking {
 		ended.isWaking = false
 		g.wakingInstances = slices.DeleteFunc(g.wakingInstances, func(other *instance) bool { return other == ended })
-	}
-}
-
-func (g *Gate) hasFreeWakeSlot() bool {
-	occupiedCount := 0
-	for _, instance := range g.wakingInstances {
-		if instance.occupiesWakeSlot() {
-			occupiedCount++
+		if len(g.wakingInstances)+len(g.restoreQueue) == 0 {
+			g.withheldWakeSlots = 0
+		} else if !ended.isWakeStarved {
+			g.withheldWakeSlots = max(0, g.withheldWakeSlots-1)
 		}
 	}
-	return occupiedCount < g.config.MaxParallelRestores
 }
 
 func (p *pool) getProject() string {
@@ -53,13 +48,13 @@ func (g *Gate) countWakeSlotsByProject() map[string]int {
 	return slotCounts
 }
 
-// estimateQueuedWork returns the time that the queue would need on CPUs without other work.
+// estimateQueuedWork returns the time that the queue would need on the CPUs that the wake limit stands for.
 func (g *Gate) estimateQueuedWork() time.Duration {
 	timePerWake := limiter.TargetDelay / time.Duration(g.config.MaxParallelRestores)
 	for _, instance := range g.wakingInstances {
 		timePerWake = max(timePerWake, instance.cpuTime/time.Duration(g.config.CPUCount))
 	}
-	return timePerWake * time.Duration(len(g.restoreQueue))
+	return timePerWake * time.Duration(len(g.restoreQueue)*g.config.MaxParallelRestores/g.getWakeLimit())
 }
 
 // admitWake reports whether arriving may join the queue, and otherwise records the overload.
@@ -138,6 +133,9 @@ func (g *Gate) startInstance(pool *pool, now time.Duration) {
 	}
 	started.sampleTimer.Fire = func(now time.Duration) { g.requestSample(started, now) }
 	g.instances[started.id] = started
+	if len(g.wakingInstances) >= restoresPerCPU { // Fewer wakes cannot lower the limit.
+		g.timers.ScheduleBy(&started.sampleTimer, now+blockedSampleInterval)
+	}
 	pool.instances = append(pool.instances, started)
 	g.wakingInstances = append(g.wakingInstances, started)
 	g.output.Restores = append(g.output.Restores, started.buildAction())
