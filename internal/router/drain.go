@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/membership/agent"
 	"cirrus.example/cirrus/internal/router/ingress"
 )
@@ -22,6 +23,15 @@ func (r *router) handleStatus(status agent.Status) {
 	}
 }
 
+// applyStoredDrainRequest keeps a router drained across a restart, until a controller reports its status.
+func (r *router) applyStoredDrainRequest(records []*clusterv1.NodeRecord) {
+	for _, record := range records {
+		if record.Name == r.config.Name && (record.DrainRequested || record.RemovalRequested) && r.grantTime.Load() == nil {
+			r.isDrainRequested.Store(true)
+		}
+	}
+}
+
 // serveClients accepts connections until shutdown is closed or the node is
 // removed, and then waits for the open ones. It returns at once when ctx ends.
 func (r *router) serveClients(ctx context.Context, shutdown <-chan struct{}, listeners ingress.Listeners) error {
@@ -30,7 +40,13 @@ func (r *router) serveClients(ctx context.Context, shutdown <-chan struct{}, lis
 	case <-time.After(tableWaitTimeout):
 	case <-shutdown:
 	}
-	active, err := r.startIngress(ctx, listeners)
+	var active *ingress.Ingress
+	var err error
+	if r.isDrainRequested.Load() {
+		listeners.Close()
+	} else {
+		active, err = r.startIngress(ctx, listeners)
+	}
 	for removed := r.agent.Removed(); err == nil; {
 		select {
 		case <-removed: // The stored table is never updated again.

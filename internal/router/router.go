@@ -217,6 +217,7 @@ func (r *router) followTable(ctx context.Context, follower *clusterclient.Follow
 func (r *router) newFollower() *clusterclient.Follower {
 	markLoaded := sync.OnceFunc(func() { close(r.tableLoaded) })
 	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), Apply: func(update *clusterclient.Update) {
+		r.applyStoredDrainRequest(update.Nodes)
 		if r.table.Apply(update); r.table.IsLoaded() {
 			markLoaded()
 		}

@@ -3,6 +3,7 @@ package controllers_test
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -119,4 +120,26 @@ func TestOnlyControllerIsReplacedWhileItRuns(t *testing.T) {
 			site.joinNode(pki.RoleRouter, "router-0").requireRevision("web", "r1")
 		})
 	}
+}
+
+func TestDrainedRouterStaysDrainedWithoutControllers(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.joinNode(pki.RoleHost, "host-0")
+	controller, router := site.controllers[0], site.joinNode(pki.RoleRouter, "router-0")
+	site.runCommand("node", "drain", router.name)
+	later := site.joinNode(pki.RoleRouter, "after-drain")
+	harness.WaitUntil(t, "the router has stored its drain", func() bool {
+		table, _ := os.ReadFile(filepath.Join(router.dataDir, "routing-table"))
+		return strings.Contains(string(table), later.name)
+	})
+	killMachines(controller, router)
+	router.startProcess()
+	router.waitForProblem("draining")
+	requireNeverReady(t, router)
+
+	controller.startProcess()
+	controller.waitUntilReady()
+	site.runCommand("node", "drain", router.name, "--cancel")
+	router.waitUntilReady()
 }
