@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision or run: the problem, the options with their numbers, and what failed. An entry describes the code
+Each entry records one design decision, run or bug: the problem, the options with their numbers, and what failed. An entry describes the code
 at its time, so a later one can replace it, and packages may have moved. The [manual](../README.md#documentation) describes the present.
 
 ## Requests and routers
@@ -251,3 +251,129 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 482 [Splitting the forwarder](482-forwarder-packages.md)
 - 485 [The router's shared code, and three terms](485-router-packages-and-terms.md)
 - 490 [A shorter manual](490-shorter-manual.md)
+
+## Bugs: routers
+
+- 500 [A chunked upload over TLS stalled for good](500-tls-chunked-upload-stalls.md)
+- 501 [An upload to a starting service escaped flow control](501-tls-upload-escapes-flow-control.md)
+- 502 [One request through a trusted proxy ended a whole session](502-forwarded-for-ends-session.md)
+- 503 [TLS key updates grew a connection's output without a bound](503-key-updates-exhaust-router.md)
+- 504 [Pipelined requests grew the retained input without a bound](504-pipelining-grows-input.md)
+- 505 [A client was trusted after `PROXY UNKNOWN`](505-proxy-unknown-trusts-client.md)
+
+## Bugs: forwarding and admission
+
+- 540 [An unread request body swapped two clients' responses](540-unread-body-swaps-responses.md)
+- 541 [One client's exception in FastAPI failed another's request](541-exception-fails-other-client.md)
+- 542 [Trailers beside a length hid a truncation, or were dropped](542-trailers-hide-truncation.md)
+- 543 [An upload that got 202 did not reach the app whole](543-answered-upload-loses-its-end.md)
+- 544 [A worker's crash in a close-delimited body looked like its end](544-worker-crash-looks-complete.md)
+- 545 [A slow client got a truncated download as complete](545-slow-client-misses-crash.md)
+- 546 [An unrelated child's exit reset a complete response](546-child-exit-resets-response.md)
+- 547 [A refused upload blocked its connection's next request](547-refused-upload-blocks-next-request.md)
+- 548 [A Go handler that worked on blocked another client](548-go-handler-blocks-other-client.md)
+- 549 [Request trailers failed another client's h2c request](549-h2c-trailers-fail-other-client.md)
+- 550 [An expired gRPC deadline counted as an instance failure](550-grpc-deadline-is-instance-failure.md)
+- 551 [A graceful host stop cut completed responses](551-host-stop-cuts-responses.md)
+- 552 [A graceful host stop gave 502 to requests in flight](552-host-stop-loses-request.md)
+- 553 [The sixteenth interim response failed the request](553-sixteen-interim-responses.md)
+- 554 [A head just within the limits failed for an h2c app](554-large-head-fails-h2c.md)
+- 555 [429 beside a slow wake that failed](555-refusal-beside-failing-wake.md)
+- 556 [429 although no request reached an instance](556-refusal-with-nothing-open.md)
+- 557 [Only the home could unpin a revision that was gone](557-old-connection-needs-the-home.md)
+- 558 [A drain restarted the queue timeout](558-drain-restarts-queue-timeout.md)
+- 559 [A lower cap during a zone's failure stopped the service](559-lower-cap-stops-service.md)
+- 560 [A deadline shorter than the boot gave `wake_timeout`](560-deadline-shorter-than-boot.md)
+- 561 [The exit status of every instance is logged](561-exit-status-of-every-stop.md)
+
+## Bugs: builds and suspension
+
+- 620 [A deploy killed instances that had the real network](620-a-deploy-killed-connected-instances.md)
+- 621 [A deploy's probe reached the real database](621-a-probe-reached-the-database.md)
+- 622 [Snapshots made under the old rules stayed in use](622-snapshots-of-the-last-release.md)
+- 623 [Directories listed deleted files after a resume](623-deleted-files-listed-after-a-resume.md)
+- 624 [The files of a deleted directory returned](624-deleted-directory-returned.md)
+- 625 [A shared mapping in /app missed later writes](625-stale-shared-mappings.md)
+- 626 [A sparse file lost its holes in a clone](626-sparse-files-lost-their-holes.md)
+- 627 [Files written during boot were on every replica's disk in plain text](627-boot-files-in-plain-text.md)
+- 628 [Decrypted files stayed in memory after a host died](628-decrypted-files-outlived-the-host.md)
+- 629 [The home suspended an instance while another host ran one](629-suspended-beside-a-remote-instance.md)
+- 630 [After a partition, the home resumed an outdated instance](630-outdated-instance-after-a-partition.md)
+- 631 [An upgrade of a system library lost every suspended instance](631-library-upgrade-lost-suspended-instances.md)
+- 632 [Output was cut before it was redacted](632-output-cut-before-redaction.md)
+- 633 [A secret of many lines made redaction use a whole core](633-redaction-used-a-core.md)
+
+## Bugs: outbound connections and shutdown
+
+- 660 [One instance took all source ports of its host](660-outbound-source-ports.md)
+- 661 [A reset on a kept connection lost the suspended instance](661-reset-during-a-resume.md)
+- 662 [The host discarded an app's last bytes one second after its exit](662-data-written-before-an-exit.md)
+- 663 [The reply on a half-closed kept connection was truncated](663-half-closed-kept-connection.md)
+- 664 [The relay dropped a server's reply to an upload that it rejected](664-reply-to-a-rejected-upload.md)
+- 665 [A server got SIGTERM twice](665-second-sigterm.md)
+- 666 [An app's TCP timeouts had no effect](666-tcp-timeouts-of-an-app.md)
+- 667 [One silent name server failed every lookup](667-dns-failover-within-the-timeout.md)
+- 668 [A pause of the host reset a connection that was being resumed](668-pause-during-a-handshake.md)
+- 669 [The logs of deleted services stayed for seven days](669-logs-of-deleted-services.md)
+- 670 [Stopping the local cluster killed every app](670-interrupted-host.md)
+- 671 [A restore of the cluster discarded every suspended instance](671-restore-discarded-suspended-instances.md)
+- 672 [A pause of 5 s could close kept connections](672-heartbeat-phase.md)
+- 673 [A host ignored SIGINT while it drained for its removal](673-sigint-during-a-removal.md)
+- 674 [All instances had one host name](674-one-host-name.md)
+- 675 [A pause of the host used up an app's shutdown timeout](675-pause-during-a-shutdown.md)
+
+## Bugs: membership and recovery
+
+- 700 [A cloned controller with the same host name lost deploys](700-clone-with-the-same-host-name.md)
+- 701 [An intact database that was ahead of its log counted as corrupt](701-database-ahead-of-log.md)
+- 702 [Removing a paused host doubled the cap](702-removal-of-a-paused-host.md)
+- 703 [`cirrus recover` dropped an acknowledged deploy](703-recover-dropped-durable-entries.md)
+- 704 [After `cirrus recover` at a new address, no node moved](704-recover-at-a-new-address.md)
+- 705 [After a restore, a restarted router served the old revision](705-old-revision-after-restore.md)
+- 706 [A removed router served from a frozen table](706-removed-router-kept-serving.md)
+- 707 [A restore readmitted removed nodes](707-restore-readmitted-removed-nodes.md)
+- 708 [A removed controller made itself a voter again](708-removed-controller-rejoined.md)
+- 709 [A removed router's streams were not counted](709-removed-router-doubled-the-cap.md)
+- 710 [After a restore, both clusters filled the cap](710-cap-after-restore.md)
+- 711 [A node never renewed its certificate after its controllers were replaced](711-renewal-used-replaced-controllers.md)
+- 712 [A restore never found routers that all joined after the backup](712-restore-missed-new-routers.md)
+- 713 [No host could reuse a removed host's name](713-name-of-a-removed-host.md)
+- 714 [A crashed router stayed a recorder](714-crashed-router-stayed-a-recorder.md)
+- 715 [`--controllers` moved a node only by chance](715-controllers-flag.md)
+- 716 [`cirrus recover` panicked on a learner's disk](716-recover-on-a-learner.md)
+- 717 [One lost blob made every backup fail](717-lost-blob-blocked-backups.md)
+- 718 [A single controller could not be replaced](718-replacing-a-single-controller.md)
+- 719 [`cirrus recover` refused a database without log files](719-recover-without-a-log.md)
+- 720 [A backup omitted the nodes that were still missing](720-backup-omitted-missing-nodes.md)
+- 721 [Slow downloads filled a controller's memory](721-slow-downloads.md)
+- 722 [A stream is cut without any majority (open)](722-stream-without-any-majority.md)
+- 723 [An interrupted `cirrus recover` lost acknowledged deploys](723-interrupted-recover.md)
+- 724 [Concurrent removals removed the last host](724-concurrent-removals.md)
+- 725 [A restore cancelled drains](725-restore-cancelled-drains.md)
+- 726 [Cancelling a removal reported a host in service that then exited](726-cancelled-removal.md)
+- 727 [A node could move to a cluster that was restored as a test](727-move-to-a-test-cluster.md)
+- 728 [A drained router served again after a restart](728-drained-router-after-restart.md)
+
+## Bugs: deploys and the API
+
+- 740 [A rollback returned to a revision that had been rolled back](740-rollback-returned-to-a-rolled-back-revision.md)
+- 741 [One deploy committed twice](741-one-deploy-committed-twice.md)
+- 742 [A revoked token's deploy was committed](742-revoked-token-finished-its-deploy.md)
+- 743 [A revoked token completed a request that it had opened earlier](743-revoked-token-sent-its-body-later.md)
+- 765 [A file that was replaced during a deploy was deployed truncated](765-file-replaced-during-a-deploy.md)
+- 766 [A damaged archive was deployed](766-gzip-checksum.md)
+- 767 [A 5 KB manifest made a controller allocate 4 GB](767-manifest-allocation.md)
+- 768 [The tar importer retained every PAX header](768-retained-pax-headers.md)
+- 769 [A start from an old disk deleted artifacts from the bucket](769-bucket-sweep-from-an-old-disk.md)
+- 770 [A deploy was acknowledged on a corrupt bucket object](770-corrupt-bucket-objects.md)
+- 771 [Stalled uploads blocked a project's deploys](771-stalled-uploads.md)
+- 772 [A stalled bucket response hung a backup](772-stalled-bucket-responses.md)
+- 773 [The storage quota covered one controller's disk](773-storage-quota.md)
+- 774 [`project` below `[env]` was ignored](774-project-inside-a-table.md)
+- 775 [A secret that is not UTF-8 was retried for two minutes](775-values-that-are-not-utf-8.md)
+- 776 [A flag could not override a secret of `cirrus.toml`](776-flags-override-file-secrets.md)
+- 777 [The release archive's Go examples did not build](777-release-archive-examples.md)
+- 778 [304 for a page that a deploy or rollback has changed (open)](778-stale-validators.md)
+- 779 [Deleting a project lowered the cluster's usage](779-usage-of-deleted-projects.md)
+- 780 [An app's log could still control the terminal](780-terminal-controls-in-logs.md)
+- 781 [A tiny quota became unlimited](781-quota-rounded-to-unlimited.md)
