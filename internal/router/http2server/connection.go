@@ -60,13 +60,9 @@ type connection struct {
 	selectedLoop   *reactor.Loop
 	selectionCount int
 
-	state  connectionState
-	goAway goAwayPhase
-	// isGRPCClient leaves the close after GOAWAY to the client. At the router's FIN,
-	// grpc-js would fail each call whose messages it has received and not yet consumed.
-	isGRPCClient bool
-	// failsAtGoAway marks Java's HttpClient, which in JDK 17 fails its open streams at any GOAWAY.
-	failsAtGoAway bool
+	state        connectionState
+	goAway       goAwayPhase
+	goAwayDefect goAwayDefect
 }
 
 // getFramer returns a framer that writes to c. Its writes go to memory, and fail only for invalid arguments.
@@ -126,17 +122,14 @@ func (c *connection) startHeadTimer() {
 func (c *connection) checkIdle() {
 	switch {
 	case len(c.streams) > 0 || c.state == stateClosed:
-	case c.goAway != goAwayFinal:
-		c.startIdleTimer(c.worker.server.config.IdleTimeout)
-		if c.goAway == goAwayDeferred {
-			c.announceGoAway()
-		}
-	case !c.isGRPCClient:
+	case c.goAway == goAwayFinal:
 		c.close(true)
-	case c.worker.server.IsDraining():
-		c.startIdleTimer(c.worker.server.config.IdleTimeout)
-	default:
+	case c.goAway == goAwayDeferred:
+		c.announceGoAway()
+	case c.goAwayDefect == defectDropsUnreadData:
 		c.startIdleTimer(unreadResponseTimeout)
+	default:
+		c.startIdleTimer(c.worker.server.config.IdleTimeout)
 	}
 }
 
@@ -145,13 +138,7 @@ func (c *connection) startIdleTimer(timeout time.Duration) {
 	c.worker.Loop.StartTimer(&c.idleTimer, timeout, c)
 }
 
-func (c *connection) OnTimer() {
-	if c.goAway == goAwayFinal {
-		c.close(true)
-	} else {
-		c.announceGoAway()
-	}
-}
+func (c *connection) OnTimer() { c.announceGoAway() }
 
 func (c *connection) writeReset(streamID uint32, code http2.ErrCode) {
 	c.maxResetStreamID = max(c.maxResetStreamID, streamID)

@@ -16,13 +16,24 @@ type goAwayPhase uint8
 
 const (
 	goAwayNone goAwayPhase = iota
-	// goAwayDeferred waits for the last stream of a client that failsAtGoAway.
+	// goAwayDeferred waits for the last stream of a client with defectFailsOpenStreams.
 	goAwayDeferred
 	// goAwayAnnounced follows a GOAWAY with the maximum stream ID, and a PING. Streams
 	// that the client opened before it read them are still served. goAwayTimer runs.
 	goAwayAnnounced
 	// goAwayFinal follows the GOAWAY with the last stream ID. New streams are refused.
 	goAwayFinal
+)
+
+// goAwayDefect is how a client loses responses at a graceful GOAWAY. The router avoids sending one to such a client.
+type goAwayDefect uint8
+
+const (
+	defectNone goAwayDefect = iota
+	// defectFailsOpenStreams is that of HttpClient in JDK 17.
+	defectFailsOpenStreams
+	// defectDropsUnreadData is that of grpc-js: it fails a call whose messages it has received and not yet consumed.
+	defectDropsUnreadData
 )
 
 // goAwayTimeout ends goAwayAnnounced if the client does not answer the PING.
@@ -34,7 +45,7 @@ var goAwayPingData = [8]byte{'s', 'h', 'u', 't', 'd', 'o', 'w', 'n'}
 func (c *connection) announceGoAway() {
 	switch {
 	case c.goAway >= goAwayAnnounced:
-	case c.failsAtGoAway && len(c.streams) > 0:
+	case c.goAwayDefect == defectFailsOpenStreams && len(c.streams) > 0:
 		c.goAway = goAwayDeferred
 	default:
 		c.goAway = goAwayAnnounced
@@ -44,22 +55,15 @@ func (c *connection) announceGoAway() {
 	}
 }
 
-func (c *connection) startDrain() {
-	if c.goAway == goAwayFinal {
-		c.checkIdle() // shortens the wait for the client's close
-	} else {
-		c.announceGoAway()
-	}
-}
-
-// classifyClient records how the client reacts to the end of a connection.
-func (c *connection) classifyClient(fields []hpack.HeaderField) {
+// detectGoAwayDefect ignores a pooling proxy, whose User-Agent fields are those of its own clients.
+func (c *connection) detectGoAwayDefect(fields []hpack.HeaderField) {
 	for _, field := range fields {
-		switch field.Name {
-		case "content-type":
-			c.isGRPCClient = c.isGRPCClient || field.Value == "application/grpc" || strings.HasPrefix(field.Value, "application/grpc+")
-		case "user-agent":
-			c.failsAtGoAway = c.failsAtGoAway || !c.peer.IsPooling && strings.HasPrefix(field.Value, "Java-http-client/")
+		switch {
+		case field.Name != "user-agent" || c.peer.IsPooling:
+		case strings.Contains(field.Value, "Java-http-client/"):
+			c.goAwayDefect = defectFailsOpenStreams
+		case strings.Contains(field.Value, "grpc-node-js/"):
+			c.goAwayDefect = defectDropsUnreadData
 		}
 	}
 }

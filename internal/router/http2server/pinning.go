@@ -37,7 +37,7 @@ func (s *stream) handleLease(leased *dispatch.Exchange) {
 // releasePin makes the client's later requests for service choose a revision anew, normally on a new connection.
 func (c *connection) releasePin(service string) {
 	switch {
-	case !c.failsAtGoAway:
+	case c.goAwayDefect == defectNone:
 		c.announceGoAway()
 	case c.pins.IsFull():
 		c.pins = dispatch.Pins{}

@@ -29,7 +29,7 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	opened := &stream{connection: c, id: streamID, remainingLength: -1, receiveWindow: receiveWindow{available: defaultWindow}, sendWindow: c.initialSendWindow}
 	c.streams[streamID] = opened
-	c.classifyClient(frame.Fields)
+	c.detectGoAwayDefect(frame.Fields)
 	c.worker.Loop.StopTimer(&c.idleTimer)
 	return opened.handleRequestHead(frame)
 }

@@ -116,4 +116,4 @@ func (s *Server) Serve(conn *reactor.Conn, peer rewrite.Peer) {
 }
 
 // Drain sends GOAWAY on every connection, which closes after its last stream. It does not wait.
-func (s *Server) Drain() { s.StartDrain((*connection).startDrain) }
+func (s *Server) Drain() { s.StartDrain((*connection).announceGoAway) }

@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/router/routertest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestLateHTTP2HeadCutsNoOpenStream(t *testing.T) {
@@ -24,26 +26,31 @@ func TestLateHTTP2HeadCutsNoOpenStream(t *testing.T) {
 	require.Equal(t, "HEADERS 200", client.readEvent())
 }
 
-func TestSlowGRPCReaderOutlastsTheIdleTimeoutAndTheGoAway(t *testing.T) {
+func TestSlowGRPCReaderOutlastsTheIdleTimeout(t *testing.T) {
 	t.Parallel()
 	const idleTimeout = 2 * time.Second
 	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Options.IdleTimeout = idleTimeout })
 	client := newFrameClient(t, f)
 	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
-	client.sendHead(1, true, "content-type", "application/grpc")
+	client.sendHead(1, true, "user-agent", "grpc-node-js/1.14.0")
 	require.Equal(t, "HEADERS 200", client.readEvent())
 	time.Sleep(idleTimeout * 5 / 4)
 	require.NoError(t, client.WriteWindowUpdate(1, 2))
-	for _, expected := range []string{"DATA ok", "DATA ", "GOAWAY NO_ERROR", "PING", "GOAWAY NO_ERROR"} {
-		require.Equal(t, expected, client.readEvent())
-	}
+	require.Equal(t, "DATA ok", client.readEvent())
+	require.Equal(t, "DATA ", client.readEvent())
+	time.Sleep(idleTimeout * 5 / 4)
 	client.requireNoEvent()
+
 	f.Ingress.Drain()
-	requireClosedByRouter(t, client.Framer)
+	var err error
+	if frame, _ := client.ReadFrame(); frame != nil && frame.Header().Type == http2.FrameGoAway {
+		err = errors.New("the router sent GOAWAY although the client may not have consumed its response")
+	}
+	knownbug.Expect(t, "a router's drain makes grpc-js drop unread messages", err)
 }
 
-func TestJavaClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {
-	t.Parallel()
+// requireRepinWithoutGoAway leaves stream 1 open.
+func requireRepinWithoutGoAway(t *testing.T, userAgent string) (*routertest.Fixture, frameClient) {
 	f := routertest.Start(t, routertest.EchoBody)
 	pinnedRevisions := make(chan naming.Revision, 3)
 	f.Hosts[0].SetDecision(func(host *routertest.ScriptedHost, request forwarder.Request, _ forwarder.Waiter) forwarder.Decision {
@@ -53,13 +60,25 @@ func TestJavaClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {
 		return decision
 	})
 	client := newFrameClient(t, f)
-	client.sendHead(1, false, "user-agent", "Java-http-client/17.0.15")
+	client.sendHead(1, false, "user-agent", userAgent)
 	require.Zero(t, <-pinnedRevisions)
 	for index, expected := range []naming.Revision{1, 0} {
 		client.sendHead(3+2*uint32(index), true)
 		require.Equal(t, "HEADERS 200", client.readEvent())
 		require.Equal(t, expected, <-pinnedRevisions)
 	}
+	return f, client
+}
+
+func TestGRPCJSChangesItsRevisionWithoutAGoAway(t *testing.T) {
+	t.Parallel()
+	_, client := requireRepinWithoutGoAway(t, "grpc-node-js/1.14.0")
+	client.requireNoEvent()
+}
+
+func TestJavaClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {
+	t.Parallel()
+	f, client := requireRepinWithoutGoAway(t, "Java-http-client/17.0.15")
 	f.Ingress.Drain()
 	client.requireNoEvent()
 	client.sendData(1, true, 0)
