@@ -10,6 +10,7 @@ import (
 	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
 	"cirrus.example/cirrus/internal/host/forwarder/privatepath"
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
+	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
 // Protocol is what an app speaks on its port: the service setting `protocol`.
@@ -46,6 +47,7 @@ type Endpoint struct {
 	overlapStartTime time.Time    // zero unless the first leases preceded the end of the restore
 	overlapDuration  atomic.Int64 // a time.Duration; zero until EndOverlap
 
+	createTime   time.Duration // on the clock of the event loops
 	requestCount atomic.Int64
 
 	// Counts of connections, over all loops.
@@ -64,7 +66,7 @@ type Endpoint struct {
 
 // NewEndpoint returns the Endpoint that every lease on instance must share. It does no I/O.
 func NewEndpoint(instance Instance, protocol Protocol) *Endpoint {
-	return &Endpoint{instance: instance, protocol: protocol, Tracker: silence.NewTracker()}
+	return &Endpoint{instance: instance, protocol: protocol, Tracker: silence.NewTracker(), createTime: reactor.ReadClock()}
 }
 
 // BeginOverlap must precede the first lease on an instance that is still being restored.

@@ -227,7 +227,7 @@ func (c *h2cConn) forwardHead(frame *http2.MetaHeadersFrame) error {
 		worker.response.ContentLength = session.UnknownLength
 		worker.response.Fields = slices.DeleteFunc(worker.response.Fields, func(field http1.Field) bool { return field.Kind == http1.FieldContentLength })
 	}
-	head := formatResponseHead(worker.scratch[:0], &worker.response, c.isHeadMethod)
+	head := c.exchange.formatResponseHead(worker.scratch[:0], &worker.response, c.isHeadMethod)
 	worker.scratch = head.Text
 	if head.IsInterim() {
 		return c.exchange.forwardHead(&head)

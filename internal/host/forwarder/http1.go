@@ -165,7 +165,7 @@ func (c *http1Conn) forwardHead(data []byte) (length int, err error) {
 	if response.Status == http.StatusSwitchingProtocols && c.framing != session.BodyUpgrade {
 		return 0, errUnrequestedUpgrade
 	}
-	head := formatResponseHead(worker.scratch[:0], response, c.isHeadMethod)
+	head := c.exchange.formatResponseHead(worker.scratch[:0], response, c.isHeadMethod)
 	worker.scratch = head.Text
 	if !response.IsInterim() {
 		c.beginBody(response)
