@@ -24,6 +24,8 @@ type clientSuite struct {
 	// certificates holds a different certificate file for each service, so that verification depends on SNI.
 	certificates map[string]string
 	accessLog    string
+	// The addresses of startUnevenNetwork in front of router.
+	unevenAddress, unevenTLSAddress string
 }
 
 func TestRealClients(t *testing.T) {
@@ -36,6 +38,7 @@ func TestRealClients(t *testing.T) {
 	}
 	s.Cluster = startCluster(t, flags...)
 	s.router = s.GetNode("router-0")
+	s.unevenAddress, s.unevenTLSAddress = startUnevenNetwork(t, s.router.Address), startUnevenNetwork(t, s.router.TLSAddress)
 	t.Run("curl", s.testCurl)
 	t.Run("multi-gigabyte bodies", s.testHugeBodies)
 	t.Run("h2load", s.testH2load)
@@ -48,9 +51,9 @@ func TestRealClients(t *testing.T) {
 
 func (s *clientSuite) getAddress(scheme string) string {
 	if scheme == "https" || scheme == "wss" {
-		return s.router.TLSAddress
+		return s.unevenTLSAddress
 	}
-	return s.router.Address
+	return s.unevenAddress
 }
 
 func (s *clientSuite) testCurl(t *testing.T) {
@@ -75,6 +78,9 @@ func (s *clientSuite) testCurl(t *testing.T) {
 
 			output = fetchURL(fmt.Sprint("app.localhost/a?upload=", upload.Len()), "--fail", "-T", uploadFile, "-H", "Expect: 100-continue")
 			require.Equal(t, test.version != "1.0", regexp.MustCompile(`^http/[12.]+ 100`).MatchString(output), output)
+			if test.version == "1.1" {
+				fetchURL(fmt.Sprint("app.localhost/a?upload=", upload.Len()), "--fail", "-T", uploadFile, "-H", "Expect:", "-H", "Transfer-Encoding: chunked")
+			}
 			require.Contains(t, fetchURL("app.localhost/a", "-T", uploadFile, "-H", "Expect:", "-H", "Host: missing.localhost"), "cirrus-error: service_not_found")
 		})
 	}
