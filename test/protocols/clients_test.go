@@ -166,10 +166,12 @@ func (s *clientSuite) testWebSocket(t *testing.T) {
 }
 
 func (s *clientSuite) testProxyProtocol(t *testing.T) {
+	// Not the uneven network, whose source address the router does not trust.
+	routerAddresses := map[string]string{"http": s.router.Address, "https": s.router.TLSAddress}
 	for scheme, option := range map[string]string{"http": "send-proxy", "https": "send-proxy-v2"} {
 		address := findFreeAddress(t)
 		startServer(t, exec.Command("/usr/sbin/haproxy", "-q", "-n", "10", "-f", writeFile(t,
-			fmt.Sprintf("listen balancer\n bind %s\n server router %s source 127.0.0.2 %s\n", address, s.getAddress(scheme), option))), address)
+			fmt.Sprintf("listen balancer\n bind %s\n server router %s source 127.0.0.2 %s\n", address, routerAddresses[scheme], option))), address)
 		for _, flag := range []string{"--http1.1", "--http2-prior-knowledge"} {
 			output := runCurl(t, address, "-i", flag, "--interface", "127.0.0.9", "--cacert", s.certificates["app"], scheme+"://app.localhost/")
 			require.Contains(t, strings.ToLower(output), "seen-x-forwarded-for: 127.0.0.9\r\n")

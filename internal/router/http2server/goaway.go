@@ -44,7 +44,7 @@ var goAwayPingData = [8]byte{'s', 'h', 'u', 't', 'd', 'o', 'w', 'n'}
 // announceGoAway asks the client to open no more streams. The connection closes after its last one.
 func (c *connection) announceGoAway() {
 	switch {
-	case c.goAway >= goAwayAnnounced:
+	case c.goAway != goAwayNone && c.goAway != goAwayDeferred:
 	case c.goAwayDefect == defectFailsOpenStreams && len(c.streams) > 0:
 		c.goAway = goAwayDeferred
 	default:
