@@ -101,8 +101,10 @@ func TestAnotherAppDoesNotInheritForcedCloning(t *testing.T) {
 		expectedMode     string
 	}{
 		{"one", "./first", forced, "clone"},
-		{"two", "./first", nil, "clone"},
-		{"two", "./second", nil, "clone"},
+		{"one", "./first", nil, "clone"},
+		{"two", "./first", nil, "auto"},
+		{"two", "./first", forced, "clone"},
+		{"two", "./second", nil, "auto"},
 		{"three", "./third", forced, "clone"},
 		{"four", "./fourth", nil, "auto"},
 	} {

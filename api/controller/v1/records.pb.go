@@ -39,8 +39,8 @@ type RevisionSpec struct {
 	SecretVersions map[string]uint64 `protobuf:"bytes,7,rep,name=secret_versions,json=secretVersions,proto3" json:"secret_versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The variables, secrets and settings whose values came from a configuration file.
 	ConfigFile *v1.ConfigFileKeys `protobuf:"bytes,8,opt,name=config_file,json=configFile,proto3" json:"config_file,omitempty"`
-	// Only revisions of one scope share a snapshot. It is the key of the spec that
-	// last required a new boot, or empty for the scope of the whole project.
+	// Only revisions of one scope share a snapshot. It identifies the deploy that
+	// last required a new boot, or is empty for the scope of the whole project.
 	SnapshotScope string `protobuf:"bytes,20,opt,name=snapshot_scope,json=snapshotScope,proto3" json:"snapshot_scope,omitempty"`
 	// What the deploy's build chose: "clone" or "boot". Empty in the first release.
 	StartMode       string `protobuf:"bytes,21,opt,name=start_mode,json=startMode,proto3" json:"start_mode,omitempty"`

@@ -38,7 +38,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			}
 		}
 		projectID := naming.ResolveProjectID(key, a.record.ProjectId)
-		newScope = cmp.Or(newScope, store.FormatSpecKey(key, a.record.LastRevision+1))
+		newScope = cmp.Or(newScope, newSnapshotScope(key, a.getNextRevision(), request.IdempotencyKey))
 		boot, err := d.planBoot(a.record, spec, request, newScope)
 		if err != nil {
 			return 0, err
@@ -66,10 +66,10 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 		if request.NoTraffic {
 			a.record.PreviewRevisions = append(a.record.PreviewRevisions, revision)
 		} else {
-			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
-			if err := d.putCurrentSecrets(ctx, a, spec); err != nil {
+			if err := d.putCurrentSecrets(ctx, a, newFullTraffic(revision), spec); err != nil {
 				return 0, err
 			}
+			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
 		}
 		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)
 		for _, pruned := range pruneRevisions(a.record) {
@@ -104,6 +104,7 @@ func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, req
 	}
 	mergeSecrets(base, secrets)
 	applyConfigFile(a, base, request, defaults)
+	resetForcedCloning(a, base, request)
 	spec, err := d.mergeSpec(project, base, request, a.getNextRevision())
 	if err != nil {
 		return nil, err
@@ -136,19 +137,23 @@ func (d *Deployer) Rollback(ctx context.Context, key string, request *cirrusv1.R
 	})
 }
 
-// SetTraffic splits new connections between retained revisions.
-func (d *Deployer) SetTraffic(ctx context.Context, key string, request *cirrusv1.SetTrafficRequest) error {
+// SetTraffic splits new connections between retained revisions, and returns the split of request.
+func (d *Deployer) SetTraffic(ctx context.Context, key string, request *cirrusv1.SetTrafficRequest) ([]*clusterv1.TrafficTarget, error) {
 	_, err := d.applyChange(ctx, key, request, nil, func(a *attempt) (uint64, error) {
 		if err := catalog.CheckLive(key, a.record); err != nil {
 			return 0, err
 		}
-		traffic, err := resolveTraffic(a.record, request.Traffic)
+		traffic, err := resolveTraffic(request.Traffic, func(text string) (uint64, error) { return resolveRevision(a.record, text) })
 		if err != nil {
 			return 0, err
 		}
-		return 0, d.planTraffic(ctx, a, traffic)
+		return FindPrimaryRevision(traffic), d.planTraffic(ctx, a, traffic)
 	})
-	return err
+	if err != nil {
+		return nil, err
+	}
+	// The record may have another split by now, and may no longer retain these revisions.
+	return resolveTraffic(request.Traffic, parseRevision)
 }
 
 // planTraffic makes sure that each revision that gains traffic still has its snapshot.
@@ -169,16 +174,7 @@ func (d *Deployer) planTraffic(ctx context.Context, a *attempt, traffic []*clust
 	if err != nil {
 		return err
 	}
-	// The previous traffic counts too, because the first release stored no current secrets.
-	var servingSpecs []*controllerv1.RevisionSpec
-	for _, target := range slices.Concat(a.record.Traffic, traffic) {
-		serving, err := d.ReadSpec(ctx, a.record, target.Revision)
-		if err != nil {
-			return err
-		}
-		servingSpecs = append(servingSpecs, serving)
-	}
-	if err := d.putCurrentSecrets(ctx, a, servingSpecs...); err != nil {
+	if err := d.putCurrentSecrets(ctx, a, traffic, nil); err != nil {
 		return err
 	}
 	assignTraffic(a.record, traffic, spec.Settings)
@@ -212,10 +208,7 @@ func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.Del
 // ReadSpec returns the spec of a revision in record. If a later change has pruned
 // the revision, the error is store.ErrConflict with connect.CodeUnavailable.
 func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord, revision uint64) (*controllerv1.RevisionSpec, error) {
-	spec, err := d.config.Store.Specs.Read(ctx, store.FormatSpecKey(record.Key, revision))
-	if err == nil && spec == nil {
-		err = connect.NewError(connect.CodeUnavailable, store.ErrConflict)
-	}
+	spec, err := d.readStoredSpec(ctx, record.Key, revision)
 	if err != nil {
 		return nil, err
 	}
@@ -224,6 +217,14 @@ func (d *Deployer) ReadSpec(ctx context.Context, record *clusterv1.ServiceRecord
 	overrideSettings(settings, spec.Settings)
 	spec.Settings = settings
 	return initializeSpec(spec, revision), nil
+}
+
+func (d *Deployer) readStoredSpec(ctx context.Context, serviceKey string, revision uint64) (*controllerv1.RevisionSpec, error) {
+	spec, err := d.config.Store.Specs.Read(ctx, store.FormatSpecKey(serviceKey, revision))
+	if err == nil && spec == nil {
+		err = connect.NewError(connect.CodeUnavailable, store.ErrConflict)
+	}
+	return spec, err
 }
 
 // ReadBootSpec returns what a host needs to build the snapshot of a revision.

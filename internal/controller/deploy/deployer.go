@@ -182,6 +182,11 @@ func (d *Deployer) findOperation(ctx context.Context, a *attempt, request idempo
 		if !bytes.Equal(committed.RequestHash, operation.RequestHash) {
 			return nil, false, nil, rpcerror.NewInvalidArgument("idempotency_key %.80q was used for a different request", request.GetIdempotencyKey())
 		}
+		// The log may be newer than a.record. The check below and the push need the record of that commit.
+		if err := d.config.Store.WaitForRevision(ctx, log.StoreRevision); err != nil {
+			return nil, false, nil, err
+		}
+		a.record = d.config.Store.Services.Get(a.record.Key)
 		// A retry must not create the service again, and a new deploy must not be acknowledged without effect.
 		if committed.Revision != 0 && (a.record.Deleted || committed.Revision < a.record.FirstRevision) {
 			return nil, false, nil, rpcerror.NewFailedPrecondition("idempotency_key %.80q was used for a service that has since been deleted", request.GetIdempotencyKey())

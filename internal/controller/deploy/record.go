@@ -115,27 +115,32 @@ func findRollbackTarget(record *clusterv1.ServiceRecord) uint64 {
 	return record.RollbackStack[len(record.RollbackStack)-1]
 }
 
-func resolveRevision(record *clusterv1.ServiceRecord, text string) (uint64, error) {
+func parseRevision(text string) (uint64, error) {
 	revision, err := naming.ParseRevision(text)
+	return uint64(revision), rpcerror.CheckArguments(err)
+}
+
+func resolveRevision(record *clusterv1.ServiceRecord, text string) (uint64, error) {
+	revision, err := parseRevision(text)
 	if err != nil {
-		return 0, rpcerror.CheckArguments(err)
+		return 0, err
 	}
-	if FindRevision(record, uint64(revision)) == nil {
+	if FindRevision(record, revision) == nil {
 		var retained []naming.Revision
 		for _, candidate := range record.Revisions {
 			retained = append(retained, naming.Revision(candidate.Revision))
 		}
-		return 0, rpcerror.NewNotFound("service %q has no revision %s; its revisions are %v", record.Key, revision, retained)
+		return 0, rpcerror.NewNotFound("service %q has no revision %s; its revisions are %v", record.Key, naming.Revision(revision), retained)
 	}
-	return uint64(revision), nil
+	return revision, nil
 }
 
 // resolveTraffic returns the targets with a positive share, in ascending order of revision.
-func resolveTraffic(record *clusterv1.ServiceRecord, targets []*cirrusv1.TrafficTarget) ([]*clusterv1.TrafficTarget, error) {
+func resolveTraffic(targets []*cirrusv1.TrafficTarget, resolveNumber func(text string) (uint64, error)) ([]*clusterv1.TrafficTarget, error) {
 	var traffic []*clusterv1.TrafficTarget
 	isListed, totalPercent := map[uint64]bool{}, int32(0)
 	for _, target := range targets {
-		revision, err := resolveRevision(record, target.Revision)
+		revision, err := resolveNumber(target.Revision)
 		if err != nil {
 			return nil, err
 		}

@@ -2,10 +2,13 @@ package deploy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/controller/store"
@@ -64,16 +67,74 @@ func (d *Deployer) readCurrentSecrets(ctx context.Context, serviceKey string) (*
 	return initializeSpec(current, 0), err
 }
 
-// putCurrentSecrets merges the secrets of specs, which have traffic, into the service's current ones.
-func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, specs ...*controllerv1.RevisionSpec) error {
+// putCurrentSecrets merges the secrets of the revisions in traffic, which a.record does not have
+// yet, into the service's current ones. newSpec is that of the revision that a creates, or nil.
+func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []*clusterv1.TrafficTarget, newSpec *controllerv1.RevisionSpec) error {
 	current, err := d.readCurrentSecrets(ctx, a.record.Key)
-	for _, spec := range specs {
-		mergeSecrets(current, spec)
+	if err != nil {
+		return err
 	}
-	if err == nil && len(current.SecretVersions) > 0 {
+	wasEmpty := len(current.SecretVersions) == 0
+	specs, err := d.readRetainedSpecs(ctx, a.record, newSpec)
+	if err != nil {
+		return err
+	}
+	for name, version := range findFirstReleaseRemovals(specs, FindPrimaryRevision(a.record.Traffic)) {
+		current.SecretVersions[name] = cmp.Or(current.SecretVersions[name], version)
+	}
+	// The previous traffic counts too, because the first release stored no current secrets.
+	for _, target := range slices.Concat(a.record.Traffic, traffic) {
+		mergeSecrets(current, initializeSpec(specs[target.Revision], target.Revision))
+	}
+	pruneSecretVersions(current, slices.Collect(maps.Values(specs))...)
+	if !wasEmpty || len(current.SecretVersions) > 0 {
 		d.config.Store.Specs.Put(a.txn, formatSecretsKey(a.record.Key), current)
 	}
-	return err
+	return nil
+}
+
+// readRetainedSpecs returns the specs as they are stored, by revision. A non-nil newSpec is that of record.LastRevision.
+func (d *Deployer) readRetainedSpecs(ctx context.Context, record *clusterv1.ServiceRecord, newSpec *controllerv1.RevisionSpec) (_ map[uint64]*controllerv1.RevisionSpec, err error) {
+	specs := map[uint64]*controllerv1.RevisionSpec{}
+	for _, retained := range record.Revisions {
+		if newSpec != nil && retained.Revision == record.LastRevision {
+			specs[retained.Revision] = newSpec
+			continue
+		}
+		specs[retained.Revision], err = d.readStoredSpec(ctx, record.Key, retained.Revision)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return specs, nil
+}
+
+// findFirstReleaseRemovals returns, by name, the revision that removed each secret that the primary
+// revision lacks. The first release recorded no removals. Only its specs have no config_file.
+func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, primaryRevision uint64) map[string]uint64 {
+	removals := map[string]uint64{}
+	var previous *controllerv1.RevisionSpec
+	for _, revision := range slices.Sorted(maps.Keys(specs)) {
+		spec := specs[revision]
+		if spec.ConfigFile != nil || revision > primaryRevision {
+			break
+		}
+		for name := range previous.GetSealedSecrets() {
+			if spec.SealedSecrets[name] == nil && specs[primaryRevision].SealedSecrets[name] == nil {
+				removals[name] = revision
+			}
+		}
+		previous = spec
+	}
+	return removals
+}
+
+// pruneSecretVersions deletes the versions of the secrets that target has removed, unless a spec in retained has that secret.
+func pruneSecretVersions(target *controllerv1.RevisionSpec, retained ...*controllerv1.RevisionSpec) {
+	maps.DeleteFunc(target.SecretVersions, func(name string, _ uint64) bool {
+		hasSecret := func(spec *controllerv1.RevisionSpec) bool { return spec.SealedSecrets[name] != nil }
+		return !hasSecret(target) && !slices.ContainsFunc(retained, hasSecret)
+	})
 }
 
 // ListOutdatedSecrets returns the sorted names whose value in a revision is not the service's current one.

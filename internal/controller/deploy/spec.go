@@ -47,14 +47,11 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	if len(request.Command) > 0 {
 		spec.Command = request.Command
 	}
-	// Forced cloning skips the safety checks, so another app must not inherit it.
-	if spec.Settings.GetStartMode() == startModeClone && spec.ArtifactDigest != base.ArtifactDigest && !slices.Equal(spec.Command, base.Command) {
-		spec.Settings.StartMode = new(startModeAuto)
-	}
 	overrideSettings(spec.Settings, request.Settings)
 	spec.SnapshotScope = inheritSnapshotScope(base, spec)
 	maps.Copy(spec.Env, base.Env)
 	maps.Copy(spec.SealedSecrets, base.SealedSecrets)
+	pruneSecretVersions(spec) // The service's current secrets have the earlier removals.
 	for _, name := range request.UnsetEnv {
 		unsetVariable(spec, name, revision)
 	}
@@ -97,7 +94,9 @@ func validateVariables(request *cirrusv1.DeployRequest) error {
 }
 
 func validateSpec(spec *controllerv1.RevisionSpec) error {
-	switch size := proto.Size(spec); {
+	withoutRemovals := proto.CloneOf(spec)
+	pruneSecretVersions(withoutRemovals)
+	switch size := proto.Size(withoutRemovals); {
 	case len(spec.Command) == 0 || spec.Command[0] == "":
 		return errors.New("command is empty; give the command that starts the app")
 	case slices.ContainsFunc(spec.Command, func(argument string) bool { return strings.ContainsRune(argument, 0) }):

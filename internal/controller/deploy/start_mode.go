@@ -1,7 +1,10 @@
 package deploy
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -35,6 +38,16 @@ func checkStartMode(mode string) error {
 	return nil
 }
 
+// resetForcedCloning keeps other files, or another command, from inheriting a start_mode that skips the safety checks.
+func resetForcedCloning(a *attempt, base *controllerv1.RevisionSpec, request *cirrusv1.DeployRequest) {
+	changesFiles := request.ArtifactDigest != "" && request.ArtifactDigest != base.ArtifactDigest
+	changesCommand := len(request.Command) > 0 && !slices.Equal(request.Command, base.Command)
+	if base.Settings.GetStartMode() == startModeClone && request.Settings.GetStartMode() == "" && (changesFiles || changesCommand) {
+		base.Settings.StartMode = new(startModeAuto)
+		a.reportMerge("resetting start_mode from clone to auto, because the files or the command changed")
+	}
+}
+
 var suspendModes = map[string]clusterv1.SuspendMode{
 	"auto":   clusterv1.SuspendMode_SUSPEND_MODE_AUTO,
 	"always": clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS,
@@ -64,6 +77,13 @@ func inheritSnapshotScope(base, spec *controllerv1.RevisionSpec) string {
 		return ""
 	}
 	return base.SnapshotScope
+}
+
+// newSnapshotScope returns a scope that only repetitions of one request share. The revision alone
+// would not suffice: a deploy that does not commit leaves its snapshot, and its number to the next deploy.
+func newSnapshotScope(serviceKey string, revision uint64, idempotencyKey string) string {
+	hash := sha256.Sum256([]byte(cmp.Or(idempotencyKey, rand.Text())))
+	return fmt.Sprintf("%s/%d/%x", serviceKey, revision, hash[:operationHashLength])
 }
 
 // planBoot returns the BootSpec of a new revision. It moves spec to newScope, which

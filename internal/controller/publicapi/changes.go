@@ -82,8 +82,8 @@ func (s *Server) SetTraffic(ctx context.Context, request *cirrusv1.SetTrafficReq
 	if err != nil {
 		return nil, err
 	}
-	err = s.Deployer.SetTraffic(ctx, key, request)
-	return &cirrusv1.SetTrafficResponse{Traffic: describeTraffic(s.Store.Services.Get(key))}, err
+	traffic, err := s.Deployer.SetTraffic(ctx, key, request)
+	return &cirrusv1.SetTrafficResponse{Traffic: describeTraffic(traffic)}, err
 }
 
 // DeleteService deletes a service with its revisions and domains.

@@ -19,7 +19,17 @@ func (s *Server) SetPreview(ctx context.Context, request *cirrusv1.SetPreviewReq
 	if err != nil {
 		return nil, err
 	}
-	return s.describeRevision(ctx, s.Store.Services.Get(key), revision)
+	// Before a repeated request, other changes may have pruned the revision or disabled its preview.
+	result := &cirrusv1.Revision{Revision: formatRevision(revision)}
+	if record := s.Store.Services.Get(key); deploy.FindRevision(record, revision) != nil {
+		if result, err = s.describeRevision(ctx, record, revision); err != nil {
+			return nil, err
+		}
+	}
+	if !request.Disable {
+		result.PreviewUrl = s.formatURL(key, revision)
+	}
+	return result, nil
 }
 
 // formatPreviewURL returns "" for a revision that does not answer there.

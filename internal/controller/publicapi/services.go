@@ -146,7 +146,7 @@ func (s *Server) describeService(record *clusterv1.ServiceRecord, state *liveSta
 	service := &cirrusv1.Service{
 		Url:           s.formatURL(record.Key, 0),
 		Revision:      formatRevision(primary),
-		Traffic:       describeTraffic(record),
+		Traffic:       describeTraffic(record.GetTraffic()),
 		DeployTime:    getCreateTime(record, primary),
 		State:         "asleep",
 		InstanceCount: int32(len(state.instances)),
@@ -162,8 +162,8 @@ func (s *Server) describeService(record *clusterv1.ServiceRecord, state *liveSta
 	return service
 }
 
-func describeTraffic(record *clusterv1.ServiceRecord) (traffic []*cirrusv1.TrafficTarget) {
-	for _, target := range record.GetTraffic() {
+func describeTraffic(targets []*clusterv1.TrafficTarget) (traffic []*cirrusv1.TrafficTarget) {
+	for _, target := range targets {
 		traffic = append(traffic, &cirrusv1.TrafficTarget{Revision: formatRevision(target.Revision), Percent: int32(target.Percent)})
 	}
 	return traffic

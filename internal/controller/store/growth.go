@@ -8,6 +8,8 @@ import (
 
 	"connectrpc.com/connect"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // LimitGrowth makes a transaction fail with ErrFull if it adds a record of a tenant while
@@ -46,8 +48,11 @@ func (t *Transaction) checkGrowth(ctx context.Context) error {
 	return nil
 }
 
-// isTenantPut omits the tables that have at most one record for each service.
+// isTenantPut omits the tables that have at most one record for each service, and the default project, which exists without a record.
 func (s *Store) isTenantPut(write clientv3.Op) bool {
+	if string(write.KeyBytes()) == s.Projects.prefix+naming.DefaultProject {
+		return false
+	}
 	prefixes := []string{s.Services.prefix, s.Artifacts.prefix, s.Domains.prefix, s.Projects.prefix}
 	return write.IsPut() && slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(string(write.KeyBytes()), prefix) })
 }

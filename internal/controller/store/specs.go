@@ -13,7 +13,8 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 )
 
-// revisionsPerBlock is part of the stored format. It bounds a block to about 2 MiB, since a spec has at most 128 KiB.
+// revisionsPerBlock is part of the stored format. It bounds a block to about 2 MiB,
+// since a spec has at most 128 KiB apart from the names that it removes.
 const revisionsPerBlock = 16
 
 var getSpecCodec = sync.OnceValues(func() (*zstd.Encoder, *zstd.Decoder) {
@@ -114,7 +115,8 @@ func (t *SpecTable) updateBlock(ctx context.Context, txn *Transaction, blockKey 
 			delete(specs, write.revision)
 			continue
 		}
-		txn.addsSpec = txn.addsSpec || specs[write.revision] == nil && !isUnpacked[write.key]
+		// Revision 0 has a service's current secrets, which a change of traffic may be the first to write.
+		txn.addsSpec = txn.addsSpec || write.revision != 0 && specs[write.revision] == nil && !isUnpacked[write.key]
 		specs[write.revision] = write.spec
 	}
 	t.blocks.Expect(txn, blockKey, storeRevision)

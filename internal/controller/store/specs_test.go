@@ -72,7 +72,7 @@ func TestPackingAFullStoreLosesNoSpecAndRestoresNoDeletedOne(t *testing.T) {
 	require.Zero(t, unpackedCount)
 
 	txn := s.Begin()
-	s.Specs.Put(txn, formatKey(0), &controllerv1.RevisionSpec{})
+	s.Specs.Put(txn, formatKey(50), &controllerv1.RevisionSpec{})
 	_, err := txn.Commit(t.Context())
 	require.ErrorIs(t, err, store.ErrFull)
 

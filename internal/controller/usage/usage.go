@@ -61,11 +61,13 @@ type Ledger struct {
 	store *store.Store
 	// totals, by project and under "" for the cluster, is accessed only by an observer and inside store.View.
 	totals map[string]total
+	// recordCounts, by project, is guarded like totals.
+	recordCounts map[string]int
 }
 
 // NewLedger returns the ledger of the usage records in s.
 func NewLedger(s *store.Store) *Ledger {
-	l := &Ledger{store: s, totals: map[string]total{}}
+	l := &Ledger{store: s, totals: map[string]total{}, recordCounts: map[string]int{}}
 	s.Usage.Observe(l.observeRecord)
 	return l
 }
@@ -89,6 +91,24 @@ func (l *Ledger) observeRecord(key string, previousRecord, currentRecord store.E
 			sum.cutoffUnixMillis = sum.samples[0].timeUnixMillis
 		}
 		l.totals[name] = sum
+	}
+	if previousRecord.GetStoreRevision() == 0 {
+		l.recordCounts[project]++
+	} else if currentRecord.GetStoreRevision() == 0 {
+		l.observeDeletion(project)
+	}
+}
+
+// observeDeletion keeps the wakes of a deleted project, and the rounding error of its
+// instanceSeconds, from a later project with its name. Only a project's deletion deletes records.
+func (l *Ledger) observeDeletion(project string) {
+	sum := l.totals[project]
+	sum.samples, sum.cutoffUnixMillis = nil, 0
+	l.totals[project] = sum
+	l.recordCounts[project]--
+	if l.recordCounts[project] == 0 {
+		delete(l.recordCounts, project)
+		delete(l.totals, project)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/controller/store/storetest"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 func TestProjectUsageHasTheLatestWakes(t *testing.T) {
@@ -21,4 +22,14 @@ func TestProjectUsageHasTheLatestWakes(t *testing.T) {
 		actual = append(actual, sample.Time.AsTime().UnixMilli())
 	}
 	require.Equal(t, expected[len(expected)-projectSampleCount:], actual)
+}
+
+func TestDeletedProjectLeavesNoUsage(t *testing.T) {
+	s := storetest.Open(t)
+	storetest.WriteBatches(t, s, 10, storetest.PutService)
+	ledger, keys := NewLedger(s), s.Usage.ListKeys()
+	project, _ := naming.SplitKey(naming.ServiceIdentity(keys[0]).GetKey())
+	require.NotEmpty(t, ledger.GetProjectUsage(project).WakeSamples)
+	require.NoError(t, s.Usage.DeleteKeys(t.Context(), keys))
+	require.Empty(t, ledger.GetProjectUsage(project).String())
 }

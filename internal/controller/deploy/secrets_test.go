@@ -1,0 +1,40 @@
+package deploy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/store/storetest"
+)
+
+func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
+	// Every revision has traffic, so that a change of traffic needs no host. r4 is newer than the primary revision.
+	record, txn := &clusterv1.ServiceRecord{Key: "web"}, s.Begin()
+	for index, name := range []string{"REMOVED_BY_R2", "REMOVED_BY_R3", "KEPT", "ADDED_BY_R4"} {
+		spec := &controllerv1.RevisionSpec{Command: []string{"./app"}, Settings: newDefaultSettings(), SealedSecrets: map[string][]byte{"KEPT": {1}, name: {1}}}
+		revision := appendRevision(record, spec, fmt.Sprint(index))
+		record.Traffic = append(record.Traffic, &clusterv1.TrafficTarget{Revision: revision, Percent: []uint32{10, 10, 70, 10}[index]})
+		s.Specs.Put(txn, store.FormatSpecKey("web", revision), spec)
+	}
+	s.Services.Put(txn, "web", record)
+	_, err := txn.Commit(t.Context())
+	require.NoError(t, err)
+
+	_, err = d.Rollback(t.Context(), "web", &cirrusv1.RollbackRequest{Revision: "r1"})
+	require.NoError(t, err)
+	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	require.NoError(t, err)
+	require.Equal(t, []string{"ADDED_BY_R4", "KEPT"}, slices.Sorted(maps.Keys(next.SealedSecrets)))
+}
