@@ -24,4 +24,4 @@ A list of servers that drain bodies was not tried: it is another guess, and miss
 
 ## Cost
 
-Node and uvicorn with a raised keep-alive timeout now get a connection for each request, as they did with their defaults. So does a Go app behind a trusted HTTP proxy, or for a client's first request. [565](565-cost-of-forwarding-fixes.md) has the measurement. The field is appended to `ACQUIRE` and optional.
+Node and uvicorn with a raised keep-alive timeout now get a connection for each request, as they did with their defaults. So does a Go app behind a trusted HTTP proxy, or for a client's first request. [690](690-cost-of-the-fixes.md) has the measurement. The field is appended to `ACQUIRE` and optional.
