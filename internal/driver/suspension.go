@@ -8,6 +8,9 @@ import (
 // ErrSuspensionAborted means that the context of Suspend ended first. The instance can go on serving.
 var ErrSuspensionAborted = errors.New("the suspension was aborted")
 
+// ErrInconclusiveTrial is a result for OnSleepHazard that applies only to one sleep.
+var ErrInconclusiveTrial = errors.New("the trial of a long sleep had no result")
+
 // Suspender is an Instance that can be saved and resumed.
 type Suspender interface {
 	Instance
@@ -54,6 +57,10 @@ type Suspended interface {
 	// After an error that wraps ErrNoCapacity, a later call may succeed.
 	// At most one call ever lets the app run.
 	Resume(ctx context.Context, spec RestoreSpec) (Suspender, error)
+
+	// PrepareStop precedes a Resume whose only purpose is the app's shutdown. With omitsSleep, the
+	// monotonic clocks do not count the time asleep, so that the app's timers replay no ticks.
+	PrepareStop(omitsSleep bool)
 
 	// ListConnections returns the remote addresses of the kept connections.
 	ListConnections() []string

@@ -59,6 +59,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	}
 	upper.Close()
 	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
+	booted.snapshot.manifest.HasTimerIO, booted.snapshot.manifest.IsNeverQuiescent = plan.HasTimerIO, plan.IsNeverQuiescent
 	var bootError error
 	go booted.supervise(func() error {
 		if spec.IsBackground {

@@ -37,6 +37,8 @@ type bootPlan struct {
 	// QuiescenceTimeout bounds the wait for work that continues after the app
 	// listens. It is zero if the build took that work for background work.
 	QuiescenceTimeout time.Duration
+	// These are as in manifest.
+	HasTimerIO, IsNeverQuiescent bool
 	// FootprintBytes is the result of measureFootprint.
 	FootprintBytes int64
 	// IsForkingServer is the result of detectForkingServer.

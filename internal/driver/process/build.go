@@ -214,6 +214,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 	defer upper.Close()
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
 	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
+	manifest.IsNeverQuiescent = b.plan.IsNeverQuiescent
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,
@@ -225,6 +226,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 		Suspension:         suspension,
 		LeavesRunning:      true,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+			manifest.ConnectionCount = len(box.ReadEgressActivity().Destinations)
 			manifest.PIDs = nil // of an attempt that a TransientError ended
 			for _, process := range processes {
 				manifest.PIDs = append(manifest.PIDs, process.PID)
@@ -250,8 +252,12 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if err != nil {
 		return nil, err
 	}
-	_ = b.reportHazard(statHazard)
-	b.plan.FailsAfterSleep = statHazard != nil
+	monitorHazard, err := findEventLoopMonitor(ctx, processes)
+	if err != nil {
+		return nil, err
+	}
+	_ = b.reportHazard(cmp.Or(statHazard, monitorHazard))
+	b.plan.FailsAfterSleep = statHazard != nil || monitorHazard != nil
 	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 		return nil, nil
 	}

@@ -11,12 +11,14 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -76,8 +78,8 @@ type Driver struct {
 	residency           *residency.Cache
 	stopResidency       context.CancelFunc
 	isSamplingResidency atomic.Bool
-	// suspendedTrialMutex lets one suspended instance at a time have its sleep trial.
-	suspendedTrialMutex   sync.Mutex
+	// suspendedTrialSlots bounds the concurrent sleep trials of suspended instances.
+	suspendedTrialSlots   *semaphore.Weighted
 	suspendedTrialTimeout time.Duration
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
@@ -95,6 +97,7 @@ var _ driver.Driver = (*Driver)(nil)
 func New(config Config) (*Driver, error) {
 	ctx, stopResidency := context.WithCancel(context.Background())
 	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
+	d.suspendedTrialSlots = semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4)))
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}

@@ -37,7 +37,7 @@ func (b *build) probeCheckpoint(ctx context.Context) error {
 		return err
 	}
 	defer source.Close()
-	trial := sleepTrial{b.driver, source, b.newTrialSpec(b.checkpointPath), restoreOptions{isolatesEgress: true}}
+	trial := sleepTrial{driver: b.driver, source: source, spec: b.newTrialSpec(b.checkpointPath)}
 	return trial.inspectWake(ctx, noSleepOffset, 0, func(isolated *instance) { b.unavailablePath = b.findUnavailablePath(ctx, isolated) })
 }
 

@@ -80,6 +80,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 	work := waitUntilQuiescent(ctx, app.sandbox, longIdleSampleCount)
 	if cause := context.Cause(ctx); work != nil && errors.Is(cause, errLongPoll) {
 		_ = b.reportHazard(cause)
+		b.plan.IsNeverQuiescent = true
 		return nil
 	}
 	if waitTime := time.Since(readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
@@ -126,6 +127,7 @@ func (b *build) waitUntilAvailable(ctx context.Context, app *instance) error {
 
 // recordUnfinishedWork takes a result of waitUntilQuiescent.
 func (b *build) recordUnfinishedWork(work error) {
+	b.plan.IsNeverQuiescent = b.plan.IsNeverQuiescent || work != nil
 	switch {
 	case work == nil:
 	case b.spec.StartMode == driver.StartClone:

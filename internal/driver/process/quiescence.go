@@ -65,5 +65,8 @@ func (s *workSampler) findWork() error {
 			return errUsingCPU
 		}
 	}
+	if s.sandbox.IsGuardBusy() {
+		return errUsingCPU
+	}
 	return nil
 }

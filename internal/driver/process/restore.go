@@ -24,6 +24,7 @@ type restoreOptions struct {
 	mode            plan.Mode
 	disablesEgress  bool
 	isolatesEgress  bool // see egress.Tenant.IsIsolated
+	isStopping      bool // see driver.Suspended.PrepareStop
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
 	withheldOutput  <-chan []byte
@@ -113,6 +114,9 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 	}
 	clone.address = source.metadata.ListenAddress()
 	go clone.supervise(func() error { return clone.sandbox.WaitRestored(restoreTimeout) })
+	if options.hasNetwork() && !options.isStopping {
+		clone.waitForOverdueTimers(ctx)
+	}
 	// A request in the app's socket could not leave a slow disk, since even a killed process waits for its reads.
 	for _, condition := range []<-chan struct{}{box.Memory().Loaded(), box.Settled()} {
 		select {

@@ -69,3 +69,17 @@ func TestFilesOfABootExistOnlyInTheSandbox(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, string(copies))
 }
+
+func TestResumeCanBeRepeatedAfterALackOfCapacity(t *testing.T) {
+	t.Parallel()
+	app := startProbeApp(t, driver.StartBoot, "true")
+	bootID, suspended, limitedSpec := callApp(t, app.instance, "/", ""), app.suspendInstance(), app.spec
+	limitedSpec.Limits.MaxTasks = 3
+	resumed, err := suspended.Resume(t.Context(), limitedSpec)
+	if app.driver.poolConfig.Cgroups != nil {
+		require.ErrorIs(t, err, driver.ErrNoCapacity)
+		resumed, err = suspended.Resume(t.Context(), app.spec)
+	}
+	require.NoError(t, err)
+	require.Equal(t, bootID, callApp(t, resumed, "/", ""))
+}

@@ -6,10 +6,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 )
 
@@ -23,7 +25,6 @@ type instanceOrigin struct {
 	isSuspended atomic.Bool
 	// usesReplacedFiles is the result of mountReplacedFiles.
 	usesReplacedFiles bool
-	trials            *trialSchedule // nil unless the instance was resumed
 }
 
 // suspendedInstance implements driver.Suspended.
@@ -32,7 +33,7 @@ type suspendedInstance struct {
 	snapshot       snapshot
 	images         imageChain
 	connections    *egress.KeptConnections
-	trials         *trialSchedule
+	isStopping     bool
 	cancelTrial    func()
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
@@ -88,31 +89,60 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 		box.Discard()
 		return nil, errImageConsumed
 	}
-	defer s.connections.Close()
 	s.connections.StopWatching()
 	spec.Snapshot, spec.SnapshotPath, spec.EncryptionKey, spec.WorkingSetPath = &s.snapshot, s.images.latest.path, key, ""
-
-	var resumed *instance
-	if err = s.images.checkVersions(); err == nil {
-		resumed, err = s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput})
-	} else {
-		box.Discard()
+	connectionCount := len(s.connections.ListDestinations())
+	resumed, err := s.restoreInSandbox(ctx, box, spec)
+	if errors.Is(err, driver.ErrNoCapacity) {
+		if len(s.connections.ListDestinations()) == connectionCount {
+			s.returnKey(key)
+			return nil, err
+		}
+		err = fmt.Errorf("%w: %s", driver.ErrRestoreFailed, err.Error()) // The connections are lost, so no retry can succeed.
 	}
+	s.connections.Close()
 	if err != nil {
 		s.releaseFiles()
 		return nil, err
 	}
-	resumed.origin.images, resumed.origin.trials = s.images, s.trials
-	resumed.origin.usesReplacedFiles = usesReplacedFiles
+	resumed.origin.images, resumed.origin.usesReplacedFiles = s.images, usesReplacedFiles
 	go func() {
 		<-resumed.exited
 		s.releaseFiles()
 	}()
+	return resumed, nil
+}
+
+func (s *suspendedInstance) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, spec driver.RestoreSpec) (*instance, error) {
+	if err := s.images.checkVersions(); err != nil {
+		box.Discard()
+		return nil, err
+	}
+	options := restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput, isStopping: s.isStopping}
+	resumed, err := s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, options)
+	if err != nil {
+		return nil, err
+	}
 	if err := resumed.waitRestored(ctx); err != nil {
 		resumed.Stop(0)
 		return nil, err
 	}
 	return resumed, nil
+}
+
+// returnKey reverts takeKey after a restore in which the app has not run.
+func (s *suspendedInstance) returnKey(key driver.EncryptionKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.key, s.isConsumed = key, false
+}
+
+// PrepareStop implements driver.Suspended. With omitsSleep, the sleep trial must have ended.
+func (s *suspendedInstance) PrepareStop(omitsSleep bool) {
+	s.isStopping = true
+	if omitsSleep {
+		s.snapshot.metadata.Realtime -= int64(noSleepOffset)
+	}
 }
 
 func (s *suspendedInstance) releaseFiles() {

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/netip"
 	"time"
 
@@ -42,13 +41,11 @@ const (
 
 var errExitsAfterSleep = errors.New("exits when the app wakes from a long sleep")
 
-var errShedsLoad = errors.New("the app answers with status 503 after a long sleep, as overload protection that measures event loop delay does")
-
 var errReplaysTicks = errors.New("the app stays busy after a long sleep, as a timer that replays its missed ticks does")
 
-// checkLongSleep reports a hazard if clones misbehave after a long sleep.
-func (b *build) checkLongSleep(ctx context.Context) error {
-	hazard, err := b.findSleepHazard(ctx, b.spec.OutputPath, restoreOptions{disablesEgress: true})
+// checkLongSleep reports a hazard if clones of the image at path misbehave after a long sleep.
+func (b *build) checkLongSleep(ctx context.Context, path string) error {
+	hazard, err := b.findSleepHazard(ctx, path)
 	if hazard == nil || err != nil {
 		return err
 	}
@@ -86,11 +83,12 @@ func (b *build) saveCopy(ctx context.Context, app *instance, findPatches patchFi
 
 // checkBootedAppSleep sets b.plan.FailsAfterSleep for an app that boots, and so sleeps as a suspended
 // instance. saveError is the result of saveCheckpoint. It returns only failures of the host:
-// an app that cannot be saved or restored gets no trial.
+// an app that cannot be saved now gets its first trial when it is suspended.
 func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error {
 	err := saveError
 	if err == nil && !b.plan.FailsAfterSleep {
-		_, err = b.findSleepHazard(ctx, b.checkpointPath, restoreOptions{isolatesEgress: true})
+		_, err = b.findSleepHazard(ctx, b.checkpointPath)
+		b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || err != nil
 	}
 	if err != nil && b.canFallBackToBoot(ctx, err) {
 		return nil
@@ -99,76 +97,54 @@ func (b *build) checkBootedAppSleep(ctx context.Context, saveError error) error 
 }
 
 // findSleepHazard runs both kinds of sleepTrial for the image at path. A hazard sets b.plan.FailsAfterSleep.
-func (b *build) findSleepHazard(ctx context.Context, path string, options restoreOptions) (hazard, err error) {
+func (b *build) findSleepHazard(ctx context.Context, path string) (hazard, err error) {
 	source, err := b.driver.openSnapshot(path, b.spec.EncryptionKey)
 	if err != nil {
 		return nil, err
 	}
 	defer source.Close()
-	trial := sleepTrial{b.driver, source, b.newTrialSpec(path), options}
-	hazard, err = trial.findTimerHazard(ctx)
+	trial := sleepTrial{driver: b.driver, source: source, spec: b.newTrialSpec(path), runsHook: true}
+	result, err := trial.findTimerHazard(ctx)
+	hazard, b.plan.HasTimerIO = result.hazard, result.hasTimerIO
 	if hazard == nil && err == nil {
-		hazard, err = trial.findLoadShedding(ctx)
+		hazard, err = trial.findLoadShedding(ctx, []string{unroutedProbePath, listRecordedRequests(&b.spec)[0][0]})
 	}
 	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || hazard != nil
 	return hazard, err
 }
 
-// findTimerHazard returns a hazard if the app behaves worse after trialTimeAsleep than after no sleep. It sends no request.
-func (t sleepTrial) findTimerHazard(ctx context.Context) (hazard, err error) {
+// findTimerHazard finds a hazard if the app behaves worse after trialTimeAsleep than after no sleep. It sends no request.
+func (t sleepTrial) findTimerHazard(ctx context.Context) (wakeObservation, error) {
 	result, err := t.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
 	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
 		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
 		result, err = t.observeWake(ctx, trialTimeAsleep, 0)
 	}
 	if result.hazard == nil || err != nil {
-		return nil, err
+		return result, err
 	}
-	if baseline, err := t.observeWake(ctx, noSleepOffset, 0); err != nil || !result.isWorseThan(baseline) {
-		return nil, err
+	baseline, err := t.observeWake(ctx, noSleepOffset, 0)
+	if !result.isWorseThan(baseline) {
+		result.hazard = nil
 	}
-	return result.hazard, nil
+	return result, err
 }
 
-// findLoadShedding returns errShedsLoad if a first request gets status 503 only after a sleep.
-// Middleware that monitors the delay of an event loop takes the time asleep for overload.
-func (t sleepTrial) findLoadShedding(ctx context.Context) (hazard, err error) {
-	var isUnavailable bool
-	sendProbe := func(app *instance) { isUnavailable = app.answersUnavailable(ctx) }
-	if err := t.inspectWake(ctx, trialTimeAsleep, trialTimeAsleep, sendProbe); err != nil || !isUnavailable {
-		return nil, err
-	}
-	if err := t.inspectWake(ctx, noSleepOffset, 0, sendProbe); err != nil || isUnavailable {
-		return nil, err
-	}
-	return errShedsLoad, nil
-}
-
-// answersUnavailable reports whether a probe gets status 503. A handler that needs an outbound
-// connection never responds, so the wait ends once the instance is idle after minProbeWait.
-func (i *instance) answersUnavailable(ctx context.Context) bool {
-	const minProbeWait = time.Second
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(minProbeWait, func() {
-		_ = i.waitForCatchUp(ctx) // findTimerHazard judges an app that stays busy
-		cancel()
-	}).Stop()
-	return errors.Is(i.newClient().sendRequest(ctx, http.MethodGet, unroutedProbePath), errUnavailable)
-}
-
-// sleepTrial restores source as if it had slept. options must disable or isolate egress, because that runs the app's timers early.
+// sleepTrial restores source as if it had slept. That runs the app's timers early, so its copies are isolated.
 type sleepTrial struct {
-	driver  *Driver
-	source  *snapshot
-	spec    driver.RestoreSpec
-	options restoreOptions
+	driver *Driver
+	source *snapshot
+	spec   driver.RestoreSpec
+	// runsHook is for a clone, whose after-restore hook may start a timer.
+	runsHook bool
 }
 
 type wakeObservation struct {
 	hazard      error
 	cpuTime     time.Duration
 	switchCount int
+	// hasTimerIO means that an overdue timer started I/O, which a first request could overtake.
+	hasTimerIO bool
 }
 
 // isWorseThan compares the amounts of work if the app is busy even without a sleep, as with a timer of 1 ms.
@@ -196,7 +172,7 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 		box.Discard()
 		return classifyError(err)
 	}
-	trial, err := t.driver.restoreInSandbox(ctx, box, &source, t.spec, t.options)
+	trial, err := t.driver.restoreInSandbox(ctx, box, &source, t.spec, restoreOptions{isolatesEgress: true})
 	if err != nil {
 		return attributeToApp(err)
 	}
@@ -204,8 +180,10 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 	if err := waitUntilResumed(ctx, trial); err != nil {
 		return err
 	}
-	if !t.options.isolatesEgress { // The hook of a clone may start a timer. Without egress it may fail.
-		_ = trial.runAfterRestoreHook(ctx)
+	if t.runsHook {
+		hookContext, cancel := context.WithTimeout(ctx, recordingTimeout)
+		defer cancel()
+		_ = trial.runAfterRestoreHook(hookContext) // It may need the network.
 	}
 	inspect(trial)
 	return ctx.Err()
@@ -214,7 +192,8 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
 	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
 		result.hazard = trial.findWakeHazard(ctx)
-		if result.hazard == nil && t.options.isolatesEgress {
+		result.hasTimerIO = trial.hasStartedIO()
+		if result.hazard == nil && trial.HasOutboundConnection() {
 			// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
 			trial.sandbox.DisableEgress()
 			result.hazard = trial.waitForCatchUp(ctx)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
@@ -85,7 +86,7 @@ func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 	hazards := make(chan error, 1)
 	withoutTimer := suspendAfterRequest("/", func(hazard error) { t.Errorf("an instance without a timer has the hazard %q", hazard) })
 	withTimer := suspendAfterRequest("/start", func(hazard error) { hazards <- hazard })
-	require.Eventually(t, func() bool { return len(hazards) > 0 && withoutTimer.trials.dueAge.Load() > 0 }, minSleepBeforeTrial+4*sleepTrialTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(hazards) > 0 && withoutTimer.snapshot.trialResult.Load() != nil }, minSleepBeforeTrial+4*sleepTrialTimeout, pollInterval)
 	require.ErrorIs(t, <-hazards, errReplaysTicks)
 	for _, suspended := range []*suspendedInstance{withoutTimer, withTimer} {
 		resumed, err := suspended.Resume(t.Context(), spec)
@@ -97,22 +98,15 @@ func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 }
 
 func TestNoTrialStartsLongAfterASuspension(t *testing.T) {
-	// The driver is not initialized, so a trial that starts would panic.
-	for name, test := range map[string]struct{ dueAge, timeout time.Duration }{
-		"not yet due":         {2 * time.Minute, time.Hour},
-		"timeout has expired": {0, minSleepBeforeTrial / 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				s := &suspendedInstance{driver: &Driver{suspendedTrialTimeout: test.timeout}, trials: &trialSchedule{startTime: time.Now()}}
-				s.images.latest = &imageFile{}
-				s.trials.dueAge.Store(int64(test.dueAge))
-				s.scheduleSleepTrial(driver.RestoreSpec{}, func(hazard error) { t.Error(hazard) })
-				time.Sleep(2 * maxTrialInterval)
-				require.EqualValues(t, test.dueAge, s.trials.dueAge.Load())
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		// The driver is not initialized, so a trial that starts would panic.
+		s := &suspendedInstance{driver: &Driver{suspendedTrialTimeout: minSleepBeforeTrial / 2, suspendedTrialSlots: semaphore.NewWeighted(1)}}
+		s.images.latest = &imageFile{}
+		hazards := make(chan error)
+		s.scheduleSleepTrial(driver.RestoreSpec{}, func(hazard error) { hazards <- hazard })
+		require.ErrorIs(t, <-hazards, driver.ErrInconclusiveTrial)
+		time.Sleep(24 * time.Hour)
+	})
 }
 
 func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
@@ -121,13 +115,13 @@ func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
 		afterSleep, baseline wakeObservation
 		isWorse              bool
 	}{
-		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000}, wakeObservation{nil, small, 2000}, true},
-		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000}, wakeObservation{errReplaysTicks, small, 2000}, true},
-		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000}, wakeObservation{errReplaysTicks, small, 2000}, false},
-		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000}, wakeObservation{errReplaysTicks, small, 2000}, false},
-		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000}, wakeObservation{errReplaysTicks, small, 2000}, true},
-		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000}, wakeObservation{errReplaysTicks, large, 2000}, false},
-		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000}, wakeObservation{errReplaysTicks, small, 2000}, true},
+		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false}, wakeObservation{nil, small, 2000, false}, true},
+		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
+		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, false},
+		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, false},
+		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
+		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false}, wakeObservation{errReplaysTicks, large, 2000, false}, false},
+		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
 	} {
 		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
 	}
@@ -144,6 +138,9 @@ func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
 		"monotonic clock":     {`const clock = performance` + shedding, "503 after a long sleep"},
 		"wall clock":          {`const clock = Date` + shedding, "503 after a long sleep"},
 		"app that boots":      {`const clock = Date, cacheHexString = true` + shedding, "bson"},
+		"another status":      {`const clock = Date, getStatus = () => isOverloaded ? 429 : 200;`, "429 after a long sleep"},
+		"only routed paths":   {`const clock = Date, getStatus = (path) => path != "/" ? 404 : isOverloaded ? 503 : 200;`, "503 after a long sleep"},
+		"known package":       {`const clock = Date, getStatus = () => 200, message = "Maximum lag should be greater than 10ms. ≥";`, "toobusy-js"},
 		"503 without a sleep": {`const clock = Date, getStatus = (path) => path.includes("probe") ? 503 : 200;`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -35,6 +35,12 @@ type manifest struct {
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
 	// IsLayerConfidential means that the boot layer may contain secrets.
 	IsLayerConfidential bool `json:"is_layer_confidential,omitempty"`
+	// ConnectionCount is the number of outbound connections in the image.
+	ConnectionCount int `json:"connection_count,omitempty"`
+	// HasTimerIO is wakeObservation.hasTimerIO of this image or an earlier generation.
+	HasTimerIO bool `json:"has_timer_io,omitempty"`
+	// IsNeverQuiescent means that the build stopped waiting for the end of the app's work.
+	IsNeverQuiescent bool `json:"is_never_quiescent,omitempty"`
 	// FootprintBytes is the result of measureFootprint.
 	FootprintBytes int64 `json:"footprint_bytes,omitempty"`
 }
@@ -68,10 +74,14 @@ type snapshot struct {
 	secrets  secretList
 	// hostnames.Own is empty unless the snapshot is that of a suspended instance.
 	hostnames sandbox.Hostnames
+	// trialResult is nil until the sleep trial of a suspended instance has ended.
+	trialResult atomic.Pointer[wakeObservation]
 	// lastLoadBytes is what the pager loaded for the latest wake.
 	lastLoadBytes atomic.Int64
 	// unavailableStartCount counts the calls of RecordUnavailableStart.
 	unavailableStartCount atomic.Uint32
+	// loadingDelay is zero, or the time.Duration that waitForLoadingTimers has measured.
+	loadingDelay atomic.Int64
 	// hasUpperArchive means that each restore extracts the attachment's files into its own sandbox.
 	hasUpperArchive bool
 }
@@ -119,16 +129,23 @@ func readAttachment(source *image.Image, consume func(decoded storedManifest, ar
 		return err
 	}
 	defer attachment.Close()
-	var decoded storedManifest
 	reader := bufio.NewReaderSize(attachment, int(min(attachment.Size(), 128<<10)))
-	line, err := reader.ReadBytes('\n')
-	if err != nil || json.Unmarshal(line, &decoded) != nil || decoded.Version != sandboxVersion {
+	decoded, size, err := decodeManifest(reader)
+	if err != nil || decoded.Version != sandboxVersion {
 		return fmt.Errorf("%w: %s has no manifest of version %d", image.ErrCorrupt, source.Path, sandboxVersion)
 	}
-	if attachment.Size() == int64(len(line)) {
+	if attachment.Size() == int64(size) {
 		return consume(decoded, nil)
 	}
 	return consume(decoded, reader)
+}
+
+func decodeManifest(attachment *bufio.Reader) (decoded storedManifest, size int, err error) {
+	line, err := attachment.ReadBytes('\n')
+	if err == nil {
+		err = json.Unmarshal(line, &decoded)
+	}
+	return decoded, len(line), err
 }
 
 // classifyError wraps err in the error of package driver that tells the host how to react.

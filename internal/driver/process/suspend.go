@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/procstat"
+	"cirrus.example/cirrus/internal/driver/reseed"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
@@ -152,7 +153,6 @@ func (s *suspension) saveInstance() (err error) {
 	case <-s.instance.exited:
 	case <-s.ctx.Done(): // The app's threads are dead, so a wake need not wait for the end of the sandbox.
 	}
-	s.result.trials = cmp.Or(s.instance.origin.trials, &trialSchedule{startTime: s.instance.createTime})
 	if s.spec.OnSleepHazard != nil {
 		s.result.scheduleSleepTrial(s.instance.origin.spec, s.spec.OnSleepHazard)
 	}
@@ -181,13 +181,18 @@ func (s *suspension) inspectStoppedApp(processes []checkpoint.StoppedProcess) ([
 		if err := cmp.Or(s.checkAbort(), err, hazard); err != nil {
 			return nil, err
 		}
+		// After another error, such as that for an unknown JVM, the sleep trial decides.
+		if hazard, err = reseed.FindFixedRateTimer(s.ctx, processes); hazard != nil || isTransient(err) || s.ctx.Err() != nil {
+			return nil, cmp.Or(s.checkAbort(), hazard, err)
+		}
 	}
 	return s.pauseConnections(processes)
 }
 
 func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
 	s.manifest = *s.instance.snapshot.manifest
-	s.manifest.Version = sandboxVersion
+	s.manifest.Version, s.manifest.ConnectionCount = sandboxVersion, len(s.instance.sandbox.ReadEgressActivity().Destinations)
+	s.manifest.HasTimerIO = s.instance.snapshot.hasTimerIO()
 	s.manifest.PIDs = slices.DeleteFunc(slices.Clone(s.manifest.PIDs), func(pid int) bool {
 		return !slices.ContainsFunc(processes, func(process checkpoint.StoppedProcess) bool { return process.PID == pid })
 	})

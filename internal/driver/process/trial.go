@@ -3,10 +3,13 @@
 package process
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -32,6 +35,9 @@ var errTrialExited = errors.New("the app exited right after a restore")
 // writeOutput writes the snapshot with the working set of a first request, and
 // verifies that the result restores.
 func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
+	if err := b.checkLongSleep(ctx, checkpointPath); err != nil {
+		return err
+	}
 	err := b.recordWorkingSet(ctx, checkpointPath, listRecordedRequests(&b.spec))
 	if errors.Is(err, errTrialExited) {
 		// An app that a request ends is still deployable.
@@ -40,7 +46,7 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 	if err != nil {
 		return err
 	}
-	err = b.runTrial(ctx, b.spec.OutputPath, restoreOptions{isolatesEgress: b.spec.AfterRestorePath == ""}, func(trial *instance) error {
+	return b.runTrial(ctx, b.spec.OutputPath, restoreOptions{isolatesEgress: b.spec.AfterRestorePath == ""}, func(trial *instance) error {
 		ctx, cancel := context.WithTimeout(ctx, trialQuiescenceTimeout)
 		defer cancel()
 		_ = waitUntilQuiescent(ctx, trial.sandbox, shortIdleSampleCount) // only an exit fails the trial
@@ -49,10 +55,21 @@ func (b *build) writeOutput(ctx context.Context, checkpointPath string) error {
 		}
 		return nil
 	})
+}
+
+// addTrialResult copies an attachment, and adds to its manifest what only a trial of its image could show.
+func (b *build) addTrialResult(output io.Writer, input io.Reader) error {
+	reader := bufio.NewReader(input)
+	decoded, _, err := decodeManifest(reader)
 	if err != nil {
 		return err
 	}
-	return b.checkLongSleep(ctx)
+	decoded.HasTimerIO = b.plan.HasTimerIO
+	if err := json.NewEncoder(output).Encode(decoded); err != nil {
+		return err
+	}
+	_, err = reader.WriteTo(output)
+	return err
 }
 
 // listRecordedRequests returns the paths to request from each recorded instance. A wake waits only for
@@ -79,6 +96,7 @@ func (b *build) recordWorkingSet(ctx context.Context, checkpointPath string, req
 	if err != nil {
 		return err
 	}
+	recorder.EditAttachment = b.addTrialResult
 	b.recordOverdueTimers(ctx, checkpointPath, recorder)
 	for _, paths := range requests {
 		if err := b.recordInstance(ctx, checkpointPath, paths, recorder); err != nil {

@@ -1,9 +1,11 @@
 package suspension
 
 import (
+	"errors"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -15,10 +17,18 @@ func (m *Manager) isSuspensionForced(key string, number naming.Revision) bool {
 	return exists && revision.SuspendMode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS
 }
 
-// handleSleepHazard stops e before it misses more ticks, and keeps its revision from being suspended again.
+// handleSleepHazard stops e before it misses more ticks. A proven hazard keeps its revision from being suspended again.
 func (m *Manager) handleSleepHazard(e *entry, hazard error) {
-	if !m.isSuspensionForced(e.ServiceKey, e.Revision) {
-		m.stopIfPresent(e, hazard)
-		m.recordRefusal(e.Identity, hazard.Error(), sleepHazardBackoff)
+	if m.isSuspensionForced(e.ServiceKey, e.Revision) {
+		return
+	}
+	m.stopIfPresent(e, sleepHazardError(e.formatError(hazard)))
+	if !errors.Is(hazard, driver.ErrInconclusiveTrial) {
+		m.recordRefusal(e.Identity, e.formatError(hazard), sleepHazardBackoff)
 	}
 }
+
+// sleepHazardError is a cause of a stop before which the app must not catch up with its timers.
+type sleepHazardError string
+
+func (e sleepHazardError) Error() string { return string(e) }

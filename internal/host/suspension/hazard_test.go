@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
 )
 
 func TestSleepHazard(t *testing.T) {
@@ -19,5 +21,14 @@ func TestSleepHazard(t *testing.T) {
 		require.False(f, endIdleInstance(f.startInstance()))
 		require.Equal(f, "the app replays ticks", f.getReason())
 		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
+		require.True(f, f.app.omitsSleep)
+	})
+	runTest(t, "without a result stops only this instance", func(f *fixture) {
+		instance := f.startInstance()
+		require.True(f, endIdleInstance(instance))
+		f.handleSleepHazard(instance.entry, driver.ErrInconclusiveTrial)
+		synctest.Wait()
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start", "suspend")
 	})
 }

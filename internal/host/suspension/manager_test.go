@@ -30,6 +30,7 @@ type fakeApp struct {
 	start                     driver.StartDecision
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
+	omitsSleep                bool
 	bootDuration              time.Duration
 
 	mutex                sync.Mutex
@@ -82,8 +83,9 @@ func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Susp
 	return a.startProcess("resume"), nil
 }
 
-func (*fakeApp) ListConnections() []string { return nil }
-func (*fakeApp) Discard()                  {}
+func (*fakeApp) ListConnections() []string     { return nil }
+func (a *fakeApp) PrepareStop(omitsSleep bool) { a.omitsSleep = omitsSleep }
+func (*fakeApp) Discard()                      {}
 
 func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
 	time.Sleep(100 * time.Millisecond)

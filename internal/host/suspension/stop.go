@@ -156,6 +156,9 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 		<-e.saved
 		if e.running != nil || e.suspended != nil {
 			m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("stopping suspended instance %s: %v", e.Name, cause))
+			if _, isHazard := errors.AsType[sleepHazardError](cause); e.suspended != nil {
+				e.suspended.PrepareStop(isHazard)
+			}
 			m.stopInstance(e)
 			m.releaseEntry(e)
 		}

@@ -27,6 +27,11 @@ func (h *heap) findHazards() {
 	for _, generator := range h.listSharedGenerators() {
 		delete(h.hazardByObject, generator)
 	}
+	h.findFixedRateTasks()
+	h.reportLiveHazards()
+}
+
+func (h *heap) findFixedRateTasks() {
 	markIfFixedRate := func(task uint64) {
 		if period := int64(h.ReadWord(h.locateField(task, "period"))); period > 0 { // a fixed delay is negative
 			h.hazardByObject[task] = fixedRateHazard
@@ -38,6 +43,9 @@ func (h *heap) findHazards() {
 	for queue := range h.findInstances("java/util/TaskQueue") {
 		h.visitReferences(h.readReference(h.locateField(queue, "queue")), markIfFixedRate)
 	}
+}
+
+func (h *heap) reportLiveHazards() {
 	for object, hazard := range h.hazardByObject {
 		if isLive, isComplete := h.getLiveObjects(); isLive[object] || !isComplete {
 			h.ReportHazard("%s", hazard)

@@ -17,12 +17,11 @@ import (
 
 const providerPackage = "sun/security/provider/"
 
-// PatchGenerators adds the patches for SecureRandom and for the JDK's shared
-// generators. It does nothing unless the process has loaded a JVM.
-func PatchGenerators(space *memory.Space) error {
+// openHeap returns nil unless the process has loaded a JVM.
+func openHeap(space *memory.Space) (*heap, error) {
 	index := slices.IndexFunc(space.Areas, func(area procfs.Area) bool { return path.Base(area.Path) == "libjvm.so" })
 	if index < 0 {
-		return nil
+		return nil, nil
 	}
 	space.MarkRuntimeKnown()
 	m := newMachine(space, space.Areas[index].Start)
@@ -30,22 +29,41 @@ func PatchGenerators(space *memory.Space) error {
 	// Objects must not be moving. These collectors move them while the app runs.
 	for _, collector := range []string{"UseZGC", "UseShenandoahGC"} {
 		if flags[collector] {
-			return fmt.Errorf("-XX:+%s is not supported; use the G1, parallel or serial collector", collector)
+			return nil, fmt.Errorf("-XX:+%s is not supported; use the G1, parallel or serial collector", collector)
 		}
 	}
 	activityOffset := m.getMember("CollectedHeap::_is_stw_gc_active", "CollectedHeap::_is_gc_active")
 	if m.ReadInteger(m.readMember(0, "Universe::_collectedHeap")+activityOffset, 1) == 1 {
-		return &checkpoint.TransientError{Cause: errors.New("the JVM does not stop collecting garbage")}
+		return nil, &checkpoint.TransientError{Cause: errors.New("the JVM does not stop collecting garbage")}
 	}
-	h := newHeap(m, flags)
+	return newHeap(m, flags), nil
+}
+
+// FindFixedRateTimers is the part of PatchGenerators that sets memory.Findings.HasFixedRateTimer.
+func FindFixedRateTimers(space *memory.Space) error {
+	h, err := openHeap(space)
+	if h != nil {
+		h.findFixedRateTasks()
+		h.reportLiveHazards()
+	}
+	return err
+}
+
+// PatchGenerators adds the patches for SecureRandom and for the JDK's shared
+// generators. It does nothing unless the process has loaded a JVM.
+func PatchGenerators(space *memory.Space) error {
+	h, err := openHeap(space)
+	if h == nil {
+		return err
+	}
 	h.patchSeeds()
 	threadCount := h.patchThreadLocalRandom()
 	h.patchSHA1Generators(h.patchNativeGenerators())
 	h.patchDRBGs()
 	h.findHazards()
 	switch {
-	case m.missingMember != "":
-		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", m.missingMember)
+	case h.missingMember != "":
+		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", h.missingMember)
 	case threadCount == 0:
 		return errors.New("no thread was found in the heap of the JVM; use HotSpot 11 to 25")
 	}

@@ -34,7 +34,7 @@ func (e *Endpoint) serveConnection(owner *assignment, pending *handshake) {
 	transfer := e.activity.addTransfer(destination)
 	defer transfer.recordEnd()
 	if owner.IsIsolated {
-		e.discardUploads(pending)
+		e.discardUploads(owner, pending, transfer)
 		return
 	}
 	if destination == proxyAddress {
@@ -73,12 +73,14 @@ func (e *Endpoint) relayConnection(owner *assignment, pending *handshake, transf
 	}
 }
 
-// discardUploads accepts pending, and reads from it until the app or the endpoint closes.
-func (e *Endpoint) discardUploads(pending *handshake) {
+// discardUploads accepts pending, and reads from it until the sandbox exits or the endpoint closes.
+func (e *Endpoint) discardUploads(owner *assignment, pending *handshake, transfer *trackedTransfer) {
 	if app := pending.accept(); app != nil {
 		defer app.Close()
 		defer context.AfterFunc(e.context, func() { resetConnection(app) })()
-		_, _ = io.Copy(io.Discard, app) // a reset also ends the connection
+		transfer.recordConnected(0)
+		_, _ = io.Copy(transfer.trackWrites(io.Discard, true), app) // a reset also ends the upload
+		<-owner.dialContext.Done()                                  // An app that has half-closed the connection still awaits a reply.
 	}
 }
 

@@ -5,6 +5,7 @@ package workingset
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -17,6 +18,9 @@ import (
 // Recorder collects the pages that several instances of one image have used. The
 // instances only reveal addresses: none of their memory enters the result.
 type Recorder struct {
+	// EditAttachment, if set, replaces the copying of the attachment in WriteImage.
+	EditAttachment func(output io.Writer, input io.Reader) error
+
 	source  *image.Image
 	state   *image.State
 	samples map[*image.Process][]sample
@@ -70,7 +74,7 @@ func (r *Recorder) WriteImage(outputPath string) error {
 		process.ReadSet, process.WriteSet = truncateSet(selectCovered(read, 1)), truncateSet(selectCovered(written, majority))
 		usedByPID[process.PID] = image.MergeRanges(0, read, written)
 	}
-	if err := rewriteImage(r.source, r.state, usedByPID, outputPath); err != nil {
+	if err := rewriteImage(r.source, r.state, usedByPID, outputPath, r.EditAttachment); err != nil {
 		return fmt.Errorf("write the image with its working set: %w", err)
 	}
 	return nil

@@ -17,7 +17,7 @@ type rewriter struct {
 }
 
 // rewriteImage copies source, and assigns each page its tier.
-func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]image.Range, outputPath string) error {
+func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]image.Range, outputPath string, editAttachment func(io.Writer, io.Reader) error) error {
 	input, err := source.OpenReader()
 	if err != nil {
 		return err
@@ -37,6 +37,9 @@ func rewriteImage(source *image.Image, state *image.State, usedByPID map[int][]i
 	input.AdviseSequential()
 	r := &rewriter{input: input, writer: writer}
 	r.err = writer.WriteAttachment(func(output io.Writer) error {
+		if editAttachment != nil {
+			return editAttachment(output, attachment)
+		}
 		_, err := io.CopyN(output, attachment, attachment.Size())
 		return err
 	})

@@ -1,0 +1,91 @@
+//go:build linux
+
+package process
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
+)
+
+func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	startRemoteDatabase(t, "", "the database received an empty query")
+	d, directory := startDriver(t, Config{}), copyTestApp(t, "renewal", "true")
+	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "node server.js network", "node server.js file"} {
+		for _, mode := range []driver.StartMode{driver.StartClone, driver.StartBoot} {
+			t.Run(command+" "+string(mode), func(t *testing.T) {
+				app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
+					ArtifactDirectory: directory, Command: strings.Fields(command), Environment: []string{"DATABASE_ADDRESS=" + databaseAddress},
+					StartMode: mode, BootReason: "stored reason",
+				})}
+				const timeAsleep = int64(2 * time.Hour)
+				if mode == driver.StartClone {
+					app.spec.Snapshot.(*snapshot).metadata.Realtime -= timeAsleep
+				}
+				app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+				if mode == driver.StartBoot {
+					suspended := app.suspendInstance().(*suspendedInstance)
+					suspended.snapshot.metadata.Realtime -= timeAsleep
+					app.resumeInstance(suspended)
+				}
+				defer app.instance.Stop(0)
+				var err error
+				if callApp(t, app.instance, "/", "") == "0" {
+					err = errors.New("the first request saw the expired token")
+				}
+				if strings.HasSuffix(command, "sleep") {
+					knownbug.Expect(t, "a first request overtakes an overdue task that sleeps between its steps", err)
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		}
+	}
+}
+
+func TestJVMIsNotSuspendedAfterARequestStartsAFixedRateTimer(t *testing.T) {
+	t.Parallel()
+	app := &statefulApp{T: t, driver: startDriver(t, Config{})}
+	app.spec = buildSnapshot(t, app.driver, driver.BuildSpec{ArtifactDirectory: copyTestApp(t, "renewal", "javac Server.java"), Command: []string{"java", "Server"}})
+	app.instance = restoreSnapshot(t, app.driver, app.spec).(driver.Suspender)
+	callApp(t, app.instance, "/", "")
+	app.instance.WaitUntilIdle(t.Context())
+	app.resumeInstance(app.suspendInstance())
+	callApp(t, app.instance, "/start", "")
+	app.instance.WaitUntilIdle(t.Context())
+	_, err := app.trySuspend(t.Context())
+	require.ErrorContains(t, err, "scheduleAtFixedRate")
+}
+
+func TestPlainAppsDoNotWaitForTimers(t *testing.T) {
+	t.Parallel()
+	d, directory := startDriver(t, Config{}), copyTestApp(t, "renewal", "javac Server.java")
+	for _, command := range []string{"java Server", "python3 -m http.server 8080", "node -e http.createServer((_,r)=>r.end()).listen(8080)"} {
+		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command)})
+		requireBootReason(t, spec, "")
+		require.False(t, spec.Snapshot.(*snapshot).hasTimerIO(), command)
+	}
+}
+
+func TestOwnMonitorOnOtherRoutesIsFound(t *testing.T) {
+	t.Parallel()
+	const script = `let lastTick = Date.now(), isOverloaded = false;
+		setInterval(() => { isOverloaded = Date.now() - lastTick > 3600e3; lastTick = Date.now() }, 500);
+		http.createServer((request, response) => response.writeHead(isOverloaded && request.url == "/api" ? 503 : 200).end()).listen(8080)`
+	var err error
+	if !buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"node", "-e", script}}).Snapshot.GetStartDecision().FailsAfterSleep {
+		err = errors.New("the app passed the trial of a long sleep")
+	}
+	knownbug.Expect(t, "an app's own event loop monitor on routes that no probe reaches refuses requests after a wake", err)
+}

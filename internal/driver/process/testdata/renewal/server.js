@@ -1,0 +1,13 @@
+// Like app.py, with the work in callbacks of the event loop.
+const fs = require("node:fs/promises"), http = require("node:http"), net = require("node:net");
+let tokenTime = 0;
+setInterval(async () => {
+  if (process.argv[2] === "network") {
+    const [host, port] = process.env.DATABASE_ADDRESS.split(":");
+    await new Promise((resolve) => net.connect(port, host).once("data", resolve).end("wait 100ms\n"));
+  } else {
+    for (let count = 0; count < 100; count++) await fs.readFile(__filename);
+  }
+  tokenTime = Date.now();
+}, 3600e3);
+http.createServer((_, response) => response.end(String(tokenTime))).listen(8080);
