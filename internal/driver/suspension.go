@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // ErrSuspensionAborted means that the context of Suspend ended first. The instance can go on serving.
@@ -39,6 +40,8 @@ type SuspendSpec struct {
 	OnPeerEvent func(remoteAddress string)
 	// OnSleepHazard, if set, is called likewise when an isolated copy of the instance misbehaves in a trial of a long sleep.
 	OnSleepHazard func(hazard error)
+	// IdleDuration is the time since the instance's idle timeout, which counts against the timeout of that trial.
+	IdleDuration time.Duration
 	// IgnoresHazards saves an app even if a resume would mislead it.
 	IgnoresHazards bool
 }

@@ -215,6 +215,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
 	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
 	manifest.IsNeverQuiescent = b.plan.IsNeverQuiescent
+	var sources sourceVersions
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,
 		Port:               appPort,
@@ -233,6 +234,11 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			}
 			// A timer may have opened a connection since the app was quiescent.
 			_ = b.reportHazard(findOpenConnection(box))
+			if suspension == nil { // Only such an image becomes the snapshot.
+				if sources, err = b.driver.findSystemSources(ctx, processes); err != nil {
+					return nil, err
+				}
+			}
 			return findPatches(ctx, processes)
 		},
 		WriteAttachment: func(output io.Writer) error {
@@ -241,7 +247,9 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			if b.reportHazard(nil) != nil {
 				manifest.AfterRestorePath = "" // The image stands for a suspended instance, which gets no such request.
 			}
-			return writeAttachment(output, manifest, b.spec.Secrets, box.Hostnames().AtBoot, upper)
+			return writeAttachment(output, storedManifest{
+				manifest: *manifest, Secrets: []byte(newSecretList(b.spec.Secrets)), Hostname: box.Hostnames().AtBoot, SystemSources: sources,
+			}, upper)
 		},
 	})
 }

@@ -107,6 +107,7 @@ func New(config Config) (*Driver, error) {
 }
 
 func (d *Driver) initialize(config Config) error {
+	defer releaseDiskReserve(filepath.Join(config.StateDirectory, "reserve"))()
 	if err := d.prepareStateDirectory(config); err != nil {
 		return err
 	}

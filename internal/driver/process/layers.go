@@ -3,9 +3,12 @@
 package process
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -72,6 +75,23 @@ type extractedLayer struct {
 
 func (l *extractedLayer) formatPath() string {
 	return l.parent.Value() + "/" + strconv.FormatUint(l.number, 10)
+}
+
+// repairFiles overwrites each file that differs from the one in intact. It keeps the inodes, which mounts have cached.
+func (l *extractedLayer) repairFiles(intact *extractedLayer) error {
+	source := os.DirFS(intact.formatPath())
+	return fs.WalkDir(source, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		expected, err := fs.ReadFile(source, name)
+		path := filepath.Join(l.formatPath(), name)
+		if actual, _ := os.ReadFile(path); err != nil || bytes.Equal(actual, expected) {
+			return err
+		}
+		slog.Warn("repairing a corrupt file that an app wrote during its boot", "path", path)
+		return os.WriteFile(path, expected, 0o644)
+	})
 }
 
 func (l *extractedLayer) addInstance() error {

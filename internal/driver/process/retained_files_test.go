@@ -61,3 +61,25 @@ func TestSuspendedInstanceSurvivesAnUpgradeOfItsSystemFiles(t *testing.T) {
 		}, testTimeout, pollInterval)
 	}
 }
+
+func TestUpgradeOfALoadedSystemModuleInvalidatesTheSnapshot(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	installModule := func(name, content string) {
+		require.NoError(t, os.WriteFile(privateSystemDirectory+"/new", []byte(content), 0o644))
+		require.NoError(t, os.Rename(privateSystemDirectory+"/new", privateSystemDirectory+"/"+name))
+	}
+	installModule("shop.py", "import http.server as s; s.test(s.SimpleHTTPRequestHandler, port=8080)")
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", "import shop"}, Environment: []string{"PYTHONPATH=" + privateSystemDirectory}})
+	installModule("unused.py", "")
+	restoreSnapshot(t, d, spec)
+
+	installModule("shop.py", "version = 2")
+	_, err := d.Restore(t.Context(), spec)
+	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
+	_, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
+	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
+}

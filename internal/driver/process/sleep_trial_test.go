@@ -103,7 +103,7 @@ func TestNoTrialStartsLongAfterASuspension(t *testing.T) {
 		s := &suspendedInstance{driver: &Driver{suspendedTrialTimeout: minSleepBeforeTrial / 2, suspendedTrialSlots: semaphore.NewWeighted(1)}}
 		s.images.latest = &imageFile{}
 		hazards := make(chan error)
-		s.scheduleSleepTrial(driver.RestoreSpec{}, func(hazard error) { hazards <- hazard })
+		s.scheduleSleepTrial(driver.RestoreSpec{}, 0, func(hazard error) { hazards <- hazard })
 		require.ErrorIs(t, <-hazards, driver.ErrInconclusiveTrial)
 		time.Sleep(24 * time.Hour)
 	})

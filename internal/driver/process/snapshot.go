@@ -50,6 +50,8 @@ type storedManifest struct {
 	manifest
 	Secrets  []byte `json:"secrets,omitempty"` // a secretList
 	Hostname string `json:"hostname,omitempty"`
+	// SystemSources is the result of findSystemSources.
+	SystemSources sourceVersions `json:"system_sources,omitempty"`
 }
 
 // secretList holds values that each end with NUL, which no environment variable can contain.
@@ -59,8 +61,8 @@ func newSecretList(secrets []string) secretList {
 	return secretList(strings.Join(append(slices.Clip(secrets), ""), "\x00"))
 }
 
-func writeAttachment(output io.Writer, manifest *manifest, secrets []string, hostname string, upper *os.Root) error {
-	if err := json.NewEncoder(output).Encode(storedManifest{*manifest, []byte(newSecretList(secrets)), hostname}); err != nil {
+func writeAttachment(output io.Writer, stored storedManifest, upper *os.Root) error {
+	if err := json.NewEncoder(output).Encode(stored); err != nil {
 		return err
 	}
 	return layer.Archive(output, upper, sandbox.ScratchBytes)
@@ -74,6 +76,7 @@ type snapshot struct {
 	secrets  secretList
 	// hostnames.Own is empty unless the snapshot is that of a suspended instance.
 	hostnames sandbox.Hostnames
+	sources   *sourceWatch
 	// trialResult is nil until the sleep trial of a suspended instance has ended.
 	trialResult atomic.Pointer[wakeObservation]
 	// lastLoadBytes is what the pager loaded for the latest wake.
@@ -110,6 +113,9 @@ func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot,
 	err = readAttachment(verified, func(decoded storedManifest, archive io.Reader) (err error) {
 		opened.manifest, opened.secrets = intern.ShareValue(decoded.manifest), secretList(decoded.Secrets)
 		opened.hostnames.AtBoot = decoded.Hostname
+		if opened.sources, err = newSourceWatch(decoded.SystemSources); err != nil {
+			return err
+		}
 		if archive != nil && !decoded.IsLayerConfidential {
 			opened.layer, err = d.layers.extractToDisk(archive)
 		}
@@ -167,6 +173,9 @@ func (s *snapshot) getImage(spec driver.RestoreSpec) *image.Image {
 
 // prepareFiles precedes the restore in box. After it succeeds, the caller must call s.layer.removeInstance.
 func (s *snapshot) prepareFiles(box *sandbox.Sandbox, spec driver.RestoreSpec) error {
+	if err := s.sources.checkSources(s.getImage(spec)); err != nil {
+		return err
+	}
 	if s.hasUpperArchive {
 		err := readAttachment(s.getImage(spec), func(_ storedManifest, archive io.Reader) error { return box.RestoreUpperDirectory(archive) })
 		if err != nil {
@@ -198,6 +207,14 @@ func (s *snapshot) GetExtractedBytes() int64 {
 		return 0
 	}
 	return s.layer.diskBytes
+}
+
+// RepairFiles implements snapshots.Repairer.
+func (s *snapshot) RepairFiles(intact driver.Snapshot) error {
+	if source := intact.(*snapshot).layer; source != nil && s.layer != nil {
+		return s.layer.repairFiles(source)
+	}
+	return nil
 }
 
 // Close implements driver.Snapshot.

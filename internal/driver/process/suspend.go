@@ -154,7 +154,7 @@ func (s *suspension) saveInstance() (err error) {
 	case <-s.ctx.Done(): // The app's threads are dead, so a wake need not wait for the end of the sandbox.
 	}
 	if s.spec.OnSleepHazard != nil {
-		s.result.scheduleSleepTrial(s.instance.origin.spec, s.spec.OnSleepHazard)
+		s.result.scheduleSleepTrial(s.instance.origin.spec, s.spec.IdleDuration, s.spec.OnSleepHazard)
 	}
 	s.result.connections.WatchPeers(s.newPeerCallback())
 	go s.result.images.latest.evictFromPageCache()

@@ -19,13 +19,13 @@ const (
 
 // scheduleSleepTrial repeats the build's trial of a long sleep with a copy of s, since a request may have started
 // a timer. The copy gets no request, and its output, files and outbound data are discarded. takeKey cancels the trial.
-func (s *suspendedInstance) scheduleSleepTrial(origin driver.RestoreSpec, onHazard func(error)) {
+func (s *suspendedInstance) scheduleSleepTrial(origin driver.RestoreSpec, idleDuration time.Duration, onHazard func(error)) {
 	spec := driver.RestoreSpec{
 		Project: origin.Project, ArtifactDirectory: origin.ArtifactDirectory, Limits: origin.Limits,
 		SnapshotPath: s.images.latest.path, EncryptionKey: s.key, Log: func([]byte) {},
 	}
 	sleeping, cancel := context.WithCancel(context.Background())
-	deadline := time.Now().Add(s.driver.suspendedTrialTimeout)
+	deadline := time.Now().Add(s.driver.suspendedTrialTimeout - idleDuration)
 	timer := time.AfterFunc(minSleepBeforeTrial, func() {
 		ctx, cancel := context.WithDeadline(sleeping, deadline)
 		defer cancel()

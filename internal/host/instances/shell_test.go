@@ -61,6 +61,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	logStore, logsError := logs.Open(t.TempDir())
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
 	records, start := catalog.New("host"), time.Now()
+	suspensions := suspension.New(suspension.Config{Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }})
 	shell, err := New(Config{
 		Core: core.NewDefaultConfig("host"), Driver: fake, Catalog: records, Logs: logStore, Usage: usage.NewMeter(nil),
 		Provisioner: provision.New(t.Context(), provision.Config{
@@ -68,11 +69,12 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 			FindNode: func(string) *clusterv1.NodeRecord { return nil },
 		}),
 		ReadClock:   func() time.Duration { return time.Since(start) },
-		Suspensions: suspension.New(suspension.Config{Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }}),
+		Suspensions: suspensions,
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		shell.Close()
+		suspensions.Close()
 		logStore.Flush()
 		require.Zero(t, fake.InstanceCount.Load())
 	})

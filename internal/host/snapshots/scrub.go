@@ -1,8 +1,16 @@
 package snapshots
 
+import "cirrus.example/cirrus/internal/driver"
+
+// Repairer is a driver.Snapshot that has extracted files.
+type Repairer interface {
+	// RepairFiles makes them equal to those of intact, which was opened from the same file.
+	RepairFiles(intact driver.Snapshot) error
+}
+
 // Scrub verifies the file of key, if there is one, although it appears unchanged: a failing disk
 // updates no change time. It deletes a corrupt file. An intact one replaces an unused entry, which
-// renews the files that the driver has extracted from the snapshot.
+// renews the files that the driver has extracted from the snapshot. Those of an entry in use are repaired.
 func (s *Store) Scrub(key string) error {
 	parsedKey, err := parseKey(key)
 	if err != nil || s.ReadFileSize(key) == 0 {
@@ -12,11 +20,22 @@ func (s *Store) Scrub(key string) error {
 	if err != nil {
 		return err
 	}
+	defer loaded.close()
 	s.mutex.Lock()
-	if found := s.verified[parsedKey]; found != nil && found.referenceCount == 0 && found.fileVersion == loaded.fileVersion {
+	found := s.verified[parsedKey]
+	isUnused := found != nil && found.referenceCount == 0 && found.fileVersion == loaded.fileVersion
+	if isUnused {
 		found.Snapshot, loaded.Snapshot = loaded.Snapshot, found.Snapshot
 	}
 	s.mutex.Unlock()
-	loaded.close()
+	if isUnused {
+		return nil
+	}
+	if handle := s.tryAcquire(key, parsedKey); handle != nil {
+		defer handle.Release()
+		if repairer, isRepairer := handle.Snapshot.(Repairer); isRepairer && handle.fileVersion == loaded.fileVersion {
+			return repairer.RepairFiles(loaded.Snapshot)
+		}
+	}
 	return nil
 }

@@ -18,8 +18,11 @@ const (
 	saveQueueTimeout = 3 * time.Second
 	// maxDeliveriesPerSleep keeps the deliveries of events about as cheap as the boot that they avoid.
 	maxDeliveriesPerSleep = 4
-	maxReasonLength       = 300 // in characters
-	benefitOfBoot         = "a new instance would boot"
+	// maxDeliveryDelay keeps an idle service from having a process after 60 s, except for its shutdown.
+	// It leaves time for the sleep trial that follows a delivery.
+	maxDeliveryDelay = 30 * time.Second
+	maxReasonLength  = 300 // in characters
+	benefitOfBoot    = "a new instance would boot"
 )
 
 var errNoBenefit = errors.New("a clone is as fast")
@@ -31,6 +34,7 @@ type entry struct {
 	redactor logs.Redactor
 	// maxDeliveryCount bounds the calls of deliverEvent until the next wake.
 	maxDeliveryCount int
+	idleTime         time.Time
 	// commitTimer is set while the deploy that booted the instance has not committed. Guarded by Manager.mutex.
 	commitTimer *time.Timer
 	// ctx ends when the entry leaves the table, which aborts a save in progress.
@@ -53,7 +57,7 @@ type entry struct {
 
 func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
 	spec.OnCreated = nil
-	e := &entry{Identity: identity, spec: spec, maxDeliveryCount: maxDeliveriesPerSleep, saved: make(chan struct{}), stopped: make(chan struct{})}
+	e := &entry{Identity: identity, spec: spec, idleTime: time.Now(), maxDeliveryCount: maxDeliveriesPerSleep, saved: make(chan struct{}), stopped: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }
@@ -126,6 +130,7 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 			}
 			return err
 		},
+		IdleDuration:   time.Since(e.idleTime),
 		IgnoresHazards: m.isSuspensionForced(e.ServiceKey, e.Revision),
 		OnSleepHazard:  func(hazard error) { m.handleSleepHazard(e, hazard) },
 		OnPeerEvent:    func(address string) { m.handlePeerEvent(e, address) },

@@ -162,6 +162,9 @@ func (i *Instance) MarkIdle() {
 		}
 		i.isRunning = false
 		row.runningCount--
+		if row.runningCount == 0 {
+			row.idleProcess = i.process
+		}
 		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
 		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
 			row.entry = m.newEntry(i.identity, i.spec)
@@ -199,7 +202,24 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 	if !isTakenOver && i.process != nil && i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && i.benefit.Load() == nil {
 		i.measureExit()
 	}
+	if i.process != nil {
+		go i.forgetIdleProcess(isTakenOver)
+	}
 	return isTakenOver
+}
+
+func (i *Instance) forgetIdleProcess(isTakenOver bool) {
+	if !isTakenOver {
+		select {
+		case <-i.process.Exited():
+		case <-i.manager.ctx.Done():
+		}
+	}
+	i.manager.updateService(i.identity.ServiceKey, func(row *service) {
+		if row.idleProcess == i.process {
+			row.idleProcess = nil
+		}
+	})
 }
 
 func (i *Instance) saveIfBeneficial(releaseFiles func()) (isTakenOver bool) {

@@ -69,6 +69,8 @@ type service struct {
 	entry *entry
 	// connectedBuilds has the entries that suspendBuildProcess is saving.
 	connectedBuilds []*entry
+	// idleProcess is the service's last instance from MarkIdle until it has exited or is taken over.
+	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
 	runningCount       int  // calls of Track without their Instance.End
@@ -88,7 +90,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && !s.isNotifying && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && !s.isNotifying && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver"
 )
@@ -17,7 +18,7 @@ func isHTTPServer(address string) bool {
 	return strings.HasSuffix(address, ":80") || strings.HasSuffix(address, ":443")
 }
 
-// handlePeerEvent lets the instance handle an event of an HTTP server and sleep on. Any other event stops it.
+// handlePeerEvent lets the instance handle an early event of an HTTP server and sleep on. Any other event stops it.
 func (m *Manager) handlePeerEvent(e *entry, address string) {
 	<-e.saved // The entry of a build enters the table after its peers are watched.
 	m.updateService(e.ServiceKey, func(row *service) {
@@ -26,12 +27,13 @@ func (m *Manager) handlePeerEvent(e *entry, address string) {
 		}
 		// Each connection closes once, so an app with more events reconnects or receives messages.
 		allowedCount := min(e.maxDeliveryCount, e.cost.ConnectionCount)
-		if !isHTTPServer(address) || allowedCount == 0 || e.commitTimer != nil {
+		if !isHTTPServer(address) || allowedCount == 0 || e.commitTimer != nil || time.Since(e.idleTime) > maxDeliveryDelay {
 			m.stopEntryLocked(row, fmt.Errorf("%s sent data or closed its connection", address))
 			return
 		}
 		next := m.newEntry(e.Identity, e.spec)
 		next.benefit, next.redactor, next.releaseFiles, next.maxDeliveryCount = e.benefit, e.redactor, e.releaseFiles, allowedCount-1
+		next.idleTime = e.idleTime
 		go m.deliverEvent(row.removeEntry(), next)
 		row.entry = next
 	})

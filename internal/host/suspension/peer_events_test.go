@@ -32,6 +32,10 @@ func TestPeerEvent(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 		}, slices.Concat(delivery, delivery, stop)},
+		"of an HTTP server stops an instance that has been idle for long": {func(f *fixture) {
+			time.Sleep(time.Minute)
+			f.sendPeerEvent(httpServerAddress)
+		}, stop},
 		"stops an instance that cannot be saved again": {func(f *fixture) {
 			f.app.suspendError = errors.New("busy")
 			f.sendPeerEvent(httpServerAddress)

@@ -87,3 +87,14 @@ func TestInstanceOfADeploy(t *testing.T) {
 		f.requireCalls("build", "deliver", "stop within "+driver.DefaultGracePeriod.String())
 	})
 }
+
+func TestWakeWaitsForAConnectedPredecessor(t *testing.T) {
+	runTest(t, "that was not suspended", func(f *fixture) {
+		f.app.start.FailsAfterSleep = true
+		predecessor := f.startInstance()
+		require.False(f, endIdleInstance(predecessor))
+		time.AfterFunc(time.Second, func() { predecessor.process.Stop(0) })
+		f.startInstance()
+		f.requireCalls("start", "stop within 0s", "start")
+	})
+}

@@ -18,7 +18,7 @@ const (
 	// stopSlotTimeout keeps apps that exit slowly from delaying the stops of others.
 	stopSlotTimeout = 250 * time.Millisecond
 	// A stop waits up to capacityTimeout for the memory to resume.
-	capacityTimeout       = 10 * time.Second
+	capacityTimeout       = time.Minute
 	capacityRetryInterval = 250 * time.Millisecond
 )
 
@@ -117,15 +117,22 @@ func waitForStops(ctx context.Context, entries []*entry) {
 }
 
 // waitForConnections waits, up to handoverTimeout, for the service's stopping instances that have connections.
+// They may hold a lock that the new instance needs, or take a job that it enqueues.
 func (m *Manager) waitForConnections(ctx context.Context, key string) {
 	var connected []*entry
+	var idleProcess driver.Suspender
 	m.updateService(key, func(row *service) {
 		connected = slices.DeleteFunc(slices.Clone(row.stopping), func(e *entry) bool { return !e.hasKeptConnectionsLocked() })
+		idleProcess = row.idleProcess
 	})
-	if len(connected) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-		defer cancel()
-		waitForStops(ctx, connected)
+	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
+	defer cancel()
+	waitForStops(ctx, connected)
+	if idleProcess != nil && idleProcess.HasOutboundConnection() {
+		select {
+		case <-idleProcess.Exited():
+		case <-ctx.Done():
+		}
 	}
 }
 

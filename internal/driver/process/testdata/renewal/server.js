@@ -3,8 +3,8 @@ const fs = require("node:fs/promises"), http = require("node:http"), net = requi
 let tokenTime = 0;
 setInterval(async () => {
   if (process.argv[2] === "network") {
-    const [host, port] = process.env.DATABASE_ADDRESS.split(":");
-    await new Promise((resolve) => net.connect(port, host).once("data", resolve).end("wait 100ms\n"));
+    const [host, port] = String(process.env.DATABASE_ADDRESS).split(":");
+    await new Promise((resolve) => net.connect(Number(port), host).once("data", resolve).end("wait 100ms\n"));
   } else {
     for (let count = 0; count < 100; count++) await fs.readFile(__filename);
   }

@@ -1,0 +1,74 @@
+//go:build linux
+
+package process
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
+)
+
+func buildAppWithBytecode(t *testing.T, d *Driver) driver.RestoreSpec {
+	return buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: copyTestApp(t, "consumer", "cp $"+artifactVariable+"/probe ."),
+		Command:           []string{"sh", "-ec", "mkdir __pycache__; echo intact > __pycache__/app.1.pyc; exec ./probe"},
+	})
+}
+
+func TestDriverStartsAndRestoresOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	config := Config{StateDirectory: t.TempDir(), AllowPartialIsolation: true}
+	require.NoError(t, syscall.Mount("disk", config.StateDirectory, "tmpfs", 0, "size=64m"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(config.StateDirectory, syscall.MNT_DETACH)) })
+	fillDisk := func(name string) {
+		require.ErrorIs(t, os.WriteFile(filepath.Join(config.StateDirectory, name), make([]byte, 64<<20), 0o600), syscall.ENOSPC)
+	}
+	d, err := New(config)
+	require.NoError(t, err)
+	spec := buildAppWithBytecode(t, d)
+	require.NoError(t, d.Close())
+	// A directory takes no space on tmpfs, so this file stands for those that a stop deletes.
+	require.NoError(t, os.Remove(d.poolConfig.RootDirectory+"/etc/passwd"))
+	fillDisk("first")
+	d = startDriver(t, config)
+	fillDisk("second")
+	spec.Snapshot, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
+	require.NoError(t, err)
+	require.Equal(t, "intact", callApp(t, restoreSnapshot(t, d, spec), "/shell", "cat __pycache__/*"))
+}
+
+func TestRepairOfExtractedFilesReachesARunningInstance(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildAppWithBytecode(t, d)
+	inUse, running := spec.Snapshot.(*snapshot), restoreSnapshot(t, d, spec)
+	require.NoError(t, os.WriteFile(inUse.layer.formatPath()+"/__pycache__/app.1.pyc", []byte("broken\n"), 0o644))
+	require.Equal(t, "broken", callApp(t, running, "/shell", "cat __pycache__/*"))
+	intact, err := d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
+	require.NoError(t, err)
+	require.NoError(t, inUse.RepairFiles(intact))
+	require.Equal(t, "intact", callApp(t, running, "/shell", "cat __pycache__/*"))
+}
+
+func TestInstanceCannotReadACorruptAppFile(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildAppWithBytecode(t, d)
+	running := restoreSnapshot(t, d, spec)
+	require.NoError(t, os.WriteFile(spec.ArtifactDirectory+"/app.py", []byte("corrupt"), 0o644))
+	var err error
+	if callApp(t, running, "/shell", "cat app.py") == "corrupt" {
+		err = errors.New("the instance read the corrupt content")
+	}
+	knownbug.Expect(t, "a corrupt app file is served until the scrub repairs it", err)
+}

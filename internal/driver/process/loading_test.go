@@ -1,0 +1,42 @@
+//go:build linux
+
+package process
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
+)
+
+func TestUnavailableStartStopsDelayingAnAppWithoutTimers(t *testing.T) {
+	t.Parallel()
+	const script = `import socket
+listener = socket.create_server(("", 8080))
+while True: listener.accept()[0].close()`
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartBoot})
+	restoreSnapshot(t, d, spec).RecordUnavailableStart()
+	var outputs [2]outputTail
+	for index := range outputs {
+		spec.Log = outputs[index].writeChunk
+		restoreSnapshot(t, d, spec)
+	}
+	require.Contains(t, outputs[0].String(), "requests wait for 5s")
+	require.NotContains(t, outputs[1].String(), "requests wait for 5s")
+}
+
+func TestBootedInstanceWaitsForALoadingTimer(t *testing.T) {
+	t.Parallel()
+	const script = `let state = "empty"; setTimeout(() => state = "loaded", 4000); http.createServer((_, response) => response.end(state)).listen(8080)`
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot})
+	var err error
+	if callApp(t, restoreSnapshot(t, d, spec), "/", "") == "empty" {
+		err = errors.New("the first request preceded the timer")
+	}
+	knownbug.ExpectIntermittent(t, "a booted app that loads on a timer, without status 503 or a readiness path, gets its first request too early", err)
+}
