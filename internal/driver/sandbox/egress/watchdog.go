@@ -93,60 +93,40 @@ func (h *heartbeat) armTimerLocked() {
 
 // StartWatchdog starts the stub. It shuts down the kept connections whenever this process is paused for
 // heartbeatTimeout. When the process watchedPID exits, which must kill every app, it shuts down the relayed ones and exits.
-// Only one stub may run at a time.
+// Only one stub may run at a time. If it is killed, another replaces it.
 func (p *Proxy) StartWatchdog(watchedPID, descriptorLimit int) (stop func(), err error) {
-	executable, err := syscallvm.OpenExecutable()
-	if err != nil {
-		return nil, err
-	}
-	defer executable.Close()
-	channel, childEnd, err := syscallvm.NewChannel()
-	if err != nil {
-		return nil, err
-	}
-	defer channel.Close()
-	process, err := os.StartProcess("/proc/self/fd/4", []string{"cirrus-egress"}, &os.ProcAttr{
-		Env: []string{}, Files: []*os.File{nil, nil, nil, childEnd, executable}, Sys: &syscall.SysProcAttr{Setsid: true},
-	})
-	childEnd.Close()
-	if err != nil {
-		return nil, fmt.Errorf("start the watchdog of outbound connections: %w", err)
-	}
-	var reaper sync.WaitGroup
-	reaper.Go(func() { _, _ = process.Wait() }) // The status has no information.
-	stop = func() {
-		_ = process.Kill() // fails only if it has exited
-		reaper.Wait()
-		p.heartbeat.replaceTimer(nil)
-	}
-	// Yama denies an unprivileged child the descriptors of its parent. Without Yama the call fails.
-	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(process.Pid), 0, 0, 0)
-	if err := p.startWatchdogProgram(channel, watchedPID, min(descriptorLimit, maxScannedDescriptorCount)); err != nil {
-		stop()
-		return nil, err
-	}
-	return stop, nil
-}
-
-func (p *Proxy) startWatchdogProgram(channel *syscallvm.Channel, watchedPID, descriptorCount int) error {
 	timer, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err != nil {
-		return fmt.Errorf("timerfd_create: %w", err)
+		return nil, fmt.Errorf("timerfd_create: %w", err)
 	}
 	p.heartbeat.replaceTimer(os.NewFile(uintptr(timer), "heartbeat timer"))
-	if err := channel.Start(p.buildWatchdogProgram(watchedPID, descriptorCount), timer); err != nil {
-		return err
+	startHelper := func() (*syscallvm.Helper, error) {
+		helper, err := syscallvm.StartHelper("cirrus-egress", &syscall.SysProcAttr{Setsid: true})
+		if err != nil {
+			return nil, err
+		}
+		// Yama denies an unprivileged child the descriptors of its parent. Without Yama the call fails.
+		_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(helper.Process.Pid), 0, 0, 0)
+		return helper, helper.RunFinalProgram(p.buildWatchdogProgram(watchedPID, min(descriptorLimit, maxScannedDescriptorCount)), timer)
 	}
-	_, err = channel.Wait(context.Background())
-	return err
+	helper, err := startHelper()
+	if err != nil {
+		p.heartbeat.replaceTimer(nil)
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var supervisor sync.WaitGroup
+	supervisor.Go(func() { syscallvm.Supervise(ctx, helper, unix.SIGKILL, startHelper) })
+	return func() {
+		cancel()
+		supervisor.Wait()
+		p.heartbeat.replaceTimer(nil)
+	}, nil
 }
 
 func (p *Proxy) buildWatchdogProgram(watchedPID, descriptorCount int) *syscallvm.Program {
 	program := syscallvm.NewProgram()
-	program.Call("set the process name", unix.SYS_PRCTL, unix.PR_SET_NAME, "cirrus-egress")
-	// The stub has no standard streams, so the received timer has a descriptor below ControlDescriptor.
 	timer := syscallvm.Received(0)
-	program.Call("close inherited descriptors", unix.SYS_CLOSE_RANGE, syscallvm.ControlDescriptor+1, ^uint32(0), 0)
 	host := program.CallResult("pidfd_open", unix.SYS_PIDFD_OPEN, os.Getpid(), 0)
 	pollRequests := program.Words(unix.POLLIN<<32, unix.POLLIN<<32) // two of struct pollfd
 	timerRequest, exitRequest := pollRequests, pollRequests.Add(8)

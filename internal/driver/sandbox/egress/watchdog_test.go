@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver/syscallvm/helpertest"
 )
 
 // openTaggedConnection returns the peer of a socket that has tag.
@@ -63,4 +65,15 @@ func TestHeartbeatCoversAPauseThatBeginsBeforeARenewal(t *testing.T) {
 	var remaining unix.ItimerSpec
 	require.NoError(t, unix.TimerfdGettime(timer, &remaining))
 	require.GreaterOrEqual(t, time.Duration(remaining.Value.Nano())+time.Since(startTime), heartbeatInterval+heartbeatTimeout)
+}
+
+func TestKilledWatchdogIsReplaced(t *testing.T) {
+	proxy := &Proxy{keptTag: newSocketTag(), relayedTag: newSocketTag()}
+	kept := openTaggedConnection(t, proxy.keptTag)
+	stop, err := proxy.StartWatchdog(os.Getpid(), 1024)
+	require.NoError(t, err)
+	defer stop()
+	helpertest.KillAndWaitForReplacement(t, "cirrus-egress")
+	require.NoError(t, unix.TimerfdSettime(int(proxy.heartbeat.timerFile.Fd()), 0, &unix.ItimerSpec{Value: unix.Timespec{Nsec: 1}}, nil))
+	require.ErrorIs(t, readError(kept, time.Minute), io.EOF)
 }

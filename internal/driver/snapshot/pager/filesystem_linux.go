@@ -49,7 +49,7 @@ type filesystem struct {
 func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err error) {
 	f = &filesystem{logger: logger}
 	f.lastNodeID.Store(fuse.FUSE_ROOT_ID)
-	if f.sentinel, f.device, f.root, err = mountFilesystem(config.IsPrivileged, config.WatchedPID); err != nil {
+	if f.sentinel, f.device, f.root, err = mountFilesystem(config); err != nil {
 		return nil, err
 	}
 	f.server, err = fuse.NewServer(fuse.NewDefaultRawFileSystem(), fmt.Sprintf("/dev/fd/%d", f.device), &fuse.MountOptions{

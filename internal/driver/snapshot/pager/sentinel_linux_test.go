@@ -6,13 +6,16 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
+	"cirrus.example/cirrus/internal/driver/syscallvm/helpertest"
 )
 
 // watchedPIDVariable makes the test binary a host whose pager has read requests that it never answers.
@@ -108,4 +111,61 @@ func TestAppOfAPausedHostCanBeKilled(t *testing.T) {
 	require.NoError(t, unix.PidfdSendSignal(app, unix.SIGKILL, nil, 0))
 	require.NoError(t, watched.Kill())
 	requireExit(t, app)
+}
+
+// requireAbortAfterWatchedExit calls prepare with a running pager.
+func requireAbortAfterWatchedExit(t *testing.T, isPrivileged bool, prepare func()) {
+	watched, aborted := exec.CommandContext(t.Context(), "sleep", "300"), make(chan struct{})
+	require.NoError(t, watched.Start())
+	p := Start(Config{IsPrivileged: isPrivileged, WatchedPID: watched.Process.Pid, OnFailure: func() { close(aborted) }})
+	defer p.Close()
+	require.True(t, p.HasFUSE())
+	prepare()
+	require.NoError(t, watched.Process.Kill())
+	require.Error(t, watched.Wait())
+	select {
+	case <-aborted:
+	case <-time.After(testTimeout):
+		t.Fatal("the FUSE connection was not aborted")
+	}
+}
+
+func TestKilledSentinelIsReplaced(t *testing.T) {
+	skipWithoutFUSE(t)
+	for _, isPrivileged := range []bool{false, os.Geteuid() == 0} {
+		requireAbortAfterWatchedExit(t, isPrivileged, func() { helpertest.KillAndWaitForReplacement(t, "cirrus-pager") })
+	}
+}
+
+// A seccomp filter gives umount2 the result that it has in a user namespace on older kernels.
+func TestKernelThatRefusesAForcedUnmount(t *testing.T) {
+	const childVariable = "PAGER_TEST_HAS_MOUNT_NAMESPACE"
+	if skipWithoutFUSE(t); os.Geteuid() != 0 {
+		t.Skip("needs root to mount fusectl")
+	}
+	if os.Getenv(childVariable) == "" {
+		t.Parallel()
+		child := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env, child.SysProcAttr = append(os.Environ(), childVariable+"=1"), &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
+		{Code: unix.BPF_JMP | unix.BPF_JEQ, K: unix.SYS_UMOUNT2, Jf: 1},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&program)))
+	require.Zero(t, errno)
+
+	require.NoError(t, unix.Mount("empty", "/sys/fs/fuse/connections", "tmpfs", 0, ""))
+	withoutAbort := Start(Config{WatchedPID: os.Getpid()})
+	defer withoutAbort.Close()
+	require.False(t, withoutAbort.HasFUSE())
+
+	require.NoError(t, unix.Mount("fusectl", "/sys/fs/fuse/connections", "fusectl", 0, ""))
+	requireAbortAfterWatchedExit(t, false, func() {})
 }
