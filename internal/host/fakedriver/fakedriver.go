@@ -120,6 +120,10 @@ type Instance struct {
 	IsReportDelayed bool
 	// SpinStartTime, if BeforeRestore sets it, is the time from which the instance reports the use of one core.
 	SpinStartTime time.Time
+	// QueuedCount is the number of connections that the app has not accepted.
+	QueuedCount int
+	// GracePeriod holds the latest argument of Stop.
+	GracePeriod atomic.Int64
 	// CPUWeight holds the latest factor of SetCPUWeight.
 	CPUWeight        atomic.Value
 	driver           *Driver
@@ -147,7 +151,10 @@ func (i *Instance) Exited() <-chan struct{} { return i.exited }
 func (i *Instance) ExitError() error { return i.exitError }
 
 // Stop ends the instance at once.
-func (i *Instance) Stop(time.Duration) { i.Exit(nil) }
+func (i *Instance) Stop(gracePeriod time.Duration) {
+	i.GracePeriod.Store(int64(gracePeriod))
+	i.Exit(nil)
+}
 
 // Exit ends the instance with err.
 func (i *Instance) Exit(err error) {

@@ -12,9 +12,9 @@ func (*Instance) Connect() (int, error) {
 	return syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 }
 
-// CountConnections reports a listener with an empty queue.
-func (*Instance) CountConnections() (driver.ConnectionCounts, error) {
-	return driver.ConnectionCounts{ListenerCount: 1}, nil
+// CountConnections reports one listener.
+func (i *Instance) CountConnections() (driver.ConnectionCounts, error) {
+	return driver.ConnectionCounts{ListenerCount: 1, QueuedCount: i.QueuedCount}, nil
 }
 
 // EndWake implements driver.Inspector.

@@ -75,7 +75,17 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.endpoint = forwarder.NewEndpoint(i.process, protocol)
 	i.endpoint.HidePath(settings.AfterRestorePath)
 	if err = s.recordSnapshotResult(i, s.completeRestore(ctx, i)); err != nil {
-		s.endProcess(i, 0)
+		// Only the driver knows whether the app has started. If so, it gets its SIGTERM: it may be a resumed instance.
+		var gracePeriod time.Duration
+		select {
+		case <-i.process.Restored():
+		default:
+			i.process.AbortRestore()
+		}
+		if waitUntilRestored(context.Background(), i.process) == nil {
+			gracePeriod = i.shutdownTimeout
+		}
+		s.endProcess(i, gracePeriod)
 	}
 	return err
 }

@@ -263,6 +263,35 @@ func TestTimeoutOfAnOverlappedRestoreDoesNotKillARunningApp(t *testing.T) {
 	require.Same(t, first.Endpoint, second.Endpoint)
 }
 
+func TestCanceledWakeStopsARunningAppWithSIGTERM(t *testing.T) {
+	for _, isReportDelayed := range []bool{false, true} {
+		instances, restoreErrors := make(chan *fakedriver.Instance, 1), make(chan error, 1)
+		restoreErrors <- driver.ErrRestoreFailed // The next wake then waits until the app accepts a connection.
+		close(restoreErrors)
+		shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {
+			err := <-restoreErrors
+			if err == nil {
+				instance.QueuedCount, instance.IsReportDelayed = 1, isReportDelayed
+				instances <- instance
+			}
+			return err
+		}})
+		deployService(shell, "web", time.Hour)
+		require.Eventually(t, func() bool {
+			shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, make(channelWaiter, 1))
+			return len(instances) > 0
+		}, time.Minute, 10*time.Millisecond)
+		instance := <-instances
+		shell.CallCore(func(*core.Core, time.Duration) {
+			for _, starting := range shell.instances {
+				starting.stop()
+			}
+		})
+		<-instance.Exited()
+		require.EqualValues(t, driver.DefaultGracePeriod, instance.GracePeriod.Load())
+	}
+}
+
 func TestCrashedInstanceIsReplaced(t *testing.T) {
 	instances := make(chan *fakedriver.Instance, 2)
 	shell := newTestShell(t, &fakedriver.Driver{BeforeRestore: func(_ context.Context, instance *fakedriver.Instance) error {
