@@ -98,6 +98,14 @@ func buildSocketRules() block {
 	)
 }
 
+// buildSocketOptionRules refuses IPv6 flow labels. They stay in the network namespace
+// for minutes after their socket, where the slot's next tenant could read them.
+func buildSocketOptionRules() block {
+	const flowLabelManager = 32 // IPV6_FLOWLABEL_MGR
+	ipv6Rules := slices.Concat(block{loadArgument(2)}, matchAny([]uint32{flowLabelManager}, returnErrno(unix.ENOPROTOOPT)), allow)
+	return slices.Concat(block{loadArgument(1)}, matchAny([]uint32{unix.IPPROTO_IPV6}, ipv6Rules), allow)
+}
+
 func buildFilter() block {
 	return slices.Concat(
 		block{loadArchitecture, bpf.JumpIf{Cond: bpf.JumpEqual, Val: unix.AUDIT_ARCH_X86_64, SkipTrue: 1}},
@@ -105,6 +113,7 @@ func buildFilter() block {
 		block{loadCallNumber, bpf.JumpIf{Cond: bpf.JumpLessOrEqual, Val: highestReviewedCall, SkipTrue: 1}},
 		returnErrno(unix.ENOSYS),
 		matchAny([]uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR}, buildSocketRules()),
+		matchAny([]uint32{unix.SYS_SETSOCKOPT}, buildSocketOptionRules()),
 		matchAny(forbiddenCalls, returnErrno(unix.EPERM)),
 		matchAny(unavailableCalls, returnErrno(unix.ENOSYS)),
 		// The CPU numbers that an app sees are not the host's, so pinning succeeds without effect.
