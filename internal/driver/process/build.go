@@ -221,6 +221,8 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 		Port:               appPort,
 		Path:               b.checkpointPath,
 		Key:                b.spec.EncryptionKey,
+		Descriptors:        b.driver.descriptors,
+		Project:            b.spec.Project,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,

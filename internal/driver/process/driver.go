@@ -57,7 +57,7 @@ type Config struct {
 	// AllowPartialIsolation lets the driver start although it has isolation gaps.
 	AllowPartialIsolation bool
 	EgressPolicy          egress.Policy
-	// Descriptors and SocketMemory are as in egress.Config. Nil means no limit.
+	// Descriptors and SocketMemory are as in egress.Config, and checkpoints use Descriptors too. Nil means no limit.
 	Descriptors, SocketMemory *quota.Pool
 	// ResolverPath names the DNS servers of instances. The default is /etc/resolv.conf.
 	ResolverPath string
@@ -73,6 +73,7 @@ type Driver struct {
 	system     systemScanner
 	retained   retainedFiles
 
+	descriptors    *quota.Pool         // Config.Descriptors
 	processMonitor *crashwatch.Monitor // nil if the kernel reports no process events
 
 	residency           *residency.Cache
@@ -170,10 +171,11 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	}
 	d.retained = retainedFiles{directory: filepath.Join(d.layers.diskDirectory, "replaced"), files: map[systemFileVersion]*retainedFile{}}
 	d.retained.maxCount = d.poolConfig.DescriptorLimit / retainedFileDivisor
+	d.descriptors = cmp.Or(config.Descriptors, quota.NewPool(quota.Unlimited))
 	d.poolConfig.Proxy, err = egress.NewProxy(egress.Config{
 		Policy:              config.EgressPolicy,
 		SocketMemory:        cmp.Or(config.SocketMemory, quota.NewPool(quota.Unlimited)),
-		Descriptors:         cmp.Or(config.Descriptors, quota.NewPool(quota.Unlimited)),
+		Descriptors:         d.descriptors,
 		SandboxResolverPath: filepath.Join(d.poolConfig.RootDirectory, resolverPath),
 		ResolverPath:        cmp.Or(config.ResolverPath, resolverPath),
 		MaxConnections:      d.poolConfig.DescriptorLimit / 16,

@@ -135,6 +135,8 @@ func (s *suspension) saveInstance() (err error) {
 		Path:               s.result.images.latest.path,
 		Key:                s.result.key,
 		MaxSize:            uint64(applyDefaultLimits(s.instance.origin.spec.Limits).MemoryBytes / 100 * maxSuspendedMemoryPercent),
+		Descriptors:        s.result.driver.descriptors,
+		Project:            s.instance.origin.spec.Project,
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		PauseGuard:         box.PauseGuard,
 		WhileStopped:       s.inspectStoppedApp,

@@ -33,6 +33,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"client_connection", "file_metadata", "guard_pages", "cpu_time",
 		"named_semaphore", "kernel_settings", "library_identity", "exited_leaders", "next_pid", "shared_port",
 		"fifo_without_writer", "unnamed_file", "disarmed_watch", "mapping_lock", "scratch_mode", "advice_after_mremap",
+		"task_files", "execution_seal", "many_descriptors",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,6 +86,15 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 		"exited_process_file":   "which the app can no longer open",
 		"read_only_mapped_file": `"/tmp/file", which the app can no longer open`,
 		"highest_descriptor":    "needs an RLIMIT_NOFILE",
+
+		"symbolic_link_descriptor": "a descriptor of a symbolic link",
+		"fdinfo_descriptor":        "of an fdinfo file",
+		"port_without_reuse":       "a second socket on port 9000",
+		"listener_per_address":     "a second socket on port 9000",
+		"foreign_pidfd_watch":      "an epoll entry for another process's pidfd",
+		"sealed_mapping":           "F_SEAL_FUTURE_WRITE",
+		"forbidden_executable":     `"/tmp/sleep", which the app can no longer open`,
+		"relative_datagram_peer":   `a Unix socket whose path "/mnt/receiver"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,9 +110,11 @@ func TestUnsupportedStateIsNamed(t *testing.T) {
 func TestUnsupportedStateOfOptionalKernelFeaturesIsNamed(t *testing.T) {
 	t.Parallel()
 	for name, expected := range map[string]string{
-		"cpu_affinity":       "a thread with the CPU affinity",
-		"extended_attribute": `the extended attribute "user.key" of "/tmp/file"`,
-		"landlock_ruleset":   "a Landlock ruleset",
+		"cpu_affinity":          "a thread with the CPU affinity",
+		"extended_attribute":    `the extended attribute "user.key" of "/tmp/file"`,
+		"landlock_ruleset":      "a Landlock ruleset",
+		"execution_restriction": "PR_SET_MDWE",
+		"memory_policy":         "NUMA policy 4",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -260,4 +272,17 @@ func TestRemainingTimeOfAWaitCountsTheTimeAsleep(t *testing.T) {
 	saved := bootScenario(t, "check_remaining_time").saveImage()
 	saved.Realtime -= int64(6 * time.Hour)
 	require.Equal(t, "ok", restoreImage(t, saved, plan.Mapped).getBody("/check"))
+}
+
+func TestSoftLimitIsRestoredOnAHostWithALowerHardLimit(t *testing.T) {
+	t.Parallel()
+	saved := bootScenario(t, "check_soft_limit").saveImage()
+	prologue := syscallvm.NewProgram()
+	prologue.Call("lower the limit", unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE, prologue.Words(200, 200))
+	s := startSandbox(t, 1)
+	startRestore := s.prepareRestore(saved, restore.Options{})
+	require.NoError(t, s.target.StartPrologue(prologue))
+	require.NoError(t, startRestore())
+	require.NoError(t, s.target.Wait(s.ctx))
+	require.Equal(t, "ok", s.getBody("/check"))
 }

@@ -19,6 +19,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // Limits on one snapshot.
@@ -53,6 +54,9 @@ type Options struct {
 	Key pagefile.Key
 	// MaxSize bounds the saved memory and files. Zero means DefaultMaxSize.
 	MaxSize uint64
+	// Descriptors, if set, charges Project for the duplicate that Save holds of each of the app's open files.
+	Descriptors *quota.Pool
+	Project     string
 	// ScratchDirectories are paths in the sandbox whose contents are saved. They
 	// must exist and be empty at a restore.
 	ScratchDirectories []string
@@ -98,6 +102,7 @@ type saver struct {
 	scratchInode  map[procfs.FileID]int // the first name of each scratch file
 	unlinkedInode map[procfs.FileID]int // by the ID that maps shows
 	openFiles     []openFile            // parallel to state.Files
+	sortedFiles   []int                 // indexes into openFiles, in the order of kcmp
 	sharedMemory  map[int][]image.Range // the saved positions of inodes that have only mappings
 	mappingCount  int
 	watchCount    int
@@ -113,6 +118,9 @@ type saver struct {
 func Save(ctx context.Context, options Options) error {
 	if options.MaxSize == 0 {
 		options.MaxSize = DefaultMaxSize
+	}
+	if options.Descriptors == nil {
+		options.Descriptors = quota.NewPool(quota.Unlimited)
 	}
 	if options.InitPID <= 1 {
 		return fmt.Errorf("checkpoint: InitPID %d is not the pid of a sandbox", options.InitPID)
@@ -257,6 +265,7 @@ func (s *saver) releaseResources() {
 	for _, file := range s.openFiles {
 		file.close()
 	}
+	s.Descriptors.Release(s.Project, int64(len(s.openFiles)))
 	if s.root != nil {
 		s.root.Close()
 	}

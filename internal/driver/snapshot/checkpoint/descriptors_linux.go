@@ -46,7 +46,6 @@ func (f *openFile) wrapError(err error) error {
 }
 
 func (s *saver) saveDescriptors() error {
-	filesByID := map[procfs.FileID][]int{}
 	descriptorCount := 0
 	for _, process := range s.processes {
 		if process.Zombie {
@@ -57,7 +56,7 @@ func (s *saver) saveDescriptors() error {
 			return newUnsupportedError("more than %d descriptors", maxDescriptorCount)
 		}
 		if err == nil {
-			err = s.readDescriptorTable(process, numbers, filesByID)
+			err = s.readDescriptorTable(process, numbers)
 		}
 		if err != nil {
 			return process.wrapError(err)
@@ -79,7 +78,7 @@ func (s *saver) saveDescriptors() error {
 	return s.selectListener()
 }
 
-func (s *saver) readDescriptorTable(p *process, numbers []int, filesByID map[procfs.FileID][]int) error {
+func (s *saver) readDescriptorTable(p *process, numbers []int) error {
 	pidfd, err := unix.PidfdOpen(p.hostPID, 0)
 	if err != nil {
 		return fmt.Errorf("pidfd_open: %w", err)
@@ -94,7 +93,7 @@ func (s *saver) readDescriptorTable(p *process, numbers []int, filesByID map[pro
 			return err
 		}
 		descriptor := image.Descriptor{Number: number, CloseOnExec: open.info.GetNumber("flags", 8)&unix.O_CLOEXEC != 0}
-		if descriptor.File, err = s.internFile(open, pidfd, filesByID); err != nil {
+		if descriptor.File, err = s.internFile(open, pidfd); err != nil {
 			return fmt.Errorf("descriptor %d: %w", number, err)
 		}
 		for _, value := range open.info.GetAll("lock") {
@@ -110,14 +109,13 @@ func (s *saver) readDescriptorTable(p *process, numbers []int, filesByID map[pro
 }
 
 // internFile returns the index of the description that open refers to.
-func (s *saver) internFile(open openFile, pidfd int, filesByID map[procfs.FileID][]int) (index int, err error) {
+func (s *saver) internFile(open openFile, pidfd int) (index int, err error) {
 	name := "fd/" + strconv.Itoa(open.number)
 	if err := unix.Stat(procfs.FormatPath(open.owner.hostPID, name), &open.status); err != nil {
 		return 0, fmt.Errorf("stat: %w", err)
 	}
 	open.id = procfs.FileID{Device: open.status.Dev, Inode: open.status.Ino}
-	// All eventfds have the same inode, so each list is sorted in the order of kcmp.
-	position, found := slices.BinarySearchFunc(filesByID[open.id], &open, func(index int, target *openFile) int {
+	position, found := slices.BinarySearchFunc(s.sortedFiles, &open, func(index int, target *openFile) int {
 		other := &s.openFiles[index]
 		order, compareErr := compareResources(other.owner.hostPID, target.owner.hostPID, kcmpFile, other.number, target.number)
 		err = cmp.Or(err, compareErr)
@@ -126,16 +124,20 @@ func (s *saver) internFile(open openFile, pidfd int, filesByID map[procfs.FileID
 	if err != nil {
 		return 0, err
 	} else if found {
-		return filesByID[open.id][position], nil
+		return s.sortedFiles[position], nil
 	}
 	if open.path, open.deleted, err = s.readPathLink(open.owner.hostPID, name); err != nil {
 		return 0, err
 	}
+	if !s.Descriptors.TryAcquire(s.Project, 1) {
+		return 0, fmt.Errorf("the project's share of the host's descriptors is used up: %w", unix.EMFILE)
+	}
 	if open.descriptor, err = unix.PidfdGetfd(pidfd, open.number, 0); err != nil {
+		s.Descriptors.Release(s.Project, 1)
 		return 0, fmt.Errorf("pidfd_getfd: %w", err)
 	}
 	index = len(s.openFiles)
-	filesByID[open.id] = slices.Insert(filesByID[open.id], position, index)
+	s.sortedFiles = slices.Insert(s.sortedFiles, position, index)
 	s.openFiles = append(s.openFiles, open)
 	return index, nil
 }
@@ -166,7 +168,7 @@ func (s *saver) saveWatches(epoll *openFile, file *image.File) error {
 	occurrences := map[int]uint32{}
 	for _, value := range epoll.info.GetAll("tfd") {
 		watch, err := procfs.ParseWatch(value)
-		if err != nil {
+		if err := cmp.Or(err, s.checkAbort()); err != nil {
 			return err
 		}
 		if s.watchCount++; s.watchCount > maxDescriptorCount {
@@ -184,20 +186,18 @@ func (s *saver) saveWatches(epoll *openFile, file *image.File) error {
 
 // findWatchedFile returns the index of the file in a struct kcmp_epoll_slot.
 func (s *saver) findWatchedFile(owner *process, slot *[3]uint32) int {
-	isWatched := func(index int) bool {
+	compareFile := func(index int, slot *[3]uint32) int {
 		open := &s.openFiles[index]
 		order, _, _ := unix.Syscall6(unix.SYS_KCMP, uintptr(open.owner.hostPID), uintptr(owner.hostPID), kcmpEpollTarget, uintptr(open.number), uintptr(unsafe.Pointer(slot)), 0)
-		return order == 0
+		return decodeResourceOrder(order)
 	}
 	for _, descriptor := range owner.Descriptors {
-		if descriptor.Number == int(slot[1]) && isWatched(descriptor.File) {
+		if descriptor.Number == int(slot[1]) && compareFile(descriptor.File, slot) == 0 {
 			return descriptor.File
 		}
 	}
-	for index := range s.openFiles {
-		if isWatched(index) {
-			return index
-		}
+	if position, found := slices.BinarySearchFunc(s.sortedFiles, slot, compareFile); found {
+		return s.sortedFiles[position]
 	}
 	return image.NoIndex
 }

@@ -36,6 +36,8 @@ func (s *saver) saveFile(index int, inherited map[int]int) (err error) {
 		err = s.savePipe(index)
 	case !strings.HasPrefix(open.path, "/"):
 		err = s.saveAnonymousFile(open, file)
+	case fileType == unix.S_IFLNK, strings.HasPrefix(open.path, "/proc/") && strings.Contains(open.path, "/fdinfo/"):
+		err = newUnsupportedError("a descriptor of a symbolic link or of an fdinfo file")
 	case !open.deleted:
 		file.Kind, file.Inode, file.Position = image.FileInode, s.internPath(open.path), int64(open.info.GetInt("pos"))
 		switch {

@@ -38,8 +38,11 @@ func compareResources(firstPID, secondPID, resource, firstIndex, secondIndex int
 	if errno != 0 {
 		return 0, fmt.Errorf("kcmp of resource type %d (needs CONFIG_CHECKPOINT_RESTORE): %w", resource, errno)
 	}
-	return [...]int{0, -1, 1}[min(order, 2)], nil
+	return decodeResourceOrder(order), nil
 }
+
+// decodeResourceOrder converts the result of kcmp. A failure counts as 1.
+func decodeResourceOrder(result uintptr) int { return [...]int{0, -1, 1}[min(result, 2)] }
 
 // queryKernel injects a system call that writes to outputAddress, and decodes
 // what it wrote into output.

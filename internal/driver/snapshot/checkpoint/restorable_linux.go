@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 
 // checkPathAccess rejects a path that a restore, which has the app's permissions, could not open again.
 func (s *saver) checkPathAccess(p *process) error {
-	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK}
+	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK, s.state.Inodes[p.Executable].Path: unix.X_OK}
 	for _, descriptor := range p.Descriptors {
 		file := &s.state.Files[descriptor.File]
 		// A restore opens the descriptors of scratch files before it sets their modes.
@@ -28,7 +29,11 @@ func (s *saver) checkPathAccess(p *process) error {
 		if mapping.Kind != image.MappingFile {
 			continue
 		}
-		if inode := &s.state.Inodes[mapping.Inode]; inode.Kind != image.InodeHost && inode.Kind != image.InodeUnlinked {
+		inode := &s.state.Inodes[mapping.Inode]
+		if mapping.MayWriteFile && inode.Seals&unix.F_SEAL_FUTURE_WRITE != 0 {
+			return newUnsupportedError("a writable mapping of a memory file with F_SEAL_FUTURE_WRITE")
+		}
+		if inode.Kind != image.InodeHost && inode.Kind != image.InodeUnlinked {
 			accessByPath[inode.Path] |= unix.R_OK
 			if mapping.MayWriteFile {
 				accessByPath[inode.Path] |= unix.W_OK
@@ -50,6 +55,9 @@ func (s *saver) checkRestorable() error {
 	if process := plan.FindUnrestorableGroup(&s.state, s.initStatus.GetInt("NSpgid"), s.initStatus.GetInt("NSsid")); process != nil {
 		return newUnsupportedError("the membership of process %d in group %d and session %d", process.PID, process.GroupID, process.SessionID)
 	}
+	if err := cmp.Or(s.checkWatchedTaskFiles(), s.checkSharedPorts()); err != nil {
+		return err
+	}
 	limits, err := procfs.ReadLimits(s.InitPID)
 	if count := uint64(plan.CountRequiredDescriptors(&s.state)); slices.ContainsFunc(limits, func(limit image.Limit) bool {
 		return limit.Resource == unix.RLIMIT_NOFILE && limit.Hard < count
@@ -57,6 +65,20 @@ func (s *saver) checkRestorable() error {
 		return newUnsupportedError("a descriptor table whose restore needs an RLIMIT_NOFILE of %d", count)
 	}
 	return err
+}
+
+// checkWatchedTaskFiles rejects an epoll entry whose file does not exist in the process that restores the entry.
+func (s *saver) checkWatchedTaskFiles() error {
+	for index := range s.state.Files {
+		epoll := &s.openFiles[index]
+		for _, watch := range s.state.Files[index].Watches {
+			isWatched := func(descriptor image.Descriptor) bool { return descriptor.File == watch.File }
+			if s.state.Files[watch.File].BelongsToTask() && !slices.ContainsFunc(epoll.owner.Descriptors, isWatched) {
+				return epoll.wrapError(newUnsupportedError("an epoll entry for another process's pidfd or /proc file"))
+			}
+		}
+	}
+	return nil
 }
 
 // checkDirectoryPosition rejects a partly read directory, whose entries have another order after a restore.

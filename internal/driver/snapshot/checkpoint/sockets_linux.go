@@ -83,6 +83,11 @@ func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 			return err
 		}
 	}
+	if peer := socket.PeerAddress; len(peer) > unnamedSize && peer[unnamedSize] != 0 { // of a datagram socket
+		if err := s.checkSocketPath(socket.Directory, unix.ByteSliceToString(peer[unnamedSize:])); err != nil {
+			return err
+		}
+	}
 	events, err := pollSocket(open.descriptor)
 	socket.ReadShutdown = events&unix.POLLRDHUP != 0
 	if err != nil || events&unix.POLLIN == 0 {
@@ -97,7 +102,7 @@ func (s *saver) saveUnixSocket(open *openFile, file *image.File) error {
 	return s.drainSocket(open, file)
 }
 
-// checkSocketPath fails unless the name that a socket was bound to, which a restore binds again, is still a socket.
+// checkSocketPath fails unless the name that a socket was bound to, which a restore uses again, is still a socket.
 func (s *saver) checkSocketPath(directory, name string) error {
 	if !path.IsAbs(name) {
 		name = path.Join(directory, name)

@@ -118,6 +118,10 @@ type Watch struct {
 	Data   uint64
 }
 
+// BelongsToTask reports whether a restore can open f only after it has created the app's processes
+// and threads. Each process that has a descriptor of f then opens it.
+func (f *File) BelongsToTask() bool { return f.Kind == FileProc || f.Kind == FileProcess }
+
 // Socket is the configuration of a socket.
 type Socket struct {
 	Family, Type                int

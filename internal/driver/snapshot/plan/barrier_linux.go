@@ -20,6 +20,9 @@ var (
 	barrierCount     = syscallvm.Address(BarrierAddress) // threads that have yet to arrive
 	barrierComplete  = barrierCount.Add(4)               // set by the last one, for the root process
 	initUnprivileged = barrierCount.Add(8)               // set by init, for the root process
+
+	unstartedCount = barrierCount.Add(12) // threads that do not run yet
+	allStarted     = barrierCount.Add(16) // set by the last of them
 )
 
 // getReleaseFlag returns the variable that the root process sets for the threads of a resume stage.
@@ -42,6 +45,16 @@ func (c *compiler) waitForFlag(flag syscallvm.Value, scope int) {
 	c.JumpIfEqual(flag.Load(), 0, check)
 	c.wakeWaiters(flag, scope)
 	c.Bind(done)
+}
+
+// countStartedThread lets the processes that open the /proc files or pidfds of other tasks wait for allStarted.
+func (c *compiler) countStartedThread() {
+	if c.hasTaskFiles {
+		done := c.NewLabel()
+		c.DecrementAndJump(unstartedCount, done)
+		c.setFlag(allStarted, futexShared)
+		c.Bind(done)
+	}
 }
 
 // arriveAtBarrier counts the calling thread, whose remaining steps cannot fail.

@@ -25,11 +25,6 @@ func (c *compiler) moveDescriptor(source any, target int) {
 	c.closeDescriptor(source)
 }
 
-// needsProcess reports whether a file can be opened only after the fork.
-func needsProcess(file *image.File) bool {
-	return file.Kind == image.FileProc || file.Kind == image.FileProcess
-}
-
 func (c *compiler) createFiles() {
 	// Each of these needs a temporary listener, which must precede the app's listener on the same port.
 	for index := range c.state.Files {
@@ -38,7 +33,7 @@ func (c *compiler) createFiles() {
 		}
 	}
 	for index := range c.state.Files {
-		if file := &c.state.Files[index]; !needsProcess(file) && file.Kind != image.FileKeptConnection {
+		if file := &c.state.Files[index]; !file.BelongsToTask() && file.Kind != image.FileKeptConnection {
 			c.createFile(index)
 		}
 	}
@@ -190,7 +185,10 @@ func (c *compiler) createTimerFile(file *image.File, target int) {
 func (c *compiler) restoreDescriptors(process *image.Process) {
 	created := map[int]bool{}
 	for _, descriptor := range process.Descriptors {
-		if needsProcess(&c.state.Files[descriptor.File]) && !created[descriptor.File] {
+		if c.state.Files[descriptor.File].BelongsToTask() && !created[descriptor.File] {
+			if len(created) == 0 {
+				c.waitForFlag(allStarted, futexShared)
+			}
 			created[descriptor.File] = true
 			c.createFile(descriptor.File)
 		}

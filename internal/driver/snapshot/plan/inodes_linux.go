@@ -44,11 +44,11 @@ func (c *compiler) createInodes() {
 		case image.InodeUnlinked:
 			descriptor := c.createUnlinkedFile(description, inode)
 			c.writeContent(description, descriptor, inode)
-			if inode.Seals != 0 {
-				c.Call(description, unix.SYS_FCNTL, descriptor, unix.F_ADD_SEALS, inode.Seals)
-			}
 			// Each description is reopened through /proc, which needs the owner's access.
 			c.Call(description, unix.SYS_FCHMOD, descriptor, inode.Mode|0o600)
+			if inode.Seals != 0 { // F_SEAL_EXEC forbids a later change of the mode.
+				c.Call(description, unix.SYS_FCNTL, descriptor, unix.F_ADD_SEALS, inode.Seals)
+			}
 			c.Call(description, unix.SYS_UTIMENSAT, descriptor, 0, c.encodeFileTimes(inode), 0)
 			c.moveDescriptor(descriptor, c.unlinkedInodes[index])
 		}

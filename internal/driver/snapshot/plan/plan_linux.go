@@ -95,6 +95,7 @@ type compiler struct {
 	usedIDs        map[int]bool // of processes, groups, sessions and threads
 	threadTrees    map[*image.Process]*threadTree
 	remainingTimes map[*image.Thread]syscallvm.Value
+	hasTaskFiles   bool // see image.File.BelongsToTask
 	stages         image.Stages
 	stageByPID     map[int]int
 }
@@ -118,6 +119,9 @@ func Compile(state *image.State, mode Mode) *syscallvm.Program {
 		for _, thread := range process.Threads {
 			c.usedIDs[thread.ID] = true
 		}
+	}
+	for index := range state.Files {
+		c.hasTaskFiles = c.hasTaskFiles || state.Files[index].BelongsToTask()
 	}
 	c.assignUnlinkedInodes()
 	c.compileStart()
@@ -176,6 +180,7 @@ func (c *compiler) compileStart() {
 		}
 	}
 	c.Store(barrierCount, threadCount)
+	c.Store(unstartedCount, threadCount)
 	if c.stages.NeedHost() {
 		c.returnStageDescriptors()
 	}

@@ -178,10 +178,15 @@ func (c *compiler) restoreAttributes(process *image.Process) {
 	}
 }
 
-// restoreLimits keeps this host's limit where the saved one exceeds its hard limit.
+// restoreLimits keeps this host's hard limit where the saved one exceeds it, and then restores the soft limit if that fits.
 func (c *compiler) restoreLimits(process *image.Process) {
 	for _, limit := range process.Limits {
-		c.CallOptional("setrlimit", unix.SYS_SETRLIMIT, limit.Resource, c.Words(limit.Soft, limit.Hard))
+		saved, current, done := c.Words(limit.Soft, limit.Hard), c.Buffer(16), c.NewLabel()
+		c.JumpIfEqual(c.Try("setrlimit", unix.SYS_SETRLIMIT, limit.Resource, saved), 0, done)
+		c.Call("getrlimit", unix.SYS_GETRLIMIT, limit.Resource, current)
+		c.Copy(current, saved, 8)
+		c.CallOptional("set a soft limit", unix.SYS_SETRLIMIT, limit.Resource, current)
+		c.Bind(done)
 	}
 }
 

@@ -48,8 +48,8 @@ func (c *compiler) createSocket(index int) {
 	}
 }
 
-// connectSocket sets the destination of a datagram socket. If that is no longer
-// reachable, the app gets an error when it sends.
+// connectSocket sets the destination of a datagram socket. If that has been
+// closed, the app gets an error when it sends.
 func (c *compiler) connectSocket(descriptor int, socket *image.Socket) {
 	if len(socket.PeerAddress) > 0 && socket.Type == unix.SOCK_DGRAM {
 		c.enterSocketDirectory(socket, socket.PeerAddress)

@@ -81,6 +81,7 @@ func (c *compiler) startThread(tree *threadTree, index int) {
 	for child := first; child < min(first+count, len(tree.ids)); child++ {
 		c.cloneTask(tree.ids[child], flags, 0, tree.entries[child])
 	}
+	c.countStartedThread()
 }
 
 // restoreThread sets the attributes of the calling thread that do not depend on

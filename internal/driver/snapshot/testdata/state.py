@@ -709,6 +709,143 @@ def create_highest_descriptor():
     yield
 
 
+def check_task_files():
+    """The first child opens files of tasks that a restore creates after it."""
+    pair = socket.socketpair()
+
+    def read_status():
+        files = [open(f"/proc/{task}/status") for task in pair[1].recv(64).decode().split()]
+        pair[1].send(b"x")
+        pair[1].recv(1)
+        return sum("Name:" in file.read() for file in files)
+
+    reader, siblings = start_child(read_status), [start_child(signal.pause) for _ in range(6)]
+    threads = [threading.Thread(target=threading.Event().wait) for _ in range(30)]
+    for thread in threads:
+        thread.start()
+    pair[0].send(f"{siblings[-1]} {os.getpid()}/task/{threads[-1].native_id}".encode())
+    pair[0].recv(1)
+    yield
+    pair[0].send(b"x")
+    assert wait_for_exit(reader) == 2
+
+
+def check_execution_seal():
+    try:
+        descriptor = os.memfd_create("sealed", 8)  # MFD_NOEXEC_SEAL
+    except OSError:  # before Linux 6.3
+        descriptor = os.memfd_create("sealed")
+    expected = os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)
+    yield
+    assert expected == (os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GET_SEALS))
+
+
+def check_many_descriptors():
+    """All eventfds have one inode. The epoll entries belong to a descriptor that is closed."""
+    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    epoll, events = select.epoll(), [call_kernel(290, count, 0) for count in range(min(6000, limit // 4))]
+    for event in events[:500]:
+        duplicate = os.dup(event)
+        epoll.register(duplicate, select.EPOLLIN)
+        os.close(duplicate)
+    yield
+    assert len(epoll.poll(0)) == len(events[1:500])
+    assert [int.from_bytes(os.read(event, 8), "little") for event in events[1:]] == list(range(1, len(events)))
+
+
+def check_soft_limit():
+    resource.setrlimit(resource.RLIMIT_NOFILE, (100, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
+    yield
+    assert resource.getrlimit(resource.RLIMIT_NOFILE) == (100, 200)
+
+
+def create_symbolic_link_descriptor():
+    os.symlink("target", "/tmp/link")
+    os.open("/tmp/link", os.O_PATH | os.O_NOFOLLOW)
+    yield
+
+
+def create_fdinfo_descriptor():
+    _file = open(f"/proc/self/fdinfo/{os.dup2(0, 77)}")
+    yield
+
+
+def create_port_without_reuse():
+    sockets = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(2)]
+    for member in sockets:
+        member.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        member.bind(("", 9000))
+    sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
+    yield
+
+
+def create_listener_per_address():
+    sockets = [socket.socket(), socket.socket()]
+    for member, address in zip(sockets, ("127.0.0.1", "192.0.2.1")):
+        member.setsockopt(socket.SOL_IP, 15, 1)  # IP_FREEBIND
+        member.bind((address, 9000))
+        member.listen()
+    yield
+
+
+def create_foreign_pidfd_watch():
+    epoll, (reader, writer) = select.epoll(), os.pipe()
+
+    def watch_child():
+        epoll.register(os.pidfd_open(start_child(signal.pause)), select.EPOLLIN)
+        os.write(writer, b"x")
+        signal.pause()
+
+    start_child(watch_child)
+    os.read(reader, 1)
+    yield
+
+
+def create_sealed_mapping():
+    descriptor = os.memfd_create("sealed", os.MFD_ALLOW_SEALING)
+    os.ftruncate(descriptor, 4096)
+    _memory = mmap.mmap(descriptor, 4096)
+    fcntl.fcntl(descriptor, fcntl.F_ADD_SEALS, 16)  # F_SEAL_FUTURE_WRITE
+    yield
+
+
+def create_forbidden_executable():
+    _child = subprocess.Popen([shutil.copy("/bin/sleep", "/tmp"), "infinity"])
+    os.chmod("/tmp/sleep", 0o600)
+    yield
+
+
+def create_relative_datagram_peer():
+    """The sender sees its peer's address as the peer wrote it."""
+    reader, writer = os.pipe()
+
+    def receive():
+        os.chdir("/tmp")
+        receiver = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+        receiver.bind("receiver")
+        os.write(writer, b"x")
+        signal.pause()
+
+    start_child(receive)
+    os.read(reader, 1)
+    sender = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    sender.connect("/tmp/receiver")
+    yield
+
+
+def create_execution_restriction():
+    is_available = call_kernel(157, 65, 1, 0, 0, 0) == 0  # PR_SET_MDWE
+    yield
+    yield None if is_available else "unavailable"
+
+
+def create_memory_policy():
+    is_available = call_kernel(238, 4, 0, 0) == 0  # set_mempolicy(MPOL_LOCAL)
+    yield
+    yield None if is_available else "unavailable"
+
+
 scenario = globals()[sys.argv[1]]()
 next(scenario)
 serve_checks(lambda: next(scenario, None))
