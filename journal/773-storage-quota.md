@@ -12,7 +12,7 @@ With a bucket there were two more gaps. An artifact counts at its full size, but
 
 Each controller checks the quota while it copies an artifact that is not yet durable, so the artifact must fit on a majority. With a bucket, the deploy reserves the artifact's full size, and the blobs of earlier artifacts on the disk are added. The sum of bucket and disk would count the cache twice. Repairs, and deploys of a stored artifact, are not checked.
 
-Different artifacts that are deployed at the same moment through different controllers can still exceed the quota together.
+Different artifacts that are deployed at the same moment through different controllers could still exceed the quota together; entry 755 fixes that.
 
 ## Tests
 

@@ -46,9 +46,12 @@ func newDomainCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if certificateFile == "" && result.GetCertificateExpireTime() != nil {
+			call.printProgress("keeping the supplied certificate; to use ACME, remove the domain and add it again")
+		}
 		return call.printLine(result, "%s now serves %s", result.GetName(), result.GetService())
 	})
-	add.Flags().StringVar(&certificateFile, "certificate", "", "PEM certificate chain `file` (default: routers obtain one through ACME)")
+	add.Flags().StringVar(&certificateFile, "certificate", "", "PEM certificate chain `file` (default: the one supplied earlier, or else one from ACME)")
 	add.Flags().StringVar(&keyFile, "key", "", "PEM private key `file`")
 	add.MarkFlagsRequiredTogether("certificate", "key")
 	remove := newProjectCommand("remove DOMAIN", "Stop serving a custom domain", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {

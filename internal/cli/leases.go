@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -19,12 +20,12 @@ func newLeasesCommand() *cobra.Command {
 			return err
 		}
 		call.warnUnreachable(result.GetUnreachableHosts())
-		if len(result.GetLeases()) == 0 {
+		if len(result.GetLeases()) == 0 && len(result.GetUnreachableHosts()) == 0 {
 			call.printProgress("no open leases; an instance that is still up is released after its idle timeout")
 		}
 		rows := []row{{"LEASE", "AGE", "REVISION", "INSTANCE", "HOST", "ROUTER", "DEADLINE"}}
 		for _, lease := range result.GetLeases() {
-			rows = append(rows, row{lease.GetId(), formatAge(lease.GetStartTime()), lease.GetRevision(), lease.GetInstance(), lease.GetHost(), lease.GetOwner(), formatTime(lease.GetDeadline())})
+			rows = append(rows, row{lease.GetId(), formatAge(lease.GetStartTime()), cmp.Or(lease.GetRevision(), "-"), cmp.Or(lease.GetInstance(), "waiting"), lease.GetHost(), lease.GetOwner(), formatTime(lease.GetDeadline())})
 		}
 		return call.printTable(result, rows...)
 	})

@@ -100,7 +100,10 @@ func (c *controller) registerHandlers(parts *publicapi.Server) []func(context.Co
 	c.registerGauge("feed_subscribers", "Hosts and routers that follow this controller.", hub.CountSubscribers)
 	c.registerGauge("incomplete_artifacts", "Artifacts that the last repair could not complete on this disk.", parts.Repository.CountIncomplete)
 	c.registerGauge("store_revision", "Store revision that this controller has applied.", func() int { return int(parts.Store.GetRevision()) })
-	return []func(context.Context) error{hub.Run, parts.Announcer.Run, parts.Barrier.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists}
+	return []func(context.Context) error{
+		hub.Run, parts.Announcer.Run, parts.Barrier.Run, parts.Members.Run, parts.Repository.Run, parts.Domains.MigrateDomainLists,
+		func(ctx context.Context) error { return c.runTombstoneExpiry(ctx, parts) },
+	}
 }
 
 func (c *controller) registerGauge(name, help string, read func() int) {

@@ -110,6 +110,12 @@ func TestDomainKeyIsEncryptedAndDeletedWithService(t *testing.T) {
 	require.NoError(t, follower.Sync(t.Context()))
 	require.Equal(t, combined, follower.GetDomain(name).PrivateKeyPem)
 
+	repeated, err := c.api.SetDomain(t.Context(), &cirrusv1.SetDomainRequest{Service: "web", Name: name})
+	require.NoError(t, err)
+	require.Equal(t, domain.String(), repeated.String(), "a request without a certificate keeps the supplied one")
+	require.NoError(t, follower.Sync(t.Context()))
+	require.Equal(t, combined, follower.GetDomain(name).PrivateKeyPem)
+
 	require.NoError(t, getError(c.api.DeleteService(t.Context(), &cirrusv1.DeleteServiceRequest{Service: "web"})))
 	require.NoError(t, follower.Sync(t.Context()))
 	require.Nil(t, follower.GetDomain(name))

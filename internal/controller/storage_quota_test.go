@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -58,4 +59,32 @@ func TestStorageQuotaCoversUploadsToAllControllers(t *testing.T) {
 	require.NoError(t, getError(c.api.DeployRevision(t.Context(), request, nil)))
 	setQuota(1)
 	require.NoError(t, getError(c.api.DeployRevision(t.Context(), request, nil)), "a stored artifact needs no quota")
+}
+
+func TestStorageQuotaCoversConcurrentDeploysThroughDifferentControllers(t *testing.T) {
+	const controllerCount, fileSize = 5, 1 << 20
+	c := startCluster(t, clusterOptions{controllerCount: controllerCount})
+	quota := &cirrusv1.Quota{MaxStorageBytes: new(int64(2.5 * fileSize))}
+	require.NoError(t, getError(c.api.SetProject(t.Context(), &cirrusv1.SetProjectRequest{Name: "acme", Quota: quota})))
+	var deploys []func() error
+	random, content := rand.NewChaCha8([32]byte{}), make([]byte, fileSize)
+	for index, config := range c.configs {
+		_, _ = random.Read(content)
+		api, request := c.newClient(c.secrets.AdminToken, config), newDeployRequest(fmt.Sprint("web-", index))
+		digest, err := api.UploadDirectory(t.Context(), "acme", writeApp(t, string(content)), nil)
+		require.NoError(t, err)
+		request.Project, request.ArtifactDigest = "acme", digest
+		deploys = append(deploys, func() error { return getError(api.Deploy(t.Context(), request)) })
+	}
+	var successCount atomic.Int64
+	var group sync.WaitGroup
+	for _, deploy := range deploys {
+		group.Go(func() {
+			if deploy() == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	group.Wait()
+	require.LessOrEqual(t, successCount.Load(), int64(2))
 }

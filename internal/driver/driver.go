@@ -206,6 +206,8 @@ type RestoreSpec struct {
 	Log               LogSink // optional
 	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
 	OnCreated func(CPUController)
+	// BootTimeout applies in the mode StartBoot. Zero selects StartDecision.BootTimeout.
+	BootTimeout time.Duration
 	// ShutdownTimeout is the grace period of an app that ran, but whose start failed. Zero selects DefaultGracePeriod.
 	ShutdownTimeout time.Duration
 	// IsBackground means that no request waits for the instance, so that it yields the CPUs to wakes.

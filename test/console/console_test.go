@@ -6,14 +6,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/load"
 	"cirrus.example/cirrus/bench/workload"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/chromium"
 )
@@ -98,4 +101,34 @@ func TestConsoleFollowsTheCluster(t *testing.T) {
 	page.waitForText("tbody tr:only-child", "host-2")
 	page.run(chromedp.Click(`//button[text()="Sign out"]`), chromedp.Reload())
 	page.waitForText("h1", "Sign in")
+}
+
+func TestConsoleShowsNoStateThatItCannotConfirm(t *testing.T) {
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Hosts: 1})
+	cluster.DeployTestApp(t, "chat", "--idle-timeout", "10ms")
+	page, file := browser{t, chromium.Start(t)}, cluster.ReadClusterFile()
+	page.run(chromedp.Navigate(file.APIURL+"#/services/default/chat"), chromedp.SendKeys("input[type=password]", file.Token+"\r"))
+	requireNoText := func(text string) {
+		shown, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](`document.querySelector("main").textContent`))
+		require.NoError(t, err)
+		require.NotContains(t, shown, text)
+	}
+	for _, step := range []struct {
+		role                   pki.Role
+		selector, expectedText string
+	}{{pki.RoleHost, "main", "these hosts did not answer"}, {pki.RoleController, "#error", "The API did not answer"}} {
+		page.waitForText("main", "uses no memory")
+		name := cluster.ListNodes(step.role)[0].Name
+		cluster.SignalNode(name, syscall.SIGSTOP)
+		page.waitForText(step.selector, step.expectedText)
+		requireNoText("uses no memory")
+		cluster.SignalNode(name, syscall.SIGCONT)
+	}
+	page.waitForText("main", "uses no memory")
+	require.NoError(t, cluster.API.Retry(t.Context(), func() error {
+		_, err := cluster.API.DeleteService(t.Context(), &cirrusv1.DeleteServiceRequest{Service: "chat", IdempotencyKey: "delete"})
+		return err
+	}))
+	page.waitForText("#error", "not found")
+	requireNoText("asleep")
 }

@@ -1376,7 +1376,8 @@ type Service struct {
 	Traffic  []*TrafficTarget `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	// Creation time of that revision.
 	DeployTime *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=deploy_time,json=deployTime,proto3" json:"deploy_time,omitempty"`
-	// "awake", "asleep", or "unknown" when a host did not answer.
+	// "awake" with an instance. Otherwise "unknown" if a host did not answer, "unavailable" if all
+	// its hosts are down, "failing" if the last start of a revision with traffic failed, or "asleep".
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	InstanceCount int32  `protobuf:"varint,8,opt,name=instance_count,json=instanceCount,proto3" json:"instance_count,omitempty"`
 	LeaseCount    int32  `protobuf:"varint,9,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
@@ -1681,7 +1682,7 @@ type GetServiceResponse struct {
 	Replicas         []string    `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Domains          []string    `protobuf:"bytes,6,rep,name=domains,proto3" json:"domains,omitempty"`
 	UnreachableHosts []string    `protobuf:"bytes,7,rep,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
-	// Absent if no replica answered.
+	// Absent if the home did not answer.
 	Suspension *Suspension `protobuf:"bytes,20,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// Up to five, oldest first.
 	RecentWakes   []*Wake `protobuf:"bytes,21,rep,name=recent_wakes,json=recentWakes,proto3" json:"recent_wakes,omitempty"`
@@ -2258,11 +2259,13 @@ func (x *ListRevisionsResponse) GetRevisions() []*Revision {
 }
 
 type Lease struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Revision string                 `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Instance string                 `protobuf:"bytes,3,opt,name=instance,proto3" json:"instance,omitempty"`
-	Host     string                 `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for a queued request that has no revision yet.
+	Revision string `protobuf:"bytes,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Empty while the request waits for a slot or an instance.
+	Instance string `protobuf:"bytes,3,opt,name=instance,proto3" json:"instance,omitempty"`
+	Host     string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// The router whose session owns the lease.
 	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	StartTime     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
@@ -2903,7 +2906,8 @@ type SetDomainRequest struct {
 	Project string                 `protobuf:"bytes,1,opt,name=project,proto3" json:"project,omitempty"`
 	Service string                 `protobuf:"bytes,2,opt,name=service,proto3" json:"service,omitempty"`
 	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// Both or neither. Without them, routers that have ACME enabled obtain a certificate.
+	// Both or neither. Without them, the domain keeps an unexpired certificate that was supplied
+	// earlier. If it has none, routers that have ACME enabled obtain one.
 	CertificatePem string `protobuf:"bytes,4,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
 	PrivateKeyPem  string `protobuf:"bytes,5,opt,name=private_key_pem,json=privateKeyPem,proto3" json:"private_key_pem,omitempty"`
 	unknownFields  protoimpl.UnknownFields

@@ -101,8 +101,12 @@ type FeedUpdate struct {
 	// Hosts only: those of all hosts and routers at first, and then the changes.
 	NodeAddresses []*NodeAddresses `protobuf:"bytes,40,rep,name=node_addresses,json=nodeAddresses,proto3" json:"node_addresses,omitempty"`
 	Removals      []*RemovalRecord `protobuf:"bytes,50,rep,name=removals,proto3" json:"removals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set in a router's first update. domain_names then names every domain, including
+	// the unchanged ones, because the tombstone of a deleted one may have expired.
+	HasDomainNames bool     `protobuf:"varint,60,opt,name=has_domain_names,json=hasDomainNames,proto3" json:"has_domain_names,omitempty"`
+	DomainNames    []string `protobuf:"bytes,61,rep,name=domain_names,json=domainNames,proto3" json:"domain_names,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FeedUpdate) Reset() {
@@ -194,6 +198,20 @@ func (x *FeedUpdate) GetNodeAddresses() []*NodeAddresses {
 func (x *FeedUpdate) GetRemovals() []*RemovalRecord {
 	if x != nil {
 		return x.Removals
+	}
+	return nil
+}
+
+func (x *FeedUpdate) GetHasDomainNames() bool {
+	if x != nil {
+		return x.HasDomainNames
+	}
+	return false
+}
+
+func (x *FeedUpdate) GetDomainNames() []string {
+	if x != nil {
+		return x.DomainNames
 	}
 	return nil
 }
@@ -1629,7 +1647,7 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vknown_nodes\x18\x03 \x03(\tR\n" +
-	"knownNodes\"\xfe\x03\n" +
+	"knownNodes\"\xcb\x04\n" +
 	"\n" +
 	"FeedUpdate\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12:\n" +
@@ -1640,7 +1658,9 @@ const file_cluster_v1_cluster_proto_rawDesc = "" +
 	"\bservices\x18\x06 \x03(\v2 .cirrus.cluster.v1.ServiceRecordR\bservices\x129\n" +
 	"\adomains\x18\a \x03(\v2\x1f.cirrus.cluster.v1.DomainRecordR\adomains\x12G\n" +
 	"\x0enode_addresses\x18( \x03(\v2 .cirrus.cluster.v1.NodeAddressesR\rnodeAddresses\x12<\n" +
-	"\bremovals\x182 \x03(\v2 .cirrus.cluster.v1.RemovalRecordR\bremovals\"\xae\x01\n" +
+	"\bremovals\x182 \x03(\v2 .cirrus.cluster.v1.RemovalRecordR\bremovals\x12(\n" +
+	"\x10has_domain_names\x18< \x01(\bR\x0ehasDomainNames\x12!\n" +
+	"\fdomain_names\x18= \x03(\tR\vdomainNames\"\xae\x01\n" +
 	"\rNodeAddresses\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x11private_listeners\x18\x02 \x03(\tR\x10privateListeners\x12)\n" +

@@ -395,8 +395,10 @@ type RevisionRecord struct {
 	// Zero, as in the first release, selects the default.
 	ShutdownTimeoutNanos int64       `protobuf:"varint,40,opt,name=shutdown_timeout_nanos,json=shutdownTimeoutNanos,proto3" json:"shutdown_timeout_nanos,omitempty"`
 	SuspendMode          SuspendMode `protobuf:"varint,41,opt,name=suspend_mode,json=suspendMode,proto3,enum=cirrus.cluster.v1.SuspendMode" json:"suspend_mode,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Zero, as in earlier releases, selects the timeout with which the snapshot was built.
+	BootTimeoutNanos int64 `protobuf:"varint,42,opt,name=boot_timeout_nanos,json=bootTimeoutNanos,proto3" json:"boot_timeout_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RevisionRecord) Reset() {
@@ -518,6 +520,13 @@ func (x *RevisionRecord) GetSuspendMode() SuspendMode {
 		return x.SuspendMode
 	}
 	return SuspendMode_SUSPEND_MODE_AUTO
+}
+
+func (x *RevisionRecord) GetBootTimeoutNanos() int64 {
+	if x != nil {
+		return x.BootTimeoutNanos
+	}
+	return 0
 }
 
 // DomainRecord maps a custom domain to a service. For routers it is a hint: ServiceRecord.domains decides.
@@ -650,7 +659,7 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\"E\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\apercent\x18\x02 \x01(\rR\apercent\"\xe4\x04\n" +
+	"\apercent\x18\x02 \x01(\rR\apercent\"\x92\x05\n" +
 	"\x0eRevisionRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12!\n" +
 	"\fsnapshot_key\x18\x02 \x01(\tR\vsnapshotKey\x12'\n" +
@@ -665,7 +674,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	" \x01(\x03R\x14createTimeUnixMillis\x12%\n" +
 	"\x0ecpu_millicores\x18\v \x01(\rR\rcpuMillicores\x124\n" +
 	"\x16shutdown_timeout_nanos\x18( \x01(\x03R\x14shutdownTimeoutNanos\x12A\n" +
-	"\fsuspend_mode\x18) \x01(\x0e2\x1e.cirrus.cluster.v1.SuspendModeR\vsuspendMode\"\x89\x02\n" +
+	"\fsuspend_mode\x18) \x01(\x0e2\x1e.cirrus.cluster.v1.SuspendModeR\vsuspendMode\x12,\n" +
+	"\x12boot_timeout_nanos\x18* \x01(\x03R\x10bootTimeoutNanos\"\x89\x02\n" +
 	"\fDomainRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +

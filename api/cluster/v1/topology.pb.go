@@ -669,10 +669,12 @@ type ShardRecord struct {
 	// The replicas that have not yet confirmed that they hold the shard's records and snapshots.
 	Joining []string `protobuf:"bytes,10,rep,name=joining,proto3" json:"joining,omitempty"`
 	// The replica to drop when joining becomes empty. Until then the shard has four replicas.
-	Leaving       string    `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Spreads       []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving string    `protobuf:"bytes,11,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Spreads []*Spread `protobuf:"bytes,20,rep,name=spreads,proto3" json:"spreads,omitempty"`
+	// By name, when each host that may still have logs left replicas and holders. The feed omits it.
+	LeaveTimesUnixMillis map[string]int64 `protobuf:"bytes,21,rep,name=leave_times_unix_millis,json=leaveTimesUnixMillis,proto3" json:"leave_times_unix_millis,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardRecord) Reset() {
@@ -771,6 +773,13 @@ func (x *ShardRecord) GetLeaving() string {
 func (x *ShardRecord) GetSpreads() []*Spread {
 	if x != nil {
 		return x.Spreads
+	}
+	return nil
+}
+
+func (x *ShardRecord) GetLeaveTimesUnixMillis() map[string]int64 {
+	if x != nil {
+		return x.LeaveTimesUnixMillis
 	}
 	return nil
 }
@@ -1081,7 +1090,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12:\n" +
 	"\x1alast_join_time_unix_micros\x18\x03 \x01(\x03R\x16lastJoinTimeUnixMicros\x125\n" +
-	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\"\xb3\x02\n" +
+	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\"\xed\x03\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +
@@ -1093,7 +1102,11 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\ajoining\x18\n" +
 	" \x03(\tR\ajoining\x12\x18\n" +
 	"\aleaving\x18\v \x01(\tR\aleaving\x123\n" +
-	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreadsJ\x04\b\f\x10\r\"d\n" +
+	"\aspreads\x18\x14 \x03(\v2\x19.cirrus.cluster.v1.SpreadR\aspreads\x12o\n" +
+	"\x17leave_times_unix_millis\x18\x15 \x03(\v28.cirrus.cluster.v1.ShardRecord.LeaveTimesUnixMillisEntryR\x14leaveTimesUnixMillis\x1aG\n" +
+	"\x19LeaveTimesUnixMillisEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\f\x10\r\"d\n" +
 	"\x06Spread\x12\x1f\n" +
 	"\vservice_key\x18\x01 \x01(\tR\n" +
 	"serviceKey\x12\x18\n" +
@@ -1143,7 +1156,7 @@ func file_cluster_v1_topology_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_v1_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cluster_v1_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cluster_v1_topology_proto_goTypes = []any{
 	(NodeRole)(0),         // 0: cirrus.cluster.v1.NodeRole
 	(NodeState)(0),        // 1: cirrus.cluster.v1.NodeState
@@ -1157,6 +1170,7 @@ var file_cluster_v1_topology_proto_goTypes = []any{
 	(*WitnessSet)(nil),    // 9: cirrus.cluster.v1.WitnessSet
 	(*WitnessMember)(nil), // 10: cirrus.cluster.v1.WitnessMember
 	nil,                   // 11: cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
+	nil,                   // 12: cirrus.cluster.v1.ShardRecord.LeaveTimesUnixMillisEntry
 }
 var file_cluster_v1_topology_proto_depIdxs = []int32{
 	0,  // 0: cirrus.cluster.v1.NodeRecord.role:type_name -> cirrus.cluster.v1.NodeRole
@@ -1164,14 +1178,15 @@ var file_cluster_v1_topology_proto_depIdxs = []int32{
 	11, // 2: cirrus.cluster.v1.NodeRecord.open_slots:type_name -> cirrus.cluster.v1.NodeRecord.OpenSlotsEntry
 	2,  // 3: cirrus.cluster.v1.NodeRecord.phase:type_name -> cirrus.cluster.v1.NodePhase
 	7,  // 4: cirrus.cluster.v1.ShardRecord.spreads:type_name -> cirrus.cluster.v1.Spread
-	9,  // 5: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
-	9,  // 6: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
-	10, // 7: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 5: cirrus.cluster.v1.ShardRecord.leave_times_unix_millis:type_name -> cirrus.cluster.v1.ShardRecord.LeaveTimesUnixMillisEntry
+	9,  // 6: cirrus.cluster.v1.WitnessRecord.current:type_name -> cirrus.cluster.v1.WitnessSet
+	9,  // 7: cirrus.cluster.v1.WitnessRecord.retired:type_name -> cirrus.cluster.v1.WitnessSet
+	10, // 8: cirrus.cluster.v1.WitnessSet.members:type_name -> cirrus.cluster.v1.WitnessMember
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cluster_v1_topology_proto_init() }
@@ -1185,7 +1200,7 @@ func file_cluster_v1_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_v1_topology_proto_rawDesc), len(file_cluster_v1_topology_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

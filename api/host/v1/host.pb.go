@@ -1225,9 +1225,11 @@ type ListInstancesResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Instances []*Instance            `protobuf:"bytes,1,rep,name=instances,proto3" json:"instances,omitempty"`
 	// The latest wakes, if the request names exactly one service.
-	Wakes         []*Wake `protobuf:"bytes,2,rep,name=wakes,proto3" json:"wakes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Wakes []*Wake `protobuf:"bytes,2,rep,name=wakes,proto3" json:"wakes,omitempty"`
+	// The revisions whose last start on this host failed, other than for lack of capacity.
+	FailingRevisions []*FailingRevision `protobuf:"bytes,3,rep,name=failing_revisions,json=failingRevisions,proto3" json:"failing_revisions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListInstancesResponse) Reset() {
@@ -1274,6 +1276,65 @@ func (x *ListInstancesResponse) GetWakes() []*Wake {
 	return nil
 }
 
+func (x *ListInstancesResponse) GetFailingRevisions() []*FailingRevision {
+	if x != nil {
+		return x.FailingRevisions
+	}
+	return nil
+}
+
+type FailingRevision struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKey    string                 `protobuf:"bytes,1,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailingRevision) Reset() {
+	*x = FailingRevision{}
+	mi := &file_host_v1_host_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailingRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailingRevision) ProtoMessage() {}
+
+func (x *FailingRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailingRevision.ProtoReflect.Descriptor instead.
+func (*FailingRevision) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FailingRevision) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *FailingRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Wake is described in cirrus.v1.Wake.
 type Wake struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1290,7 +1351,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1363,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1376,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Wake) GetServiceIdentity() string {
@@ -1382,7 +1443,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1455,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1468,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Instance) GetId() string {
@@ -1468,7 +1529,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1541,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1554,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1540,7 +1601,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1613,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1626,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1589,7 +1650,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1662,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1675,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1655,7 +1716,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1728,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1741,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1706,7 +1767,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1779,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1792,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1754,7 +1815,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1827,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1840,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -1827,7 +1888,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1900,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1913,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -1975,10 +2036,15 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x126\n" +
 	"\bdeadline\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\"9\n" +
 	"\x14ListInstancesRequest\x12!\n" +
-	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"{\n" +
+	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\"\xc9\x01\n" +
 	"\x15ListInstancesResponse\x126\n" +
 	"\tinstances\x18\x01 \x03(\v2\x18.cirrus.host.v1.InstanceR\tinstances\x12*\n" +
-	"\x05wakes\x18\x02 \x03(\v2\x14.cirrus.host.v1.WakeR\x05wakes\"\xca\x02\n" +
+	"\x05wakes\x18\x02 \x03(\v2\x14.cirrus.host.v1.WakeR\x05wakes\x12L\n" +
+	"\x11failing_revisions\x18\x03 \x03(\v2\x1f.cirrus.host.v1.FailingRevisionR\x10failingRevisions\"N\n" +
+	"\x0fFailingRevision\x12\x1f\n" +
+	"\vservice_key\x18\x01 \x01(\tR\n" +
+	"serviceKey\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xca\x02\n" +
 	"\x04Wake\x12)\n" +
 	"\x10service_identity\x18\x01 \x01(\tR\x0fserviceIdentity\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x129\n" +
@@ -2054,7 +2120,7 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_host_v1_host_proto_goTypes = []any{
 	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
 	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
@@ -2075,73 +2141,75 @@ var file_host_v1_host_proto_goTypes = []any{
 	(*Lease)(nil),                     // 16: cirrus.host.v1.Lease
 	(*ListInstancesRequest)(nil),      // 17: cirrus.host.v1.ListInstancesRequest
 	(*ListInstancesResponse)(nil),     // 18: cirrus.host.v1.ListInstancesResponse
-	(*Wake)(nil),                      // 19: cirrus.host.v1.Wake
-	(*Instance)(nil),                  // 20: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 21: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 22: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 23: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),      // 24: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 25: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 26: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 27: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 28: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 29: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 31: google.protobuf.Timestamp
+	(*FailingRevision)(nil),           // 19: cirrus.host.v1.FailingRevision
+	(*Wake)(nil),                      // 20: cirrus.host.v1.Wake
+	(*Instance)(nil),                  // 21: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 22: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 23: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 24: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),      // 25: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 26: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 27: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 28: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 29: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 30: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	28, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	29, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	30, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	30, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
+	29, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	30, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	31, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	31, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
 	2,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
 	0,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	3,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	30, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	31, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	7,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	1,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
 	0,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	3,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	16, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	31, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	31, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	20, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	19, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
-	31, // 17: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	30, // 18: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
-	30, // 19: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
-	30, // 20: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
-	30, // 21: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
-	31, // 22: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	31, // 23: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	23, // 24: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	31, // 25: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	7,  // 26: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	4,  // 27: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	8,  // 28: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	10, // 29: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	6,  // 30: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	12, // 31: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	14, // 32: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	17, // 33: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	21, // 34: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	24, // 35: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	26, // 36: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	5,  // 37: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	9,  // 38: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	11, // 39: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 40: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	13, // 41: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	15, // 42: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	18, // 43: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	22, // 44: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	25, // 45: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	27, // 46: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	37, // [37:47] is the sub-list for method output_type
-	27, // [27:37] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	32, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	32, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	21, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	20, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
+	19, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
+	32, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	31, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	31, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	31, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	31, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	32, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	32, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	24, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	32, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	7,  // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	4,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	8,  // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	10, // 30: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	6,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	12, // 32: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	14, // 33: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	17, // 34: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	22, // 35: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	25, // 36: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	27, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	5,  // 38: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	9,  // 39: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	11, // 40: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	1,  // 41: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	13, // 42: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	15, // 43: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	18, // 44: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	23, // 45: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	26, // 46: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	28, // 47: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	38, // [38:48] is the sub-list for method output_type
+	28, // [28:38] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_host_v1_host_proto_init() }
@@ -2155,7 +2223,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

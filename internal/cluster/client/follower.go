@@ -324,8 +324,5 @@ func (f *Follower) GetShard(index uint32) *clusterv1.ShardRecord {
 func (f *Follower) GetDomain(name string) *clusterv1.DomainRecord {
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	if domain := f.records.domains[name]; !domain.GetDeleted() {
-		return domain
-	}
-	return nil
+	return f.records.domains[name]
 }

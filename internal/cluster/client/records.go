@@ -97,7 +97,7 @@ func (r *records) merge(message *clusterv1.FeedUpdate, isFirst bool) *Update {
 		r.moveSplitServices()
 	}
 	update.Nodes = mergeNamed(r.nodes, message.Nodes)
-	update.Domains = mergeNamed(r.domains, message.Domains)
+	update.Domains = r.mergeDomains(message)
 	update.Removals = mergeNamed(r.removals, message.Removals)
 	for _, node := range message.NodeAddresses {
 		delete(r.routers, node.Name)
@@ -149,6 +149,27 @@ func mergeNamed[Record namedRecord](known map[string]Record, received []Record) 
 		}
 	}
 	return newer
+}
+
+// mergeDomains returns the changed domains. It keeps no tombstone, since a router's feed never goes backward.
+func (r *records) mergeDomains(message *clusterv1.FeedUpdate) []*clusterv1.DomainRecord {
+	changed := mergeNamed(r.domains, message.Domains)
+	if message.HasDomainNames {
+		expired := maps.Clone(r.domains)
+		for _, name := range message.DomainNames {
+			delete(expired, name)
+		}
+		for name := range expired {
+			delete(r.domains, name)
+			changed = append(changed, &clusterv1.DomainRecord{Name: name, Deleted: true})
+		}
+	}
+	for _, record := range changed {
+		if r.domains[record.Name].GetDeleted() {
+			delete(r.domains, record.Name)
+		}
+	}
+	return changed
 }
 
 func (r *records) mergeShard(record *clusterv1.ShardRecord, update *Update) {

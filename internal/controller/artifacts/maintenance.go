@@ -124,6 +124,11 @@ func (r *Repository) repairArtifact(ctx context.Context, key string, shouldScrub
 	if record == nil || record.InBucket || (!record.Durable && !r.config.Disk.Contains(project, digest)) {
 		return nil, nil
 	}
+	defer func() {
+		if record.Durable && ctx.Err() == nil {
+			r.setUnrepaired(key, false)
+		}
+	}()
 	blobs, _, err := r.ListBlobs(ctx, project, digest)
 	if err != nil || !record.Durable {
 		return blobs, err

@@ -1,6 +1,7 @@
 package artifacts
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -66,14 +67,24 @@ func (r *Repository) tryPersist(ctx context.Context, project, digest string) err
 	if err != nil || record.Durable {
 		return err
 	}
-	// The same storage ID proves that the record has existed throughout the copy.
-	current := r.config.Store.Artifacts.Get(key)
-	if current.GetStorageId() != record.StorageId || current.Durable {
-		return store.ErrConflict
-	}
-	_, err = r.replaceRecord(ctx, key, current.StoreRevision,
-		&controllerv1.ArtifactRecord{StorageId: record.StorageId, Durable: true, SizeBytes: size, InBucket: r.config.Bucket != nil})
-	return err
+	return r.markDurable(ctx, key, blobs, &controllerv1.ArtifactRecord{StorageId: record.StorageId, Durable: true, SizeBytes: size, InBucket: r.config.Bucket != nil})
+}
+
+// markDurable commits record. It returns store.ErrConflict if the artifact's own record has been replaced.
+func (r *Repository) markDurable(ctx context.Context, key string, blobs []string, record *controllerv1.ArtifactRecord) error {
+	var replacementError error
+	_, err := r.config.Store.Update(ctx, func(txn *store.Transaction) error {
+		// The same storage ID proves that the record has existed throughout the copy.
+		current := r.config.Store.Artifacts.Get(key)
+		if current.GetStorageId() != record.StorageId || current.Durable {
+			replacementError = store.ErrConflict // Update would repeat this function instead of the copy.
+			return nil
+		}
+		r.config.Store.Artifacts.Expect(txn, key, current.StoreRevision)
+		r.config.Store.Artifacts.Put(txn, key, record)
+		return r.checkProjectTotal(ctx, txn, key, blobs, record)
+	})
+	return cmp.Or(err, replacementError)
 }
 
 // replaceRecord is a compare-and-swap. A nil record deletes the key.

@@ -2,12 +2,16 @@ package artifacts
 
 import (
 	"cmp"
+	"context"
+	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/dustin/go-humanize"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/controller/store"
 )
 
 func getBucketSize(record *controllerv1.ArtifactRecord) int64 {
@@ -47,6 +51,54 @@ func (r *Repository) reserveBucketSpace(project string, size int64) (release fun
 		return nil, err
 	}
 	return release, nil
+}
+
+// checkProjectTotal checks the quota for the new artifact together with all durable ones, which other
+// controllers may have accepted. txn fails if the project gets a further one in the meantime.
+func (r *Repository) checkProjectTotal(ctx context.Context, txn *store.Transaction, key string, blobs []string, record *controllerv1.ArtifactRecord) error {
+	project, digest := splitKey(key)
+	projectRecord, keyPrefix := r.findProject(project), store.FormatArtifactKey(project, "")
+	if projectRecord.GetQuota().GetMaxStorageBytes() == 0 {
+		return nil
+	}
+	r.config.Store.Artifacts.ExpectNoPutAfter(txn, keyPrefix, r.config.Store.GetRevision())
+	if record.InBucket {
+		return CheckQuota(projectRecord, r.getDurableSize(project)+record.SizeBytes)
+	}
+	for _, otherKey := range r.listUnrepairedKeys(keyPrefix) {
+		_, err := r.repairArtifact(ctx, otherKey, false)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		r.recordRepair(otherKey, err) // A lost artifact must not prevent the deploy that replaces it.
+	}
+	missing := slices.DeleteFunc(slices.Clone(blobs), func(blob string) bool { return r.config.Disk.Contains(project, blob) })
+	if err := r.copyToDisk(ctx, project, digest, missing); err != nil {
+		return err
+	}
+	return CheckQuota(projectRecord, r.GetStorageSize(project))
+}
+
+func (r *Repository) listUnrepairedKeys(keyPrefix string) (keys []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for key := range r.unrepairedKeys {
+		if strings.HasPrefix(key, keyPrefix) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// setUnrepaired adds key to unrepairedKeys, or deletes it.
+func (r *Repository) setUnrepaired(key string, isUnrepaired bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if isUnrepaired {
+		r.unrepairedKeys[key] = true
+	} else {
+		delete(r.unrepairedKeys, key)
+	}
 }
 
 // findProject returns nil if no record has the ID.

@@ -70,6 +70,8 @@ type Repository struct {
 	mutex sync.Mutex
 	// repairErrors has, by key, why the last repair left an artifact incomplete on this disk.
 	repairErrors map[string]error
+	// unrepairedKeys has the durable artifacts that this process has not yet tried to copy to its disk.
+	unrepairedKeys map[string]bool
 	// hasRepairedAll is set by the first pass over all artifacts.
 	hasRepairedAll bool
 	// diskOnlySizes has, by project, the bytes of the artifacts that were stored before the cluster had a bucket.
@@ -85,19 +87,23 @@ type Repository struct {
 // New returns a repository. Its background work starts with Run.
 func New(config Config) *Repository {
 	r := &Repository{
-		config:        config,
-		httpClient:    node.NewRPCClient(config.Identity, pki.RoleController, ""),
-		repairQueue:   make(chan string, repairQueueLength),
-		bucketSizes:   map[string]int64{},
-		passSignal:    make(chan struct{}, 1),
-		reservedSizes: map[string]int64{},
-		repairErrors:  map[string]error{},
-		manifestBytes: semaphore.NewWeighted(artifact.MaxBlobSize),
+		config:         config,
+		httpClient:     node.NewRPCClient(config.Identity, pki.RoleController, ""),
+		repairQueue:    make(chan string, repairQueueLength),
+		bucketSizes:    map[string]int64{},
+		passSignal:     make(chan struct{}, 1),
+		reservedSizes:  map[string]int64{},
+		repairErrors:   map[string]error{},
+		unrepairedKeys: map[string]bool{},
+		manifestBytes:  semaphore.NewWeighted(artifact.MaxBlobSize),
 	}
 	startRevision := config.Store.GetRevision()
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {
 		project, _ := splitKey(key)
 		r.bucketSizes[project] += getBucketSize(current) - getBucketSize(previous)
+		if current.GetDurable() != previous.GetDurable() {
+			r.setUnrepaired(key, current.GetDurable() && !current.InBucket)
+		}
 		if current.GetDurable() && !previous.GetDurable() && current.StoreRevision > startRevision {
 			select {
 			case r.repairQueue <- key:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -123,8 +124,8 @@ func (s *Server) UpdateHolders(ctx context.Context, message *connect.Request[clu
 	return connect.NewResponse(&clusterv1.UpdateHoldersResponse{}), err
 }
 
-func applyHolderChange(shard *clusterv1.ShardRecord, change *clusterv1.HolderChange) *clusterv1.ShardRecord {
-	shard = proto.CloneOf(shard)
+func applyHolderChange(previous *clusterv1.ShardRecord, change *clusterv1.HolderChange) *clusterv1.ShardRecord {
+	shard := proto.CloneOf(previous)
 	shard.Holders = slices.DeleteFunc(shard.Holders, func(host string) bool { return slices.Contains(change.Remove, host) })
 	for _, host := range change.Add {
 		if !slices.Contains(store.ListShardHosts(shard), host) {
@@ -132,6 +133,7 @@ func applyHolderChange(shard *clusterv1.ShardRecord, change *clusterv1.HolderCha
 		}
 	}
 	store.SetSpreads(shard, change.Spreads)
+	store.SetFormerHosts(shard, previous, time.Now())
 	return shard
 }
 

@@ -59,6 +59,7 @@ func appendRevision(record *clusterv1.ServiceRecord, spec *controllerv1.Revision
 		IdleTimeoutNanos:     int64(spec.Settings.IdleTimeout.AsDuration()),
 		InstanceConcurrency:  uint32(spec.Settings.GetInstanceConcurrency()),
 		DeadlineNanos:        int64(spec.Settings.Deadline.AsDuration()),
+		BootTimeoutNanos:     int64(spec.Settings.BootTimeout.AsDuration()),
 		ShutdownTimeoutNanos: int64(spec.Settings.ShutdownTimeout.AsDuration()),
 		SuspendMode:          resolveSuspendMode(spec.Settings),
 		MemoryBytes:          spec.Settings.GetMemoryBytes(),

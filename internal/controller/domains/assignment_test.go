@@ -61,3 +61,21 @@ func TestChangeCompletesAnInterruptedPush(t *testing.T) {
 	require.NoError(t, moveDomain("c"))
 	require.Equal(t, map[string][]string{"a": nil, "b": nil, "c": {domainName}}, confirmedDomains)
 }
+
+func TestTombstoneOutlivesAnInterruptedPush(t *testing.T) {
+	t.Parallel()
+	s, pushError := openFirstReleaseStore(t), errors.New("the host has not confirmed")
+	registry := NewRegistry(s, nil, func(context.Context, string) error { return pushError })
+	require.ErrorIs(t, registry.DeleteDomain(t.Context(), "default", domainName), pushError)
+	tombstones := registry.ListTombstones(s.GetRevision())
+	require.ErrorIs(t, registry.DeleteTombstones(t.Context(), tombstones), pushError)
+	require.NotNil(t, s.Domains.Get(domainName))
+
+	pushError = nil
+	require.NoError(t, registry.DeleteTombstones(t.Context(), tombstones))
+	require.Nil(t, s.Domains.Get(domainName))
+	_, err := registry.SetDomain(t.Context(), "b", &cirrusv1.SetDomainRequest{Name: domainName}, true)
+	require.NoError(t, err)
+	require.NoError(t, registry.DeleteTombstones(t.Context(), tombstones))
+	require.Equal(t, "b", s.Domains.Get(domainName).GetServiceKey())
+}

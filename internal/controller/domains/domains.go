@@ -166,9 +166,20 @@ func (r *Registry) SetDomain(ctx context.Context, serviceKey string, request *ci
 		return nil, err
 	}
 	err = r.replaceRecord(ctx, record, func(txn *store.Transaction, previous *clusterv1.DomainRecord) error {
+		if request.CertificatePem == "" {
+			inheritCertificate(record, previous)
+		}
 		return r.checkAssignment(txn, previous, record, isAdmin)
 	})
 	return describeDomain(record), err
+}
+
+// inheritCertificate gives record the supplied certificate of previous if that is the project's own and has not expired.
+func inheritCertificate(record, previous *clusterv1.DomainRecord) {
+	record.CertificatePem, record.PrivateKeyPem = nil, nil
+	if getOwner(previous) == getOwner(record) && describeDomain(previous).CertificateExpireTime.AsTime().After(time.Now()) {
+		record.CertificatePem, record.PrivateKeyPem = previous.CertificatePem, previous.PrivateKeyPem
+	}
 }
 
 // checkAssignment checks ownership and quotas, and makes txn conditional on the project's quota.

@@ -13,6 +13,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/model/naming"
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 )
 
 // Hub routes records to the streams that this controller serves.
@@ -120,6 +121,10 @@ func (h *Hub) updateLayout() {
 
 func (h *Hub) observeShard(_ string, previous, record *clusterv1.ShardRecord) {
 	h.updateLayout()
+	if len(record.LeaveTimesUnixMillis) > 0 {
+		record = proto.CloneOf(record)
+		record.LeaveTimesUnixMillis = nil
+	}
 	h.shards[record.Index] = record
 	for _, target := range h.routers {
 		enqueue(target, &target.pending.Shards, record)
@@ -156,10 +161,20 @@ func (h *Hub) observeService(key string, previous, record encodedService) {
 	}
 }
 
-func (h *Hub) observeDomain(name string, _, record *clusterv1.DomainRecord) {
-	h.domains[name] = h.openDomain(record)
+func (h *Hub) observeDomain(name string, previous, record *clusterv1.DomainRecord) {
+	if record != nil {
+		record = h.openDomain(record)
+		h.domains[name] = record
+	} else {
+		delete(h.domains, name)
+		if previous.Deleted {
+			return
+		}
+		// A reload of the mirror has skipped the tombstone.
+		record = &clusterv1.DomainRecord{StoreRevision: previous.StoreRevision + 1, Name: name, Deleted: true}
+	}
 	for _, target := range h.routers {
-		enqueue(target, &target.pending.Domains, h.domains[name])
+		enqueue(target, &target.pending.Domains, record)
 	}
 }
 
@@ -187,7 +202,7 @@ func (h *Hub) sendWholeShard(target *subscriber, index uint32) {
 	target.notify()
 }
 
-// sendFirstUpdate needs no history of changes, because deleted services, domains and nodes leave tombstones.
+// sendFirstUpdate needs no history of changes, because deleted services and nodes leave tombstones, and it names every domain.
 func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clusterv1.WatchFeedRequest) {
 	update := &clusterv1.FeedUpdate{Cluster: h.store.Cluster.Get(store.SingletonKey), Controllers: h.controllers}
 	target.pending = update
@@ -207,6 +222,7 @@ func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clus
 	update.Nodes = selectNewer(h.directory.records, afterRevision)
 	update.Shards = selectNewer(h.shards, afterRevision)
 	update.Domains = selectNewer(h.domains, afterRevision)
+	update.HasDomainNames, update.DomainNames = true, slices.Collect(maps.Keys(h.domains))
 }
 
 func selectNewer[Key comparable, T store.Record](records map[Key]T, afterRevision int64) (newer []T) {

@@ -137,6 +137,12 @@ func splitUpdate(update *clusterv1.FeedUpdate) []*clusterv1.FeedUpdate {
 		}
 		update.Services, update.Domains = nil, nil
 	}
+	if len(update.DomainNames) > recordsPerMessage {
+		for names := range slices.Chunk(update.DomainNames, recordsPerMessage) {
+			messages = append(messages, &clusterv1.FeedUpdate{DomainNames: names})
+		}
+		update.DomainNames = nil
+	}
 	return append(messages, update)
 }
 

@@ -206,6 +206,7 @@ func (l *placementLoop) writeShards(ctx context.Context, shards []placement.Shar
 				Joining: shard.Joining, Leaving: shard.Leaving, Holders: shard.Holders,
 			}
 			store.SetSpreads(record, previous.GetSpreads())
+			store.SetFormerHosts(record, previous, time.Now())
 			if shard.Home == previous.GetHome() {
 				record.Epoch = previous.GetEpoch()
 			} else {

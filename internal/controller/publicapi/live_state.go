@@ -14,6 +14,7 @@ import (
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/internal/controller/deploy"
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/store"
 )
@@ -71,6 +72,9 @@ func sortByTime[T any](items []T, getTime func(T) *timestamppb.Timestamp) {
 type liveState struct {
 	instances        []*cirrusv1.Instance
 	unreachableHosts []string
+	hasLiveHost      bool
+	// failingRevisions come only from the home, since another host may never start the service again.
+	failingRevisions []uint64
 	wakesByHost      map[string][]*hostv1.Wake // set only for a query of one service
 }
 
@@ -81,6 +85,7 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 		states[key] = &liveState{}
 		for _, host := range s.listServiceHosts(key) {
 			keysByHost[host] = append(keysByHost[host], key)
+			states[key].hasLiveHost = true
 		}
 	}
 	responses, unreachable := queryHosts(ctx, s.Hosts, slices.Collect(maps.Keys(keysByHost)),
@@ -108,11 +113,33 @@ func (s *Server) collectLiveStates(ctx context.Context, keys []string) map[strin
 				state.instances = append(state.instances, describeInstance(host, instance))
 			}
 		}
+		for _, failing := range response.Msg.FailingRevisions {
+			if state := states[failing.ServiceKey]; state != nil && s.Store.FindShard(failing.ServiceKey).GetHome() == host {
+				state.failingRevisions = append(state.failingRevisions, failing.Revision)
+			}
+		}
 	}
 	for _, state := range states {
 		sortByTime(state.instances, (*cirrusv1.Instance).GetStartTime)
 	}
 	return states
+}
+
+// formatState returns the value of cirrusv1.Service.State.
+func (s *liveState) formatState(traffic []*clusterv1.TrafficTarget) string {
+	hasTraffic := func(revision uint64) bool { return deploy.GetTrafficPercent(traffic, revision) > 0 }
+	switch {
+	case len(s.instances) > 0:
+		return "awake"
+	case len(s.unreachableHosts) > 0:
+		return "unknown"
+	case !s.hasLiveHost:
+		return "unavailable"
+	case slices.ContainsFunc(s.failingRevisions, hasTraffic):
+		return "failing"
+	default:
+		return "asleep"
+	}
 }
 
 // listRecentWakes omits the wakes of a deleted service with the same name.
@@ -156,9 +183,13 @@ func (s *Server) ListLeases(ctx context.Context, request *cirrusv1.ListLeasesReq
 	for host, hostResponse := range hostResponses {
 		response.TotalCount += int32(hostResponse.Msg.TotalCount)
 		for _, lease := range hostResponse.Msg.Leases {
+			var revision string
+			if lease.Revision != 0 {
+				revision = formatRevision(lease.Revision)
+			}
 			response.Leases = append(response.Leases, &cirrusv1.Lease{
 				Id:        strconv.FormatUint(lease.Id, 10),
-				Revision:  formatRevision(lease.Revision),
+				Revision:  revision,
 				Instance:  lease.InstanceId,
 				Host:      host,
 				Owner:     lease.Owner,

@@ -12,6 +12,7 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/catalog"
 	"cirrus.example/cirrus/internal/controller/hostpool"
+	"cirrus.example/cirrus/internal/controller/store"
 )
 
 const (
@@ -26,6 +27,8 @@ type logReader struct {
 	server     *Server
 	serviceKey string
 	serviceID  uint64
+	// createTime precedes the first line. It is the Unix epoch once the first revision has been pruned.
+	createTime time.Time
 	tailLength int
 	// lastTimes has, by host, the time of the last entry that was read.
 	lastTimes map[string]*timestamppb.Timestamp
@@ -37,7 +40,10 @@ func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequ
 		return nil, err
 	}
 	tailLength, err := resolveCount("tail", request.Tail, defaultTailLength, maxTailLength)
-	return &logReader{server: s, serviceKey: record.Key, serviceID: record.ServiceId, tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}}, err
+	return &logReader{
+		server: s, serviceKey: record.Key, serviceID: record.ServiceId, createTime: getCreateTime(record, record.FirstRevision).AsTime(),
+		tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{},
+	}, err
 }
 
 // GetLogs returns the latest output of a service without waking it.
@@ -68,7 +74,8 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 }
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
-	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, r.server.listServiceHosts(r.serviceKey),
+	hosts := store.ListLogHosts(r.server.Store.FindShard(r.serviceKey), r.createTime, time.Now())
+	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, hosts,
 		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
 			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, TailLineCount: uint32(r.tailLength)}
 			err = readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })

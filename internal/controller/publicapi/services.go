@@ -75,7 +75,8 @@ func (s *Server) GetService(ctx context.Context, request *cirrusv1.GetServiceReq
 	var suspension *cirrusv1.Suspension
 	if start := s.Deployer.QueryStartDecision(ctx, record, primary, state.unreachableHosts); start != nil {
 		revision.StartMode, revision.StartModeReason = start.Mode, start.Reason
-		if found := start.Suspension; found != nil {
+		// Only the home suspends instances.
+		if found := start.Suspension; found != nil && !slices.Contains(state.unreachableHosts, shard.GetHome()) {
 			suspension = &cirrusv1.Suspension{IsSuspended: found.IsSuspended, Reason: found.Reason, Connections: found.Connections, ImageBytes: found.ImageBytes}
 		}
 	}
@@ -148,15 +149,11 @@ func (s *Server) describeService(record *clusterv1.ServiceRecord, state *liveSta
 		Revision:      formatRevision(primary),
 		Traffic:       describeTraffic(record.GetTraffic()),
 		DeployTime:    getCreateTime(record, primary),
-		State:         "asleep",
+		State:         state.formatState(record.Traffic),
 		InstanceCount: int32(len(state.instances)),
 	}
 	service.Project, service.Name = naming.SplitKey(record.Key)
-	if len(state.unreachableHosts) > 0 {
-		service.State = "unknown"
-	}
 	for _, instance := range state.instances {
-		service.State = "awake"
 		service.LeaseCount += instance.LeaseCount
 	}
 	return service

@@ -122,6 +122,8 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 		HasStore:        hasEverHadStore(m.config.DataDir),
 		ProcessId:       m.processID,
 		IsMemberRunning: m.server.Load() != nil,
+
+		SupportsTombstoneExpiry: true,
 	}
 	for _, member := range m.ListMembers() {
 		if member.Name == node.GetCaller(ctx).Name && member.Name != m.config.Name {
@@ -160,6 +162,14 @@ func (s *Server) readAcknowledgedIndexes() map[uint64]uint64 {
 // PollPeers returns, by name, the status of each controller that answers, including this one.
 func (m *Member) PollPeers(ctx context.Context, confirmLeadership bool) map[string]*PeerStatus {
 	return m.requestStatuses(ctx, &controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership})
+}
+
+// SupportsTombstoneExpiry reports whether every member confirms that it can follow the deletion of a tombstone.
+func (m *Member) SupportsTombstoneExpiry(ctx context.Context) bool {
+	statuses := m.PollPeers(ctx, false)
+	return !slices.ContainsFunc(m.ListMembers(), func(member *controllerv1.Member) bool {
+		return statuses[member.Name] == nil || !statuses[member.Name].SupportsTombstoneExpiry
+	})
 }
 
 // requestStatuses polls the known controllers and, if none of them leads, the members that they

@@ -86,6 +86,11 @@ func (t *DiskTable[T]) Expect(txn *Transaction, key string, storeRevision int64)
 	txn.conditions = append(txn.conditions, clientv3.Compare(clientv3.ModRevision(t.prefix+key), "=", storeRevision))
 }
 
+// ExpectNoPutAfter makes txn conditional on no record whose key starts with keyPrefix being newer than storeRevision.
+func (t *DiskTable[T]) ExpectNoPutAfter(txn *Transaction, keyPrefix string, storeRevision int64) {
+	txn.conditions = append(txn.conditions, clientv3.Compare(clientv3.ModRevision(t.prefix+keyPrefix), "<", storeRevision+1).WithPrefix())
+}
+
 // Put adds a write to txn. A transaction may write each key once.
 func (t *DiskTable[T]) Put(txn *Transaction, key string, record T) {
 	value, err := proto.Marshal(record)

@@ -25,6 +25,7 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 	if err != nil {
 		return nil, err
 	}
+	plan.BootTimeout = cmp.Or(spec.BootTimeout, plan.BootTimeout)
 	booted, err := d.bootInstance(ctx, plan, spec, restoreOptions{}, plan.waitUntilServing)
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](err); isAppFailure {
 		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, appFailure.Cause)

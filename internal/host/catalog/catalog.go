@@ -31,6 +31,7 @@ type Settings struct {
 	AfterRestorePath string
 	ShutdownTimeout  time.Duration // zero selects the default
 	SuspendMode      clusterv1.SuspendMode
+	BootTimeout      time.Duration // zero selects that of the build
 }
 
 // Revision is one retained revision of a service, in a compact form.
@@ -162,7 +163,7 @@ func convertRevisions(record *clusterv1.ServiceRecord) []Revision {
 				settings: Settings{
 					MemoryBytes: revision.MemoryBytes, CPUMillicores: int(revision.CpuMillicores), Protocol: revision.Protocol,
 					AfterRestorePath: revision.AfterRestorePath, ShutdownTimeout: time.Duration(revision.ShutdownTimeoutNanos),
-					SuspendMode: revision.SuspendMode,
+					SuspendMode: revision.SuspendMode, BootTimeout: time.Duration(revision.BootTimeoutNanos),
 				},
 				hasTraffic: slices.ContainsFunc(record.Traffic, func(target *clusterv1.TrafficTarget) bool {
 					return target.Revision == revision.Revision

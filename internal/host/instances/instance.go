@@ -87,6 +87,7 @@ func (s *Shell) runInstance(ctx context.Context, i *instance) {
 	}
 	i.wake.restoredTime, i.wake.restoreDiskTime = time.Now(), i.process.ReadDiskTime()
 	restoreDuration := s.config.ReadClock() - startTime
+	s.recordStartResult(i, false)
 	s.metrics.restores.WithLabelValues(resultReady).Inc()
 	s.metrics.restoreDuration.Observe(restoreDuration.Seconds())
 	s.config.Usage.AddWake(i.serviceIdentity, restoreDuration)

@@ -53,6 +53,7 @@ func (s *Shell) ListLeases(serviceKey string, limit int) *hostv1.ListLeasesRespo
 
 // ListInstances returns the instances of the given services, or all if serviceKeys is empty.
 func (s *Shell) ListInstances(serviceKeys []string) *hostv1.ListInstancesResponse {
+	response := &hostv1.ListInstancesResponse{FailingRevisions: s.failing.listRevisions(serviceKeys)}
 	if len(serviceKeys) == 0 {
 		serviceKeys = []string{""}
 	}
@@ -62,7 +63,7 @@ func (s *Shell) ListInstances(serviceKeys []string) *hostv1.ListInstancesRespons
 			instances = append(instances, core.ListInstances(serviceKey)...)
 		}
 	})
-	response, origin := &hostv1.ListInstancesResponse{}, s.computeClockOrigin()
+	origin := s.computeClockOrigin()
 	if len(serviceKeys) == 1 {
 		response.Wakes = s.wakes.listWakes(serviceKeys[0])
 	}

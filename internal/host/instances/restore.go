@@ -40,7 +40,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.wake.filesTime, i.wake.resumeBackground = time.Now(), background.Pause()
 	if start := i.files.Snapshot.Snapshot.GetStartDecision(); start.Mode == driver.StartBoot {
 		now := s.lockCore()
-		s.core.ReportBoot(i.id, start.BootTimeout)
+		s.core.ReportBoot(i.id, cmp.Or(settings.BootTimeout, start.BootTimeout))
 		s.unlockCore(now)
 	}
 	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
@@ -60,6 +60,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		ArtifactDirectory: i.files.Artifact.Path,
 		Limits:            driver.Limits{MemoryBytes: settings.MemoryBytes, CPUMillicores: settings.CPUMillicores},
 		Log:               i.output.WriteChunk,
+		BootTimeout:       settings.BootTimeout,
 		ShutdownTimeout:   i.shutdownTimeout,
 		OnCreated:         i.sampler.beginRestore(),
 	})
@@ -168,6 +169,9 @@ func (s *Shell) recordRestoreFailure(ctx context.Context, i *instance, err error
 	if ctx.Err() != nil || errors.Is(err, errRevisionRemoved) {
 		s.metrics.restores.WithLabelValues(resultCanceled).Inc()
 	} else {
+		if code == failure.RestoreFailed {
+			s.recordStartResult(i, true)
+		}
 		s.metrics.restores.WithLabelValues(code.String()).Inc()
 		err = provision.OmitAppOutput(err)
 		slog.Warn("restore failed", "service", i.serviceKey, "revision", i.revision, "error", err)

@@ -58,6 +58,7 @@ type Shell struct {
 	metrics        metrics
 	overlapSlots   *semaphore.Weighted
 	wakes          wakeHistory
+	failing        failingRevisions
 	goroutines     sync.WaitGroup
 
 	timerMutex sync.Mutex
@@ -90,6 +91,7 @@ func New(config Config) (*Shell, error) {
 		waiters:        map[gate.LeaseID]forwarder.Waiter{},
 		instances:      map[gate.InstanceID]*instance{},
 		routerIndexes:  map[string]uint64{},
+		failing:        failingRevisions{keys: map[revisionKey]bool{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.timer = time.AfterFunc(time.Hour, s.runTick)

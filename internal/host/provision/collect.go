@@ -8,10 +8,10 @@ import (
 
 	"cirrus.example/cirrus/internal/host/catalog"
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/model/retention"
 )
 
 const (
-	logRetention = 7 * 24 * time.Hour
 	// maxUnlistedLogBytes bounds a project's logs of services outside the catalog, such as those of failed first deploys.
 	maxUnlistedLogBytes = 256 << 20
 	// maxCollectInterval applies while no record and no file changes.
@@ -57,7 +57,7 @@ func (p *Provisioner) collectGarbage(now time.Time) error {
 		p.config.Artifacts.Collect(func(key string, lastUse time.Time) bool { return isGarbage(artifactKeys[key], lastUse) }),
 		p.config.Checker.Collect(now.Add(-p.config.GarbageDelay/2)),
 		// The log of a service outside the catalog stays: the service may have spilled to this host.
-		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > logRetention }),
+		p.config.Logs.Collect(func(_ naming.ServiceIdentity, modified time.Time) bool { return now.Sub(modified) > retention.Logs }),
 		p.config.Logs.LimitProjects(maxUnlistedLogBytes, func(service naming.ServiceIdentity) bool { return !identities[service] }),
 	)
 }

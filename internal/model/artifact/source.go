@@ -72,6 +72,7 @@ func Scan(ctx context.Context, directory string, exclude ExcludeFunc) (*Source, 
 func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]Entry, map[string]fs.FileInfo, error) {
 	var entries []Entry
 	listedFiles := map[string]fs.FileInfo{}
+	excludedFiles := map[string]bool{} // by absolute path
 	var totalSize int64
 	directory, err := filepath.Abs(directory)
 	if err == nil {
@@ -88,6 +89,9 @@ func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]
 		if exclude != nil && exclude(path, item.IsDir()) {
 			if item.IsDir() {
 				return fs.SkipDir
+			}
+			if item.Type().IsRegular() {
+				excludedFiles[filepath.Join(directory, filepath.FromSlash(path))] = true
 			}
 			return nil
 		}
@@ -109,6 +113,9 @@ func listEntries(ctx context.Context, directory string, exclude ExcludeFunc) ([]
 		totalSize += entry.Size
 		return errors.Join(checkNewPath(path), checkLimits(len(entries), totalSize), ctx.Err())
 	})
+	if err == nil {
+		err = checkExcludedTargets(directory, entries, excludedFiles)
+	}
 	return entries, listedFiles, err
 }
 

@@ -8,14 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"cirrus.example/cirrus/internal/model/systemfiles"
 )
 
-var (
-	// systemDirectories are those that a host supplies to an instance.
-	systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/nix/store", "/etc", "/dev", "/proc", "/sys"}
-	// writableDirectories exist in an instance, but have none of the files of the machine that deploys.
-	writableDirectories = []string{"/app", "/tmp"}
-)
+// writableDirectories exist in an instance, but have none of the files of the machine that deploys.
+var writableDirectories = []string{"/app", "/tmp"}
 
 func isWithinAny(target string, directories []string) bool {
 	return slices.ContainsFunc(directories, func(directory string) bool { return strings.HasPrefix(path.Clean(target)+"/", directory+"/") })
@@ -33,7 +31,7 @@ func newExternalLinkError(link Entry) error {
 
 // checkArchivedLink refuses a symbolic link whose target cannot exist in an instance.
 func checkArchivedLink(link Entry) error {
-	if link.hasLocalTarget() || isWithinAny(link.Target, systemDirectories) || isWithinAny(link.Target, writableDirectories) {
+	if link.hasLocalTarget() || systemfiles.IsSupplied(link.Target) || isWithinAny(link.Target, writableDirectories) {
 		return nil
 	}
 	return newExternalLinkError(link)
@@ -57,12 +55,28 @@ func resolveLinkTarget(rootDirectory string, link Entry) (string, error) {
 	case isUploaded && !link.hasLocalTarget():
 		target, err := filepath.Rel(filepath.Dir(linkPath), destination)
 		return filepath.ToSlash(target), err
-	case isUploaded, isWithinAny(link.Target, systemDirectories), link.hasLocalTarget() && isWithinAny(destination, systemDirectories):
+	case isUploaded, systemfiles.IsSupplied(link.Target), link.hasLocalTarget() && systemfiles.IsSupplied(destination):
 		return link.Target, nil
 	case isLinkToOwnPackage(rootDirectory, link):
 		return path.Clean(strings.Repeat("../", strings.Count(link.Path, "/"))), nil
 	}
 	return "", newExternalLinkError(link)
+}
+
+// checkExcludedTargets refuses a link to a file that only its own exclusion keeps out of the upload. A link into an
+// excluded directory is accepted: workspaces link their omitted packages, and apps create such directories at run time.
+func checkExcludedTargets(rootDirectory string, entries []Entry, excludedFiles map[string]bool) error {
+	for _, link := range entries {
+		if link.Type != TypeSymlink || len(excludedFiles) == 0 {
+			continue
+		}
+		destination, err := followOneLink(filepath.Join(rootDirectory, filepath.FromSlash(link.Path)), filepath.FromSlash(link.Target))
+		if err == nil && excludedFiles[destination] {
+			return fmt.Errorf("symbolic link %.200q points to %.200q, which is excluded from the upload and would be missing in an instance; "+
+				"exclude the link too, or include the file (see .cirrusignore)", link.Path, link.Target)
+		}
+	}
+	return nil
 }
 
 // isLinkToOwnPackage recognizes the link that `pnpm deploy` leaves from its output to the package's source directory.

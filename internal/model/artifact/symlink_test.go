@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -17,6 +18,8 @@ func TestScanKeepsRewritesOrRefusesLinks(t *testing.T) {
 		"../main.js":               "../main.js",
 		"../shell":                 "../shell",
 		"/usr/bin/env":             "/usr/bin/env",
+		"/etc/passwd":              "/etc/passwd",
+		"/etc/profile":             refused,
 		"/tmp":                     "/tmp",
 		"/tmp/created/at/run/time": "/tmp/created/at/run/time",
 		"WORKSPACE/app/main.js":    "../main.js",
@@ -46,6 +49,20 @@ func TestScanKeepsRewritesOrRefusesLinks(t *testing.T) {
 	}
 }
 
+func TestScanRefusesLinkToExcludedFile(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "config"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "config/production"), nil, 0o600))
+	require.NoError(t, os.Symlink("config/production", filepath.Join(directory, "settings")))
+	scanWithout := func(excludedPaths ...string) error {
+		_, err := Scan(t.Context(), directory, func(path string, _ bool) bool { return slices.Contains(excludedPaths, path) })
+		return err
+	}
+	require.ErrorContains(t, scanWithout("config/production"), `symbolic link "settings" points to "config/production", which is excluded`)
+	require.NoError(t, scanWithout("config/production", "settings"))
+	require.NoError(t, scanWithout("config"))
+}
+
 func TestScanAcceptsTheOutputOfPnpmDeploy(t *testing.T) {
 	for packageName, expected := range map[string]string{"web": "../../..", "@shop/web": "../../../.."} {
 		directory, linkPath := t.TempDir(), "node_modules/.pnpm/node_modules/"+packageName
@@ -72,7 +89,8 @@ func importHeader(t *testing.T, header *tar.Header) error {
 }
 
 func TestImportTarRefusesExternalLinks(t *testing.T) {
-	for target, isAccepted := range map[string]bool{"../main.js": true, "/usr/bin/python3": true, "/tmp/cache": true, "../../packages/ui": false, "/home/user/ui": false} {
+	for target, isAccepted := range map[string]bool{"../main.js": true, "/usr/bin/python3": true, "/tmp/cache": true, "../../packages/ui": false, "/home/user/ui": false,
+		"/etc/ssl/certs/ca-certificates.crt": true, "/etc/ssl": true, "/etc/ssl/private/site.key": false} {
 		err := importHeader(t, &tar.Header{Name: "node_modules/ui", Typeflag: tar.TypeSymlink, Linkname: target})
 		require.Equal(t, isAccepted, err == nil, "target %s: %v", target, err)
 	}

@@ -51,6 +51,7 @@ async function pollView(view, content) {
       }
     } catch (error) {
       if (ownGeneration === generation) {
+        content.replaceChildren(); // The previous result would pass for the current state.
         showError(error);
       }
     }

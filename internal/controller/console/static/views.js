@@ -24,6 +24,9 @@ const describeUsage = (usage) => ({
   "Instance-seconds": formatNumber(usage.instanceSeconds),
 });
 
+/** @param {string[] | undefined} hosts */
+const createIncompleteWarning = (hosts) => (hosts?.length ? [createElement("p", {}, `Incomplete, because these hosts did not answer: ${hosts.join(", ")}`)] : []);
+
 /**
  * @param {boolean} allProjects
  * @param {() => void} refresh
@@ -85,7 +88,7 @@ export function createServiceView(project, service) {
   return {
     title: service,
     async load() {
-      const [status, { leases = [] }, { revisions }, usage] = await Promise.all([
+      const [status, { leases = [], unreachableHosts: leaseHosts }, { revisions }, usage] = await Promise.all([
         callAPI("CirrusService/GetService", request),
         callAPI("CirrusService/ListLeases", request),
         callAPI("CirrusService/ListRevisions", request),
@@ -105,7 +108,8 @@ export function createServiceView(project, service) {
           Command: (revision) => revision.command.join(" "),
         }),
         createHeading("Instances"),
-        createTable(status.instances, "No instances: the service uses no memory or CPU.", {
+        ...createIncompleteWarning(status.unreachableHosts),
+        createTable(status.instances, status.unreachableHosts?.length ? "No instances on the other hosts." : "No instances: the service uses no memory or CPU.", {
           Instance: (instance) => instance.id,
           Revision: (instance) => instance.revision,
           Host: (instance) => instance.host,
@@ -114,10 +118,11 @@ export function createServiceView(project, service) {
           Started: (instance) => formatTime(instance.startTime),
         }),
         createHeading(leases.length > MAX_LEASE_ROWS ? `Leases (oldest ${MAX_LEASE_ROWS})` : "Leases"),
-        createTable(leases.slice(0, MAX_LEASE_ROWS), "No open requests or streams.", {
+        ...createIncompleteWarning(leaseHosts),
+        createTable(leases.slice(0, MAX_LEASE_ROWS), leaseHosts?.length ? "No leases on the other hosts." : "No open requests or streams.", {
           Lease: (lease) => lease.id,
-          Revision: (lease) => lease.revision,
-          Instance: (lease) => lease.instance,
+          Revision: (lease) => lease.revision || "–",
+          Instance: (lease) => lease.instance || "waiting",
           Router: (lease) => lease.owner,
           Started: (lease) => formatTime(lease.startTime),
           Deadline: (lease) => formatTime(lease.deadline),

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/model/systemfiles"
 )
 
 // Paths and names inside a sandbox.
@@ -28,21 +30,7 @@ const (
 // because servers that start as root expect to be able to change their user.
 const UserID = 1000
 
-var systemDirectories = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32", "/nix/store"}
-
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/urandom"}
-
-// configurationPatterns select the parts of /etc that runtimes need. The rest
-// can describe the host or hold credentials. They are copied instead of
-// mounted because every mount adds to the cost of every sandbox.
-var configurationPatterns = []string{
-	"/etc/alternatives", "/etc/ca-certificates", "/etc/crypto-policies", "/etc/fonts", "/etc/gai.conf",
-	"/etc/java*", "/etc/ld.so.*", "/etc/ld-musl-*", "/etc/locale.alias", "/etc/mime.types", "/etc/os-release",
-	"/etc/perl", "/etc/php", "/etc/pki/ca-trust", "/etc/pki/java", "/etc/pki/tls/cert.pem", "/etc/pki/tls/certs",
-	"/etc/pki/tls/openssl.cnf", "/etc/protocols", "/etc/python3*", "/etc/services", "/etc/ssl/cert.pem",
-	"/etc/ssl/certs", "/etc/ssl/openssl.cnf",
-	"/etc/nginx/*_params", "/etc/nginx/fastcgi.conf", "/etc/nginx/mime.types",
-}
 
 var generatedFiles = map[string][]byte{
 	"/etc/passwd":        fmt.Appendf(nil, "root:x:0:0::/:/bin/false\napp:x:%[1]d:%[1]d::%s:/bin/sh\nnobody:x:65534:65534::/:/bin/false\n", UserID, ScratchDirectory),
@@ -85,7 +73,7 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	for _, path := range []string{AppDirectory, ScratchDirectory, "/proc"} {
 		root.addDirectory(path)
 	}
-	for _, path := range systemDirectories {
+	for _, path := range systemfiles.Directories {
 		if info, err := os.Lstat(path); err == nil && info.IsDir() {
 			root.addDirectory(path)
 			bindPaths = append(bindPaths, path)
@@ -99,7 +87,7 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 			bindPaths = append(bindPaths, path)
 		}
 	}
-	for _, pattern := range configurationPatterns {
+	for _, pattern := range systemfiles.ConfigurationPatterns {
 		paths, _ := filepath.Glob(pattern) // fails only for a malformed pattern
 		for _, path := range paths {
 			root.copyTree(path)

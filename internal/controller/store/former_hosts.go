@@ -1,0 +1,35 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/model/retention"
+)
+
+// SetFormerHosts makes shard, which replaces previous, remember the hosts that have left it. previous may be nil.
+func SetFormerHosts(shard, previous *clusterv1.ShardRecord, now time.Time) {
+	leaveTimes, hosts := map[string]int64{}, ListShardHosts(shard)
+	maps.Copy(leaveTimes, previous.GetLeaveTimesUnixMillis())
+	for _, name := range ListShardHosts(previous) {
+		leaveTimes[name] = now.UnixMilli()
+	}
+	maps.DeleteFunc(leaveTimes, func(name string, leaveTime int64) bool {
+		return slices.Contains(hosts, name) || now.Sub(time.UnixMilli(leaveTime)) > retention.Logs
+	})
+	shard.LeaveTimesUnixMillis = leaveTimes
+}
+
+// ListLogHosts returns the hosts that may have lines which a service of shard wrote after startTime.
+func ListLogHosts(shard *clusterv1.ShardRecord, startTime, now time.Time) []string {
+	hosts := ListShardHosts(shard)
+	for name, leaveTime := range shard.GetLeaveTimesUnixMillis() {
+		// A controller of an earlier release adds a host without deleting its entry.
+		if leaveTime >= startTime.UnixMilli() && now.Sub(time.UnixMilli(leaveTime)) <= retention.Logs && !slices.Contains(hosts, name) {
+			hosts = append(hosts, name)
+		}
+	}
+	return hosts
+}
