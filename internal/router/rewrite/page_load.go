@@ -3,6 +3,7 @@ package rewrite
 import (
 	"bytes"
 	"net/http"
+	"strings"
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -28,8 +29,8 @@ func IsPageLoad(request *http1.Request, peer *Peer) bool {
 			isDirect = http1.EqualFold(field.Value, "keep-alive")
 		case field.Kind == http1.FieldXForwardedFor, field.Kind == http1.FieldForwarded, http1.EqualFold(field.Name, "via"):
 			return false
-		case http1.EqualFold(field.Name, "service-worker"), http1.EqualFold(field.Name, "sec-fetch-dest") && string(field.Value) == "empty":
-			return false // these may treat a redirect as an error
+		case http1.EqualFold(field.Name, "sec-fetch-dest") && string(field.Value) == "empty":
+			return false // fetch() may treat a redirect as an error
 		case http1.EqualFold(field.Name, "upgrade-insecure-requests"), http1.EqualFold(field.Name, "sec-fetch-mode") && string(field.Value) == "navigate":
 			isNavigation = true // Sec-Fetch-* is sent to secure origins only
 		case http1.EqualFold(field.Name, "referer"):
@@ -43,7 +44,30 @@ func IsPageLoad(request *http1.Request, peer *Peer) bool {
 		}
 	}
 	return isBrowser && isDirect && (isNavigation || isSameHost && !request.HasBody()) &&
-		!request.Chunked && request.ContentLength <= maxRedirectedBodySize && isAbsolutePath(request.Target)
+		!request.Chunked && request.ContentLength <= maxRedirectedBodySize && isAbsolutePath(request.Target) && !mayBeServiceWorkerScript(request)
+}
+
+// mayBeServiceWorkerScript reports whether request may load a service worker or one of its imports, for which
+// a redirect fails the installation. No field marks importScripts(), so this includes the imports of other workers.
+// Without Referer, it misses an import for which the browser may use its cache, as in most updates.
+func mayBeServiceWorkerScript(request *http1.Request) bool {
+	getValue := func(name string) string {
+		for index := range request.Fields {
+			if field := &request.Fields[index]; http1.EqualFold(field.Name, name) {
+				return string(field.Value)
+			}
+		}
+		return ""
+	}
+	destination := getValue("sec-fetch-dest")
+	if destination == "serviceworker" || getValue("service-worker") != "" {
+		return true
+	}
+	if destination != "script" || getValue("sec-fetch-mode") != "no-cors" {
+		return false
+	}
+	referrer, _, _ := strings.Cut(getValue("referer"), "?")
+	return strings.HasSuffix(referrer, ".js") || referrer == "" && getValue("cache-control") == "max-age=0"
 }
 
 // isAbsolutePath is false for a target that, as a Location, could name another host.

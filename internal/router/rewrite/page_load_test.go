@@ -41,3 +41,26 @@ func TestIsPageLoad(t *testing.T) {
 		require.Equal(t, expected, IsPageLoad(&request, &Peer{}), head)
 	}
 }
+
+// The fields are those that Chromium sends.
+func TestImportOfAServiceWorkerIsNoPageLoad(t *testing.T) {
+	const (
+		browser = "GET /lib.js HTTP/1.1|Host: h|Connection: keep-alive|User-Agent: Mozilla/5.0|Sec-Fetch-Site: same-origin|"
+		classic = browser + "Sec-Fetch-Mode: no-cors|Sec-Fetch-Dest: script|"
+	)
+	for head, expected := range map[string]bool{
+		classic + "Referer: https://h/sw.js|":                                                    false,
+		classic + "Referer: https://h/sw.js?v=2|":                                                false,
+		classic + "Cache-Control: max-age=0|":                                                    false,
+		browser + "Sec-Fetch-Mode: cors|Sec-Fetch-Dest: serviceworker|Referer: https://h/sw.js|": false,
+
+		classic: true,
+		classic + "Referer: https://h/|Cache-Control: max-age=0|":                           true,
+		browser + "Sec-Fetch-Mode: cors|Sec-Fetch-Dest: script|Referer: https://h/main.js|": true,
+	} {
+		var request http1.Request
+		_, err := request.Parse(expandLineEndings(head + "|"))
+		require.NoError(t, err, head)
+		require.Equal(t, expected, IsPageLoad(&request, &Peer{}), head)
+	}
+}
