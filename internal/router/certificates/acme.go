@@ -28,6 +28,8 @@ const (
 	handshakeRestTimeout = 10 * time.Second
 	// issuanceWaitTimeout bounds how long a handshake holds its connection for an issuance. It exceeds lockTTL.
 	issuanceWaitTimeout = 45 * time.Second
+	// expiryMargin is the validity that a certificate needs for the rest of a handshake.
+	expiryMargin = time.Second
 )
 
 // acmeClient obtains a custom domain's certificate during its first handshake,
@@ -143,7 +145,7 @@ func (c *acmeClient) waitForCertificate(hello *tls.ClientHelloInfo) (*tls.Certif
 		ctx, cancel := context.WithCancel(context.WithoutCancel(hello.Context()))
 		defer cancel()
 		var err error
-		certificate, err = c.config.GetCertificateWithContext(context.WithValue(ctx, cancelKey{}, cancel), hello)
+		certificate, err = c.getUnexpiredCertificate(context.WithValue(ctx, cancelKey{}, cancel), hello)
 		result <- err
 	}()
 	select {
@@ -152,6 +154,17 @@ func (c *acmeClient) waitForCertificate(hello *tls.ClientHelloInfo) (*tls.Certif
 	case <-time.After(issuanceWaitTimeout):
 		return nil, fmt.Errorf("no certificate for %q was issued within %v", hello.ServerName, issuanceWaitTimeout)
 	}
+}
+
+// getUnexpiredCertificate lets a certificate expire, and so waits for its renewal, if a client could reject it.
+// certmagic serves one until a second after its NotAfter, whereas OpenSSL rejects it from NotAfter on.
+func (c *acmeClient) getUnexpiredCertificate(ctx context.Context, hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+	certificate, err := c.config.GetCertificateWithContext(ctx, hello)
+	if err != nil || certificate.Leaf == nil || time.Until(certificate.Leaf.NotAfter) > expiryMargin {
+		return certificate, err
+	}
+	time.Sleep(time.Until(certificate.Leaf.NotAfter) + time.Second + time.Millisecond)
+	return c.config.GetCertificateWithContext(ctx, hello)
 }
 
 // findValidCertificate serves during a back-off, when certmagic would take the

@@ -115,6 +115,17 @@ func TestExpiredCertificateIsReplacedDuringTheHandshake(t *testing.T) {
 	})
 }
 
+func TestCertificateIsNotServedAroundItsExpiry(t *testing.T) {
+	for _, offset := range []time.Duration{-500 * time.Millisecond, 0, 500 * time.Millisecond, time.Second} {
+		runWithAuthority(t, func(t *testing.T, authority *fakeAuthority) {
+			router := authority.startRouter(t)
+			original := fetchCertificate(router)
+			time.Sleep(time.Until(original.NotAfter) + offset)
+			require.True(t, fetchCertificate(router).NotAfter.After(original.NotAfter), "at NotAfter + %v", offset)
+		})
+	}
+}
+
 func TestFailedOrderFailsHandshakesAtOnceAndBacksOff(t *testing.T) {
 	runWithAuthority(t, func(t *testing.T, authority *fakeAuthority) {
 		router := authority.startRouter(t)
