@@ -69,9 +69,9 @@ type Request struct {
 // Exchange is one request and its response. A client protocol embeds it, and
 // may reuse it after the last callback or Cancel.
 //
-// No replay: the request goes to another host only while isSent is false, which
-// means that no stream has carried its bytes, or that each one that did was
-// rejected. A rejection guarantees that no byte reached an instance.
+// No replay: the request goes to another host only while mayBeDelivered is false,
+// which means that each stream that has carried its bytes was rejected, or was held
+// and never confirmed. Either guarantees that no byte reached an instance.
 type Exchange struct {
 	dispatcher *Dispatcher
 	client     Client          // nil when the exchange is not active
@@ -200,6 +200,11 @@ func (e *Exchange) GetService() string { return e.service }
 // isPinned reports whether the client connection is pinned to e.revision.
 func (e *Exchange) isPinned() bool { return e.revision != 0 && !e.isPreview && !e.isPooled }
 
+// mayBeDelivered reports whether an instance may have received bytes of the request.
+func (e *Exchange) mayBeDelivered() bool {
+	return e.isSent && (e.pending == nil || !e.pending.scheduled.IsHeld())
+}
+
 func (e *Exchange) refuse(code failure.Code) {
 	// A refusal does not say whether the revision is superseded. Closing keeps a
 	// connection from staying pinned to a broken revision after a deploy fixes it.
@@ -217,7 +222,7 @@ func (e *Exchange) refuse(code failure.Code) {
 
 // sendRefusal ends an exchange that has had no final response head.
 func (e *Exchange) sendRefusal(refusal rewrite.Refusal) {
-	refusal.GRPCContentType = rewrite.FindGRPCContentType(e.pending.request.head.Text)
+	refusal.AdaptToGRPC(e.pending.request.head.Text)
 	e.recordStatus(refusal.Status)
 	e.finishExchange(refusal.Name).OnRefused(&refusal)
 }
@@ -246,7 +251,7 @@ func (e *Exchange) finishExchange(outcome string) Client {
 
 // abandonStream resets a stream whose request may be running in an instance.
 func (e *Exchange) abandonStream() {
-	if open := e.session; e.isSent {
+	if open := e.session; e.mayBeDelivered() {
 		e.closeStream()
 		open.trackReset(e.service)
 	}

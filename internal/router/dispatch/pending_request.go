@@ -103,6 +103,7 @@ func (p *pendingRequest) InspectStream() (isSent, isSilent bool) {
 func (p *pendingRequest) ResetStream() {
 	p.exchange.abandonStream()
 	p.exchange.closeStream()
+	p.exchange.isSent = p.exchange.mayBeDelivered()
 }
 
 func (p *pendingRequest) Refuse(code failure.Code) { p.exchange.refuse(code) }

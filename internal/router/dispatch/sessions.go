@@ -150,7 +150,7 @@ func (s *hostSession) OnClosed(err error) {
 	}
 	if isClosedByHost := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE); !isClosedByHost {
 		for _, exchange := range s.exchanges {
-			if exchange.isSent {
+			if exchange.mayBeDelivered() {
 				d.config.RecordLostRequest(s.host.Name, exchange.service)
 			}
 		}

@@ -70,7 +70,7 @@ func (h *streamHandler) OnReset(code failure.Code) {
 		cause := rewrite.NewRefusal(code)
 		cause.Delivery = failure.DeliveryUnknown
 		e.finishExchange(cause.Name).OnAborted(&cause)
-	case !e.isSent && code != failure.DeadlineExceeded:
+	case !e.mayBeDelivered() && code != failure.DeadlineExceeded:
 		e.pending.handleRejection(&session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere})
 	case code.Describe().Delivery == failure.DeliveryNone:
 		e.refuse(failure.HostLost) // only a rejection proves that nothing was delivered

@@ -136,11 +136,15 @@ func (r *Request) HandleLease(leased *session.Leased, isPreview bool) {
 	if r.state == stateSent {
 		r.window.increaseSize()
 	}
+	r.isHeld = false // the session has confirmed the lease
 	r.setState(stateLeased)
 }
 
 // HandleHold records that the host will not deliver the request before the router has confirmed its lease.
 func (r *Request) HandleHold() { r.isHeld = true }
+
+// IsHeld reports whether the request is between HandleHold and its final lease, and so has reached no instance.
+func (r *Request) IsHeld() bool { return r.isHeld }
 
 // HandleResponse ends the request at its final response head.
 func (r *Request) HandleResponse() {

@@ -104,8 +104,8 @@ func (r *Request) checkTimeouts() {
 	}
 }
 
-// checkStream never retries a request that is sent, and never refuses it with a
-// code that denies delivery: only its host can prove that no instance has it.
+// checkStream never retries a request that is sent and not held, and never refuses it
+// with a code that denies delivery: only its host can prove that no instance has it.
 func (r *Request) checkStream(now time.Duration) {
 	isSent, isSilent := r.handler.InspectStream()
 	if isSilent {
@@ -119,7 +119,8 @@ func (r *Request) checkStream(now time.Duration) {
 	case r.isHeld && now >= r.deadline && (isSilent || now >= r.deadline+rejectionGracePeriod):
 		r.handler.ResetStream()
 		r.refuse(r.service.selectTimeoutCode(r))
-	case isSent:
+	case isSent && r.isHeld && (!isSilent || now < r.silenceTime+maxStallDuration): // A failover discards the progress of its wake.
+	case isSent && !r.isHeld:
 		if isSilent && now >= max(r.deadline, r.silenceTime+hostLossTimeout) {
 			r.handler.ResetStream()
 			r.refuse(failure.HostLost)

@@ -43,8 +43,8 @@ type Refusal struct {
 	Code failure.Code
 	// Location is set for a redirect.
 	Location string
-	// GRPCContentType is the request's Content-Type if that is gRPC's.
-	GRPCContentType string
+	// grpcContentType and grpcOrigin are the request's Content-Type and Origin if it is a gRPC call.
+	grpcContentType, grpcOrigin string
 }
 
 // NewRefusal returns the response for code.
@@ -66,11 +66,11 @@ func DescribeParseError(err error) Refusal {
 // Format returns the response in the form in which an app's response arrives from a host.
 func (r *Refusal) Format(id *session.RequestID) (head *session.ResponseHead, body []byte) {
 	status, text := r.Status, make([]byte, 0, 384)
-	if r.GRPCContentType != "" {
+	if r.grpcContentType != "" {
 		// gRPC clients map any 429, 502, 503 or 504 to UNAVAILABLE, so the error must be in Grpc-Status.
 		status = http.StatusOK
 		text = http1.AppendStatusLine(text, status, http.StatusText(status))
-		text = r.AppendGRPCStatus(http1.AppendField(text, "Content-Type", r.GRPCContentType))
+		text = r.appendCORSFields(r.AppendGRPCStatus(http1.AppendField(text, "Content-Type", r.grpcContentType)))
 	} else {
 		body = []byte(r.Name + ": " + r.Message + "\n")
 		text = http1.AppendStatusLine(text, status, http.StatusText(status))
