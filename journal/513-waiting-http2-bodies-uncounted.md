@@ -16,4 +16,4 @@ Every HTTP/2 request without a lease also reserves its window, or its `Content-L
 
 ## Cost
 
-A dispatched request of unknown length, such as a gRPC call, reserves 148 KiB instead of 68. So about 880 of them, not 1,900, fit a service's default share.
+A dispatched request of unknown length, such as a gRPC call, reserves 148 KiB instead of 68. So about 880 of them, not 1,900, fit a service's default share until their bodies end (entry 531).

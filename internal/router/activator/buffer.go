@@ -115,9 +115,22 @@ func (b *Buffer) Reserve(service string, byteCount int64) bool {
 	return true
 }
 
-// Release undoes one successful Reserve with the same arguments.
+// Shrink lowers a reservation of reservedSize bytes to at most maxSize, and returns its new size.
+// A reservedSize of zero stands for no reservation.
+func (b *Buffer) Shrink(service string, reservedSize, maxSize int64) int64 {
+	if maxSize < reservedSize {
+		b.applyRelease(service, Size{Bytes: maxSize - reservedSize})
+	}
+	return min(reservedSize, maxSize)
+}
+
+// Release ends a reservation. byteCount is the argument of its Reserve, or the latest result of Shrink.
 func (b *Buffer) Release(service string, byteCount int64) {
-	request := Size{Requests: -1, Bytes: -byteCount}
+	b.applyRelease(service, Size{Requests: -1, Bytes: -byteCount})
+}
+
+// applyRelease adds request, which is negative, to the totals.
+func (b *Buffer) applyRelease(service string, request Size) {
 	b.total.add(request)
 	locked := b.lockShard(service)
 	defer locked.mutex.Unlock()

@@ -159,12 +159,14 @@ func (c *acmeClient) waitForCertificate(hello *tls.ClientHelloInfo) (*tls.Certif
 // getUnexpiredCertificate lets a certificate expire, and so waits for its renewal, if a client could reject it.
 // certmagic serves one until a second after its NotAfter, whereas OpenSSL rejects it from NotAfter on.
 func (c *acmeClient) getUnexpiredCertificate(ctx context.Context, hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	certificate, err := c.config.GetCertificateWithContext(ctx, hello)
-	if err != nil || certificate.Leaf == nil || time.Until(certificate.Leaf.NotAfter) > expiryMargin {
-		return certificate, err
+	const maxAttemptCount = 3
+	for attempt := 1; ; attempt++ {
+		certificate, err := c.config.GetCertificateWithContext(ctx, hello)
+		if err != nil || certificate.Leaf == nil || time.Until(certificate.Leaf.NotAfter) > expiryMargin || attempt == maxAttemptCount {
+			return certificate, err
+		}
+		time.Sleep(time.Until(certificate.Leaf.NotAfter) + time.Second + 10*time.Millisecond)
 	}
-	time.Sleep(time.Until(certificate.Leaf.NotAfter) + time.Second + time.Millisecond)
-	return c.config.GetCertificateWithContext(ctx, hello)
 }
 
 // findValidCertificate serves during a back-off, when certmagic would take the

@@ -147,7 +147,7 @@ func (e *Exchange) WriteBody(data []byte) (mayContinue bool) {
 // EndBody completes a request that has a body, or half-closes an upgraded connection.
 func (e *Exchange) EndBody(trailers []byte) {
 	if e.pending != nil {
-		e.pending.request.end(trailers)
+		e.pending.endBody(trailers)
 	}
 	if e.isSent {
 		e.stream.End(trailers)

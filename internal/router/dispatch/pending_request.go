@@ -184,6 +184,11 @@ func (p *pendingRequest) writeBody(data []byte) (mayContinue bool) {
 	return !p.isClientPaused
 }
 
+func (p *pendingRequest) endBody(trailers []byte) {
+	p.request.end(trailers)
+	p.reservedSize = p.exchange.dispatcher.config.Buffer.Shrink(p.exchange.service, p.reservedSize, p.request.computeMaxSize())
+}
+
 func (p *pendingRequest) hasLease() bool { return p.exchange.isSent && p.reservedSize == 0 }
 
 func (p *pendingRequest) acceptsBody() bool {

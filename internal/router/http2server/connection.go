@@ -63,6 +63,8 @@ type connection struct {
 	state        connectionState
 	goAway       goAwayPhase
 	goAwayDefect goAwayDefect
+	// deferringStreamID is lastStreamID as it was at the start of goAwayDeferred.
+	deferringStreamID uint32
 }
 
 // getFramer returns a framer that writes to c. Its writes go to memory, and fail only for invalid arguments.

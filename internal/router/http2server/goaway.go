@@ -16,7 +16,7 @@ type goAwayPhase uint8
 
 const (
 	goAwayNone goAwayPhase = iota
-	// goAwayDeferred waits for the last stream of a client with defectFailsOpenStreams.
+	// goAwayDeferred waits for the last stream of a client whose defect failsOpenStreams.
 	goAwayDeferred
 	// goAwayAnnounced follows a GOAWAY with the maximum stream ID, and a PING. Streams
 	// that the client opened before it read them are still served. goAwayTimer runs.
@@ -30,11 +30,17 @@ type goAwayDefect uint8
 
 const (
 	defectNone goAwayDefect = iota
-	// defectFailsOpenStreams is that of HttpClient in JDK 17.
+	// defectFailsOpenStreams is that of HttpClient in JDK 17 and of undici, which is also fetch() in Node.
 	defectFailsOpenStreams
+	// defectFailsEndedStreams is that of httpx, which also fails a stream whose end it reads together with the GOAWAY.
+	defectFailsEndedStreams
 	// defectDropsUnreadData is that of grpc-js: it fails a call whose messages it has received and not yet consumed.
 	defectDropsUnreadData
 )
+
+func (d goAwayDefect) failsOpenStreams() bool {
+	return d == defectFailsOpenStreams || d == defectFailsEndedStreams
+}
 
 // goAwayTimeout ends goAwayAnnounced if the client does not answer the PING.
 const goAwayTimeout = 5 * time.Second
@@ -44,9 +50,14 @@ var goAwayPingData = [8]byte{'s', 'h', 'u', 't', 'd', 'o', 'w', 'n'}
 // announceGoAway asks the client to open no more streams. The connection closes after its last one.
 func (c *connection) announceGoAway() {
 	switch {
-	case c.goAway != goAwayNone && c.goAway != goAwayDeferred:
-	case c.goAwayDefect == defectFailsOpenStreams && len(c.streams) > 0:
-		c.goAway = goAwayDeferred
+	case c.goAway >= goAwayAnnounced:
+	case c.goAwayDefect.failsOpenStreams() && len(c.streams) > 0:
+		if c.goAway == goAwayNone {
+			c.goAway, c.deferringStreamID = goAwayDeferred, c.lastStreamID
+		}
+	case c.goAwayDefect == defectFailsEndedStreams:
+		c.goAway = goAwayFinal // without the frame; the timer closes the connection outside the caller
+		c.worker.Loop.StartTimer(&c.goAwayTimer, 0, reactor.TimerFunc(c.checkIdle))
 	default:
 		c.goAway = goAwayAnnounced
 		_ = c.getFramer().WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
@@ -55,13 +66,29 @@ func (c *connection) announceGoAway() {
 	}
 }
 
+// refusesNewRequests ends goAwayDeferred, which overlapping requests would prolong without a bound. A client that does
+// not know of the shutdown has no other connection, so it is served while a stream from before the shutdown is open.
+func (c *connection) refusesNewRequests() bool {
+	if c.goAway == goAwayNone || !c.goAwayDefect.failsOpenStreams() {
+		return false
+	}
+	for streamID := range c.streams {
+		if streamID <= c.deferringStreamID {
+			return false
+		}
+	}
+	return true
+}
+
 // detectGoAwayDefect ignores a pooling proxy, whose User-Agent fields are those of its own clients.
 func (c *connection) detectGoAwayDefect(fields []hpack.HeaderField) {
 	for _, field := range fields {
 		switch {
 		case field.Name != "user-agent" || c.peer.IsPooling:
-		case strings.Contains(field.Value, "Java-http-client/"):
+		case strings.Contains(field.Value, "Java-http-client/"), field.Value == "undici", field.Value == "node":
 			c.goAwayDefect = defectFailsOpenStreams
+		case strings.Contains(field.Value, "python-httpx/"):
+			c.goAwayDefect = defectFailsEndedStreams
 		case strings.Contains(field.Value, "grpc-node-js/"):
 			c.goAwayDefect = defectDropsUnreadData
 		}

@@ -65,7 +65,9 @@ func (s *stream) handleRequestHead(frame *http2.MetaHeadersFrame) error {
 	}
 	s.route = worker.Dispatcher.Resolve(routing.NormalizeHost(string(head.Host)))
 	refusalCode := failure.None
-	if c := s.connection; !c.peer.IsPooling && !worker.server.config.ChargeConnection(&c.projectCharge, s.route.Service) {
+	if c := s.connection; c.refusesNewRequests() {
+		refusalCode = failure.Unavailable
+	} else if !c.peer.IsPooling && !worker.server.config.ChargeConnection(&c.projectCharge, s.route.Service) {
 		refusalCode = failure.QueueFull
 		c.announceGoAway()
 	}
@@ -132,6 +134,7 @@ func (s *stream) forwardBody() {
 		}
 		return
 	}
+	s.shrinkReservation()
 	for s.acceptsBody && s.requestData.Len() > 0 {
 		size := min(s.requestData.Len(), reactor.ReadSize)
 		s.acceptsBody = s.relay.writeBody(s.requestData.Bytes()[:size])

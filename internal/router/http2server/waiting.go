@@ -44,6 +44,14 @@ func (s *stream) startWaiting(text []byte) bool {
 	return true
 }
 
+// shrinkReservation gives up the room for further body bytes once a waiting request is complete.
+func (s *stream) shrinkReservation() {
+	if s.waitingHead != nil && s.isRequestEnded {
+		size := len(s.waitingHead) + s.requestData.Len() + len(s.requestTrailers)
+		s.reservedSize = s.connection.worker.Dispatcher.GetBuffer().Shrink(s.route.Service, s.reservedSize, int64(size))
+	}
+}
+
 func (s *stream) stopWaiting() {
 	if c := s.connection; s.waitingHead != nil {
 		c.worker.Dispatcher.GetBuffer().Release(s.route.Service, s.reservedSize)

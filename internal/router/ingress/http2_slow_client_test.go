@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -74,6 +75,78 @@ func TestGRPCJSChangesItsRevisionWithoutAGoAway(t *testing.T) {
 	t.Parallel()
 	_, client := requireRepinWithoutGoAway(t, "grpc-node-js/1.14.0")
 	client.requireNoEvent()
+}
+
+func TestHTTPXAndUndiciChangeTheirRevisionWithoutAGoAway(t *testing.T) {
+	t.Parallel()
+	for _, userAgent := range []string{"python-httpx/0.23.3", "undici", "node"} {
+		_, client := requireRepinWithoutGoAway(t, userAgent)
+		client.requireNoEvent()
+	}
+}
+
+func TestDrainClosesTheConnectionOfHTTPXWithoutAGoAway(t *testing.T) {
+	t.Parallel()
+	f, client := requireRepinWithoutGoAway(t, "python-httpx/0.23.3")
+	f.Ingress.Drain()
+	client.sendData(1, true, 0)
+	require.Equal(t, "HEADERS 200", client.readEvent())
+	for {
+		frame, err := client.ReadFrame()
+		if err != nil {
+			require.ErrorIs(t, err, io.EOF)
+			return
+		}
+		require.NotEqual(t, http2.FrameGoAway, frame.Header().Type)
+	}
+}
+
+func TestUnknownClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {
+	t.Parallel()
+	f := routertest.Start(t, routertest.EchoBody)
+	client := newFrameClient(t, f)
+	client.sendHead(1, false, "user-agent", "an SDK on top of httpx")
+	f.WaitForCount(&f.AppCalls, 1)
+	f.Ingress.Drain()
+	var err error
+	if frame := client.readEvent(); frame == "GOAWAY NO_ERROR" {
+		err = errors.New("the router sent GOAWAY while stream 1 was open")
+	}
+	knownbug.Expect(t, "a GOAWAY fails the open requests of an unrecognized Java, httpx or undici client", err)
+}
+
+func TestOverlappingRequestsOfAJavaClientDoNotProlongADrain(t *testing.T) {
+	t.Parallel()
+	f := routertest.Start(t, routertest.EchoBody)
+	client := newFrameClient(t, f)
+	client.sendHead(1, false, "user-agent", "Java-http-client/17.0.15")
+	f.WaitForCount(&f.AppCalls, 1)
+	other := newFrameClient(t, f)
+	other.requireNoEvent()
+	f.Ingress.Drain()
+	require.Equal(t, "GOAWAY NO_ERROR", other.readEvent())
+	// Each stream overlaps the next. The drain reaches this connection's loop at some point among them.
+	streamID := uint32(1)
+	for ; ; streamID += 2 {
+		require.Less(t, streamID, uint32(10_000), "the router still serves new requests")
+		client.sendHead(streamID+2, false)
+		_ = client.WritePing(false, [8]byte{})
+		if event := client.readEvent(); event != "PING" {
+			require.Equal(t, "HEADERS 503", event)
+			break
+		}
+		client.sendData(streamID, true, 0)
+		if event := client.readEvent(); event != "HEADERS 200" {
+			require.Equal(t, "HEADERS 503", event) // from another loop, and so after the ping
+			break
+		}
+	}
+	require.Greater(t, streamID, uint32(1), "a request beside a stream from before the drain must be served")
+	client.sendData(streamID+2, true, 0)
+	client.sendData(streamID, true, 0)
+	for event := ""; event != "GOAWAY NO_ERROR"; {
+		event = client.readEvent()
+	}
 }
 
 func TestJavaClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {

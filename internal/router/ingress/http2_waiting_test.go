@@ -79,3 +79,17 @@ func TestBufferCountsTheBodiesOfWaitingHTTP2Streams(t *testing.T) {
 	f.WaitForMetric("buffer_requests", streamCount)
 	require.Greater(t, f.ReadMetric("buffer_bytes"), float64(streamCount*bodySize))
 }
+
+func TestCompleteRequestsOfUnknownLengthReserveOnlyTheirSize(t *testing.T) {
+	t.Parallel()
+	const streamCount = 20
+	f := routertest.Start(t, routertest.WriteOK)
+	f.Hosts[0].QueueService("app")
+	client := newFrameClient(t, f)
+	for index := range uint32(streamCount) {
+		client.sendHead(1+2*index, false)
+		client.sendData(1+2*index, true, 5)
+	}
+	f.WaitForMetric("buffer_requests", streamCount)
+	require.Eventually(t, func() bool { return f.ReadMetric("buffer_bytes") < streamCount<<10 }, routertest.WaitTimeout, time.Millisecond)
+}
