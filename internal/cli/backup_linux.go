@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -61,17 +62,15 @@ func runBackup(ctx context.Context, call *invocation, keyFile string) error {
 	}
 	defer os.Remove(file.Name())
 	var size int64
-	lacksFiles, err := downloadBackup(ctx, call, key, file)
+	lostArtifacts, err := downloadBackup(ctx, call, key, file)
 	if err == nil {
-		size, err = verifyBackup(key, file)
+		size, _, err = verifyBackup(key, file)
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if lacksFiles { // The earlier backup may have their only copy.
-		if err := os.Link(path, path+earlierBackupSuffix); err == nil {
-			call.printWarning("kept the earlier backup as " + path + earlierBackupSuffix)
-		} else if !errors.Is(err, fs.ErrExist) && !errors.Is(err, fs.ErrNotExist) {
+	if len(lostArtifacts) > 0 {
+		if err := keepEarlierBackup(call, key, path, lostArtifacts); err != nil {
 			return err
 		}
 	}
@@ -85,36 +84,65 @@ func runBackup(ctx context.Context, call *invocation, keyFile string) error {
 	return err
 }
 
-func downloadBackup(ctx context.Context, call *invocation, key *backup.Key, output io.Writer) (lacksFiles bool, err error) {
+// keepEarlierBackup gives the file at path a second, unused name, unless it is known to have none of lostArtifacts.
+func keepEarlierBackup(call *invocation, key *backup.Key, path string, lostArtifacts []string) error {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var artifactKeys []string
+	if err == nil {
+		defer file.Close()
+		_, artifactKeys, err = verifyBackup(key, file)
+	}
+	if err == nil && !slices.ContainsFunc(lostArtifacts, func(lost string) bool { return slices.Contains(artifactKeys, lost) }) {
+		return nil
+	}
+	for number, keptPath := 2, path+earlierBackupSuffix; ; number++ {
+		err := os.Link(path, keptPath)
+		if err == nil {
+			call.printWarning("kept the earlier backup as " + keptPath)
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		keptPath = fmt.Sprintf("%s%s-%d", path, earlierBackupSuffix, number)
+	}
+}
+
+func downloadBackup(ctx context.Context, call *invocation, key *backup.Key, output io.Writer) (lostArtifacts []string, err error) {
 	encryptor, err := key.Encrypt(output)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	chunks, err := call.CreateBackup(ctx, &cirrusv1.CreateBackupRequest{})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer chunks.Close()
 	for chunks.Receive() {
-		lacksFiles = lacksFiles || chunks.Msg().Warning != ""
+		if lost := chunks.Msg().LostArtifact; lost != "" {
+			lostArtifacts = append(lostArtifacts, lost)
+		}
 		call.printWarning(chunks.Msg().Warning)
 		if _, err := encryptor.Write(chunks.Msg().Data); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	return lacksFiles, errors.Join(chunks.Err(), encryptor.Close())
+	return lostArtifacts, errors.Join(chunks.Err(), encryptor.Close())
 }
 
-func verifyBackup(key *backup.Key, file *os.File) (size int64, err error) {
+func verifyBackup(key *backup.Key, file *os.File) (size int64, artifactKeys []string, err error) {
 	info, err := file.Stat()
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	archive, err := key.Decrypt(io.NewSectionReader(file, 0, info.Size()))
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return info.Size(), backup.Verify(archive)
+	artifactKeys, err = backup.Verify(archive)
+	return info.Size(), artifactKeys, err
 }
 
 func restoreBackup(ctx context.Context, target newNodeFlags, ciphertext io.Reader, keyFile string) error {

@@ -49,6 +49,7 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 	}
 	artifacts := artifacts.New(storage)
 	c.health.addCheck(artifacts.CheckCopies)
+	c.health.addCheck(artifacts.CheckBucketFlag)
 	deployer := deploy.New(deploy.Config{
 		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,

@@ -128,6 +128,7 @@ func (c *controller) runStore(ctx context.Context) error {
 	c.api.diskHealth, c.clusterRPCs.diskHealth = diskHealth, diskHealth
 	c.health.addCheck(diskHealth.GetError)
 	c.health.addCheck(c.member.GetStartError)
+	c.health.addCheck(c.member.CheckRemoval)
 	server, err := c.member.Start(ctx)
 	if err != nil {
 		return err
@@ -137,6 +138,7 @@ func (c *controller) runStore(ctx context.Context) error {
 		group, ctx := errgroup.WithContext(ctx)
 		c.startStoreMaintenance(ctx, group, server, s)
 		group.Go(func() error { return c.member.Run(ctx) })
+		group.Go(func() error { return c.member.CompleteRemovals(ctx) })
 		group.Go(func() error { return c.startComponents(ctx, group, server, s) })
 		return group.Wait()
 	})

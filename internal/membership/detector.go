@@ -243,6 +243,8 @@ func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State 
 	switch {
 	case router.State == Active && now.Sub(router.silentSince) >= d.timing.SuspectTimeout:
 		return Suspect
+	case router.State == Suspect && router.Phase == Stopping && now.Sub(router.silentSince) < d.timing.DeathDelay():
+		// A removal would close the sessions of a router that is only paused in its drain.
 	case router.State != Active && router.RemovalRequested:
 		return Removed
 	}

@@ -63,3 +63,17 @@ func TestRemovedRouterBlocksTheSlotCountOfHostThatMissedTheRemoval(t *testing.T)
 	require.Len(t, host.requests, 1)
 	require.False(t, c.records[host.Name].OpenRequestsKnown)
 }
+
+func TestRouterThatDrainsForItsRemovalSurvivesAPause(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	router := c.routers[0]
+	c.requestRemoval(router)
+	router.lease.AdvancePhase(Stopping)
+	c.runFor(2 * time.Second)
+	router.isPaused = true
+	c.runFor(21 * time.Second)
+	router.isPaused = false
+	c.waitForState(router, Active, 2*time.Second)
+	c.killProcess(router)
+	c.waitForState(router, Removed, 45*time.Second)
+}

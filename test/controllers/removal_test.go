@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -120,6 +121,41 @@ func TestOnlyControllerIsReplacedWhileItRuns(t *testing.T) {
 			site.joinNode(pki.RoleRouter, "router-0").requireRevision("web", "r1")
 		})
 	}
+}
+
+func TestControllerRemovesItselfWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.joinNode(pki.RoleHost, "host-0")
+	site.joinNode(pki.RoleRouter, "router-0")
+	first, survivor := site.controllers[0], site.joinNode(pki.RoleController, "controller-1")
+	site.joinNode(pki.RoleController, "controller-2")
+	killMachines(site.joinNode(pki.RoleController, "controller-3"))
+	site.controllers = []*machine{first}
+	site.runCommand("node", "remove", first.name)
+	require.NoError(t, first.wait())
+	site.controllers = []*machine{survivor}
+	require.Nil(t, site.getNode(first.name))
+}
+
+func TestInterruptedRemovalOfAControllerIsCompleted(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	host := site.joinNode(pki.RoleHost, "host-0")
+	first, survivor := site.controllers[0], site.joinNode(pki.RoleController, "controller-1")
+	site.joinNode(pki.RoleController, "controller-2")
+	// Without the recorder and one voter, the revocation is committed but cannot be recorded.
+	killMachines(site.joinNode(pki.RoleController, "controller-3"), host)
+	_, err := site.newClient("https://"+first.ip+":7400").RemoveNode(t.Context(), &cirrusv1.RemoveNodeRequest{Name: first.name, Force: true})
+	require.Error(t, err)
+	harness.WaitUntil(t, "the revoked controller has exited", func() bool {
+		readiness := first.readReadiness()
+		require.NotEqual(t, "ok", readiness)
+		return readiness == ""
+	})
+	require.NoError(t, first.wait())
+	site.controllers = []*machine{survivor}
+	require.Nil(t, site.getNode(first.name))
 }
 
 func TestDrainedRouterStaysDrainedWithoutControllers(t *testing.T) {

@@ -203,7 +203,9 @@ type BackupChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	// If not empty, names a revision whose files are lost, and so are not in the archive.
-	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Set with warning: the name under artifacts/ that those files would have in the archive.
+	LostArtifact  string `protobuf:"bytes,3,opt,name=lost_artifact,json=lostArtifact,proto3" json:"lost_artifact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *BackupChunk) GetData() []byte {
 func (x *BackupChunk) GetWarning() string {
 	if x != nil {
 		return x.Warning
+	}
+	return ""
+}
+
+func (x *BackupChunk) GetLostArtifact() string {
+	if x != nil {
+		return x.LostArtifact
 	}
 	return ""
 }
@@ -1506,10 +1515,11 @@ const file_cirrus_v1_admin_proto_rawDesc = "" +
 	"\x11authority_key_pem\x18\x04 \x01(\fR\x0fauthorityKeyPem\x12\x1f\n" +
 	"\vadmin_token\x18\x05 \x01(\tR\n" +
 	"adminToken\"\x15\n" +
-	"\x13CreateBackupRequest\";\n" +
+	"\x13CreateBackupRequest\"`\n" +
 	"\vBackupChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\awarning\x18\x02 \x01(\tR\awarning\"\xce\x02\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\x12#\n" +
+	"\rlost_artifact\x18\x03 \x01(\tR\flostArtifact\"\xce\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x14\n" +

@@ -590,8 +590,10 @@ type RemovalRecord struct {
 	LastJoinTimeUnixMicros int64 `protobuf:"varint,3,opt,name=last_join_time_unix_micros,json=lastJoinTimeUnixMicros,proto3" json:"last_join_time_unix_micros,omitempty"`
 	// The record is deleted at this time. Zero, for a controller, means never.
 	ExpireTimeUnixMillis int64 `protobuf:"varint,4,opt,name=expire_time_unix_millis,json=expireTimeUnixMillis,proto3" json:"expire_time_unix_millis,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Controllers only: the store member whose removal follows the revocation.
+	MemberId      uint64 `protobuf:"fixed64,5,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemovalRecord) Reset() {
@@ -648,6 +650,13 @@ func (x *RemovalRecord) GetLastJoinTimeUnixMicros() int64 {
 func (x *RemovalRecord) GetExpireTimeUnixMillis() int64 {
 	if x != nil {
 		return x.ExpireTimeUnixMillis
+	}
+	return 0
+}
+
+func (x *RemovalRecord) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
 	}
 	return 0
 }
@@ -1085,12 +1094,13 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x15join_time_unix_micros\x182 \x01(\x03R\x12joinTimeUnixMicros\x1a<\n" +
 	"\x0eOpenSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xda\x01\n" +
 	"\rRemovalRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12:\n" +
 	"\x1alast_join_time_unix_micros\x18\x03 \x01(\x03R\x16lastJoinTimeUnixMicros\x125\n" +
-	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\"\xed\x03\n" +
+	"\x17expire_time_unix_millis\x18\x04 \x01(\x03R\x14expireTimeUnixMillis\x12\x1b\n" +
+	"\tmember_id\x18\x05 \x01(\x06R\bmemberId\"\xed\x03\n" +
 	"\vShardRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x14\n" +

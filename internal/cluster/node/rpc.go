@@ -39,6 +39,7 @@ func GetCaller(ctx context.Context) pki.Peer {
 func RequireRole(handler http.Handler, allowedRoles ...pki.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if err := GetCaller(r.Context()).CheckRole(allowedRoles...); err != nil {
+			w.Header().Set(protocolHeader, protocolText)
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -64,6 +64,8 @@ type Repository struct {
 	passSignal chan struct{}
 	// bucketSizes, by project, is accessed only by an observer and inside store.View.
 	bucketSizes map[string]int64
+	// bucketArtifactCount is the number of records with InBucket.
+	bucketArtifactCount atomic.Int64
 	// manifestBytes bounds the total size of the manifests that are being parsed.
 	manifestBytes *semaphore.Weighted
 
@@ -101,6 +103,11 @@ func New(config Config) *Repository {
 	config.Store.Artifacts.Observe(func(key string, previous, current *controllerv1.ArtifactRecord) {
 		project, _ := splitKey(key)
 		r.bucketSizes[project] += getBucketSize(current) - getBucketSize(previous)
+		if current.GetInBucket() && !previous.GetInBucket() {
+			r.bucketArtifactCount.Add(1)
+		} else if previous.GetInBucket() && !current.GetInBucket() {
+			r.bucketArtifactCount.Add(-1)
+		}
 		if current.GetDurable() != previous.GetDurable() {
 			r.setUnrepaired(key, current.GetDurable() && !current.InBucket)
 		}
@@ -238,11 +245,14 @@ func (r *Repository) newPeerClient(peer *controllerv1.Member) controllerv1connec
 }
 
 // GetLocalBlob implements controllerv1connect.RepositoryServiceHandler.
-func (r *Repository) GetLocalBlob(_ context.Context, request *connect.Request[controllerv1.GetLocalBlobRequest]) (*connect.Response[controllerv1.GetLocalBlobResponse], error) {
+func (r *Repository) GetLocalBlob(ctx context.Context, request *connect.Request[controllerv1.GetLocalBlobRequest]) (*connect.Response[controllerv1.GetLocalBlobResponse], error) {
 	if err := validateBlobName(request.Msg.Project, request.Msg.Digest); err != nil {
 		return nil, err
 	}
 	data, _, err := r.readLocalBlob(request.Msg.Project, request.Msg.Digest)
+	if errors.Is(err, fs.ErrNotExist) && r.config.Bucket != nil { // The caller may have no bucket, or the wrong one.
+		data, err = r.config.Bucket.Get(ctx, request.Msg.Project, request.Msg.Digest, artifact.NewBlobVerifier(request.Msg.Digest))
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		err = connect.NewError(connect.CodeNotFound, err)
 	}

@@ -24,9 +24,15 @@ const (
 	recordOverhead = 1 << 10
 )
 
-// Verify reads a whole archive and checks its checksum and completeness.
-func Verify(input io.Reader) error {
-	return readEntries(input, func(entry) error { return nil })
+// Verify reads a whole archive and checks its checksum and completeness. It returns the keys of the archive's artifacts.
+func Verify(input io.Reader) (artifactKeys []string, err error) {
+	err = readEntries(input, func(next entry) error {
+		if key, isArtifact := strings.CutPrefix(next.name, entryArtifacts+"/"); isArtifact {
+			artifactKeys = append(artifactKeys, key)
+		}
+		return nil
+	})
+	return artifactKeys, err
 }
 
 func readEntries(input io.Reader, visit func(entry) error) error {

@@ -62,7 +62,7 @@ func (n revisionName) String() string {
 
 // Write writes the archive of one store revision to output. It omits an artifact of which
 // every controller has lost a blob, and calls warn for each revision that uses it.
-func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifacts.Repository, files credentials.Files, warn func(message string) error) error {
+func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifacts.Repository, files credentials.Files, warn func(artifactKey, message string) error) error {
 	entries, artifacts, err := readRecords(ctx, s, files)
 	if err != nil {
 		return err
@@ -81,17 +81,22 @@ func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifac
 	isWritten := map[string]bool{}
 	for name, revisions := range artifacts {
 		err := writeArtifact(ctx, archive, blobs, name, isWritten)
-		if connect.CodeOf(err) == connect.CodeUnavailable { // The read that finds a copy corrupt deletes it.
+		// The read that finds a copy on a disk corrupt deletes it, and a read from a bucket can be corrupt only once.
+		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeNotFound {
 			err = writeArtifact(ctx, archive, blobs, name, isWritten)
 		}
 		if err == nil {
 			continue
 		}
-		if connect.CodeOf(err) != connect.CodeNotFound {
+		if connect.CodeOf(err) == connect.CodeNotFound {
+			err = blobs.ConfirmLoss(ctx, name.project, name.digest)
+		}
+		if err != nil {
 			return rpcerror.New(connect.CodeOf(err), "back up the files of %s: %w", revisions[0], err)
 		}
 		for _, revision := range revisions {
-			if err := warn(fmt.Sprintf("the backup lacks the files of %s, which the controllers have lost; deploy them again", revision)); err != nil {
+			message := fmt.Sprintf("the backup lacks the files of %s, which the controllers have lost; deploy them again", revision)
+			if err := warn(store.FormatArtifactKey(name.project, name.digest), message); err != nil {
 				return err
 			}
 		}

@@ -74,6 +74,16 @@ func (b *Bucket) listObjects(ctx context.Context, directory string) ([]string, e
 	return keys, ctx.Err()
 }
 
+// IsEmpty reports whether the bucket has no blob of this cluster.
+func (b *Bucket) IsEmpty(ctx context.Context) (bool, error) {
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + "/", Recursive: true}) {
+		if object.Err != nil || !strings.HasSuffix(object.Key, "/") {
+			return false, object.Err
+		}
+	}
+	return ctx.Err() == nil, ctx.Err()
+}
+
 // Get returns the first copy of a blob that verify accepts, or fs.ErrNotExist if every copy is absent or corrupt.
 func (b *Bucket) Get(ctx context.Context, project, digest string, verify func(data []byte) error) ([]byte, error) {
 	keys, failures := b.listObjects(ctx, path.Join(b.prefix, project, digest))

@@ -43,7 +43,9 @@ func (s *Server) describeProject(name string) *cirrusv1.Project {
 
 // CreateBackup streams an archive that `cirrus restore` reads.
 func (s *Server) CreateBackup(ctx context.Context, _ *cirrusv1.CreateBackupRequest, stream *connect.ServerStream[cirrusv1.BackupChunk]) error {
-	warn := func(message string) error { return stream.Send(&cirrusv1.BackupChunk{Warning: message}) }
+	warn := func(artifactKey, message string) error {
+		return stream.Send(&cirrusv1.BackupChunk{Warning: message, LostArtifact: artifactKey})
+	}
 	return backup.Write(ctx, chunkWriter{stream, func() error { return s.Reauthenticate(ctx) }}, s.Store, s.Repository, s.Credentials.Files, warn)
 }
 

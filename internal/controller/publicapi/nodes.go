@@ -140,7 +140,7 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 		if err != nil {
 			return nil, err
 		}
-		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member, s.Barrier)
+		return &cirrusv1.RemoveNodeResponse{}, s.Quorum.RemoveController(ctx, member)
 	}
 	if isRemoved, err := s.Announcer.RemoveNode(ctx, request.Name); isRemoved || err != nil {
 		return &cirrusv1.RemoveNodeResponse{}, err

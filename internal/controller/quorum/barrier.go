@@ -56,6 +56,7 @@ func NewBarrier(member *Member, s *store.Store) *Barrier {
 		b.suspicions.observeNode(name, record)
 		b.hasNodeChanged.Store(true)
 	})
+	member.barrier.Store(b)
 	return b
 }
 

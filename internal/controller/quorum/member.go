@@ -64,6 +64,8 @@ type Member struct {
 	server atomic.Pointer[Server]
 	// store is nil until SetStore.
 	store atomic.Pointer[store.Store]
+	// barrier is nil until NewBarrier.
+	barrier atomic.Pointer[Barrier]
 	// changeMutex serializes changes of the membership.
 	changeMutex sync.Mutex
 

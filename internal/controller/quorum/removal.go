@@ -3,6 +3,8 @@ package quorum
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
 	"go.etcd.io/etcd/server/v3/etcdserver"
@@ -27,6 +29,14 @@ func (m *Member) IsRemoved() bool { return m.isRemoved(m.config.Identity.Peer) }
 func (m *Member) isRemoved(controller pki.Peer) bool {
 	s := m.store.Load()
 	return s != nil && s.IsRemoved(controller.Name, controller.JoinTime)
+}
+
+// CheckRemoval returns node.ErrRemoved if IsRemoved is true.
+func (m *Member) CheckRemoval() error {
+	if m.IsRemoved() {
+		return node.ErrRemoved
+	}
+	return nil
 }
 
 // checkCallerRemoval returns nil if a linearizable read shows that the calling controller was not removed.
@@ -69,30 +79,92 @@ func (m *Member) listRunningVoters(ctx context.Context, excluded *controllerv1.M
 
 // RemoveController revokes a controller, which may be running, and then removes its member. In
 // the opposite order, the controller could rejoin between the two steps.
-func (m *Member) RemoveController(ctx context.Context, member *controllerv1.Member, barrier *Barrier) error {
-	s := m.store.Load()
-	txn := s.Begin()
-	txn.RevokeNode(pki.Peer{Role: pki.RoleController, Name: member.Name, JoinTime: s.Controllers.Get(member.Name).GetJoinTimeUnixMicros()})
-	if _, err := txn.Commit(ctx); err != nil {
-		return err
-	}
+func (m *Member) RemoveController(ctx context.Context, member *controllerv1.Member) error {
 	if member.Name != m.config.Name {
+		if err := m.revokeController(ctx, member); err != nil {
+			return err
+		}
 		return m.removeMember(ctx, member)
 	}
-	if err := barrier.RecordCommits(ctx); err != nil {
-		return err
-	}
 	running, _ := m.listRunningVoters(ctx, member)
-	if len(running) == 0 {
-		return rpcerror.NewUnavailable("no controller other than %q answers", member.Name)
+	err := rpcerror.NewUnavailable("no controller other than %q answers", member.Name)
+	for _, peer := range running {
+		_, err = m.newClient(peer.ClusterAddress).RemoveCaller(ctx, connect.NewRequest(&controllerv1.RemoveCallerRequest{MemberId: member.Id}))
+		if err == nil {
+			break
+		}
 	}
-	_, err := m.newClient(running[0].ClusterAddress).RemoveCaller(ctx, connect.NewRequest(&controllerv1.RemoveCallerRequest{MemberId: member.Id}))
 	return err
 }
 
-// RemoveCaller implements controllerv1connect.QuorumServiceHandler.
+// RemoveCaller implements controllerv1connect.QuorumServiceHandler. It records the revocation
+// before it removes the member, because the caller then exits, and must first answer its client.
 func (m *Member) RemoveCaller(ctx context.Context, request *connect.Request[controllerv1.RemoveCallerRequest]) (*connect.Response[controllerv1.RemoveCallerResponse], error) {
-	return connect.NewResponse(&controllerv1.RemoveCallerResponse{}), m.removeMember(ctx, &controllerv1.Member{Id: request.Msg.MemberId, Name: node.GetCaller(ctx).Name})
+	member, barrier := &controllerv1.Member{Id: request.Msg.MemberId, Name: node.GetCaller(ctx).Name}, m.barrier.Load()
+	if barrier == nil {
+		return nil, rpcerror.NewUnavailable("controller %q is still starting", m.config.Name)
+	}
+	if err := m.revokeController(ctx, member); err != nil {
+		return nil, err
+	}
+	if err := barrier.RecordCommits(ctx); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&controllerv1.RemoveCallerResponse{}), m.removeMember(ctx, member)
+}
+
+func (m *Member) revokeController(ctx context.Context, member *controllerv1.Member) error {
+	txn := m.store.Load().Begin()
+	txn.RevokeController(member.Name, member.Id)
+	_, err := txn.Commit(ctx)
+	return err
+}
+
+// CompleteRemovals removes each member whose removal was interrupted after the revocation. It leaves
+// the call that began a removal barrierTimeout to finish it. It returns nil when ctx ends.
+func (m *Member) CompleteRemovals(ctx context.Context) error {
+	revocationTimes := map[uint64]time.Time{}
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pollInterval):
+		}
+		for _, member := range m.ListMembers() {
+			if m.store.Load().Removals.Get(member.Name).GetMemberId() != member.Id {
+				continue
+			}
+			if revocationTimes[member.Id].IsZero() {
+				revocationTimes[member.Id] = time.Now()
+			} else if time.Since(revocationTimes[member.Id]) > barrierTimeout {
+				if err := m.completeRemoval(ctx, member); err != nil && ctx.Err() == nil {
+					slog.Warn("cannot complete the removal of a controller yet", "controller", member.Name, "error", err)
+					revocationTimes[member.Id] = time.Now()
+				}
+			}
+		}
+	}
+}
+
+func (m *Member) completeRemoval(ctx context.Context, member *controllerv1.Member) error {
+	if member.Name != m.config.Name {
+		if err := m.CheckMajorityWithout(ctx, member); err != nil {
+			return err
+		}
+		return m.removeMember(ctx, member)
+	}
+	// The others may still need this member's vote. But routers refuse its inspections, so as the leader it fences no host.
+	server := m.server.Load()
+	if !server.IsLeader() {
+		return nil
+	}
+	running, _ := m.listRunningVoters(ctx, member)
+	if len(running) == 0 {
+		return errors.New("no other voter can take over the leadership")
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	return server.etcd.Server.MoveLeader(ctx, member.Id, running[0].Id)
 }
 
 func (m *Member) removeMember(ctx context.Context, member *controllerv1.Member) error {

@@ -33,11 +33,20 @@ func (s *Store) ComputeJoinTime(name string) int64 {
 	return max(time.Now().UnixMicro(), s.FindRemoval(name).GetLastJoinTimeUnixMicros()+1)
 }
 
-// RevokeNode adds the write that revokes the certificate of removed, and every other one that its name has had so far.
+// RevokeNode adds the write that revokes the certificate of a host or router, and every other one that its name has had so far.
 func (t *Transaction) RevokeNode(removed pki.Peer) {
-	removal := &clusterv1.RemovalRecord{Name: removed.Name, LastJoinTimeUnixMicros: max(removed.JoinTime, t.store.ComputeJoinTime(removed.Name))}
-	if removed.Role != pki.RoleController { // A controller renews its own certificate.
-		removal.ExpireTimeUnixMillis = time.Now().Add(RemovalRetention).UnixMilli()
-	}
+	removal := t.store.newRemoval(removed.Name, removed.JoinTime)
+	removal.ExpireTimeUnixMillis = time.Now().Add(RemovalRetention).UnixMilli()
 	t.store.Removals.Put(t, removed.Name, removal)
+}
+
+// RevokeController is RevokeNode for a controller. Its record never expires, because a controller renews its own certificate.
+func (t *Transaction) RevokeController(name string, memberID uint64) {
+	removal := t.store.newRemoval(name, t.store.Controllers.Get(name).GetJoinTimeUnixMicros())
+	removal.MemberId = memberID
+	t.store.Removals.Put(t, name, removal)
+}
+
+func (s *Store) newRemoval(name string, joinTime int64) *clusterv1.RemovalRecord {
+	return &clusterv1.RemovalRecord{Name: name, LastJoinTimeUnixMicros: max(joinTime, s.ComputeJoinTime(name))}
 }

@@ -69,7 +69,7 @@ type QuorumServiceClient interface {
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
-	// Removes the caller's member, which cannot observe the commit of its own removal.
+	// Revokes the caller and removes its member. The caller can neither record the former, nor observe the latter.
 	RemoveCaller(context.Context, *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error)
 }
 
@@ -159,7 +159,7 @@ type QuorumServiceHandler interface {
 	// Replaces the caller's member, if it has one, by a new learner.
 	AddLearner(context.Context, *connect.Request[v1.AddLearnerRequest]) (*connect.Response[v1.AddLearnerResponse], error)
 	PromoteLearner(context.Context, *connect.Request[v1.PromoteLearnerRequest]) (*connect.Response[v1.PromoteLearnerResponse], error)
-	// Removes the caller's member, which cannot observe the commit of its own removal.
+	// Revokes the caller and removes its member. The caller can neither record the former, nor observe the latter.
 	RemoveCaller(context.Context, *connect.Request[v1.RemoveCallerRequest]) (*connect.Response[v1.RemoveCallerResponse], error)
 }
 
@@ -243,6 +243,7 @@ func (UnimplementedQuorumServiceHandler) RemoveCaller(context.Context, *connect.
 
 // RepositoryServiceClient is a client for the cirrus.controller.v1.RepositoryService service.
 type RepositoryServiceClient interface {
+	// Reads the controller's disk and its bucket, but no other controller.
 	GetLocalBlob(context.Context, *connect.Request[v1.GetLocalBlobRequest]) (*connect.Response[v1.GetLocalBlobResponse], error)
 	// Returns once every blob of the artifact is durable on this controller's disk.
 	CopyArtifact(context.Context, *connect.Request[v1.CopyArtifactRequest]) (*connect.Response[v1.CopyArtifactResponse], error)
@@ -307,6 +308,7 @@ func (c *repositoryServiceClient) RepairArtifacts(ctx context.Context, req *conn
 // RepositoryServiceHandler is an implementation of the cirrus.controller.v1.RepositoryService
 // service.
 type RepositoryServiceHandler interface {
+	// Reads the controller's disk and its bucket, but no other controller.
 	GetLocalBlob(context.Context, *connect.Request[v1.GetLocalBlobRequest]) (*connect.Response[v1.GetLocalBlobResponse], error)
 	// Returns once every blob of the artifact is durable on this controller's disk.
 	CopyArtifact(context.Context, *connect.Request[v1.CopyArtifactRequest]) (*connect.Response[v1.CopyArtifactResponse], error)
