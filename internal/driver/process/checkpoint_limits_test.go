@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -152,4 +153,27 @@ except OSError as error: print(error.errno, "12345" in open("/proc/net/ip6_flowl
 		t.Skip("the kernel has no IPv6")
 	}
 	require.Equal(t, fmt.Sprintf("%d False", unix.ENOPROTOOPT), result)
+}
+
+func TestSecretThatSpansARepeatedResumeIsRedacted(t *testing.T) {
+	t.Parallel()
+	d, output := startDriverWithCgroups(t), &outputTail{}
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: writeArtifact(t, "python3", map[string]string{"server.py": interpreterServer}),
+		Command:           []string{"python3", "server.py"}, StartMode: driver.StartBoot, Secrets: []string{"zebra-crossing"},
+	})
+	spec.Log = output.writeChunk
+	app := restoreSnapshot(t, d, spec)
+	require.Empty(t, callApp(t, app, "/", `import sys, threading; threading.Thread(target=threading.Event().wait).start(); sys.stderr = io.StringIO()`))
+	require.Empty(t, callApp(t, app, "/", `os.write(1, b"first zebra-cr")`))
+	suspended, limitedSpec := suspendInterpreter(t, app), spec
+	limitedSpec.Limits.MaxTasks = 3
+	_, err := suspended.Resume(t.Context(), limitedSpec)
+	require.ErrorIs(t, err, driver.ErrNoCapacity)
+	resumed, err := suspended.Resume(t.Context(), spec)
+	require.NoError(t, err)
+	require.Empty(t, callApp(t, resumed, "/", `os.write(1, b"ossing last\n")`))
+	require.Eventually(t, func() bool { return strings.Contains(output.String(), " last") }, testTimeout, pollInterval)
+	require.NotContains(t, output.String(), "zebra")
+	require.NotContains(t, output.String(), "ossing")
 }

@@ -38,7 +38,10 @@ func (i *instance) forwardOutput() (wait func()) {
 	go func() {
 		defer close(done)
 		i.output.startOutput(i.sandbox.Memory() != nil)
-		defer func() { i.output.endOutput(i.origin.isSuspended.Load()) }()
+		defer func() {
+			hasFailedToResume := i.output.inherited != nil && !isClosed(i.restored) // The next attempt inherits the bytes.
+			i.output.endOutput(i.origin.isSuspended.Load() || hasFailedToResume)
+		}()
 		reads := rate.NewLimiter(readBytesPerSecond, outputBytesPerSecond)
 		for {
 			length := readChunk(pipe, i.output.writeChunk)

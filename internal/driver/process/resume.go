@@ -91,10 +91,9 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 	}
 	s.connections.StopWatching()
 	spec.Snapshot, spec.SnapshotPath, spec.EncryptionKey, spec.WorkingSetPath = &s.snapshot, s.images.latest.path, key, ""
-	connectionCount := len(s.connections.ListDestinations())
 	resumed, err := s.restoreInSandbox(ctx, box, spec)
 	if errors.Is(err, driver.ErrNoCapacity) {
-		if len(s.connections.ListDestinations()) == connectionCount {
+		if s.connections.Reclaim() {
 			s.returnKey(key)
 			return nil, err
 		}
@@ -125,6 +124,7 @@ func (s *suspendedInstance) restoreInSandbox(ctx context.Context, box *sandbox.S
 	}
 	if err := resumed.waitRestored(ctx); err != nil {
 		resumed.Stop(0)
+		s.withheldOutput = resumed.output.withheld
 		return nil, err
 	}
 	return resumed, nil

@@ -81,6 +81,7 @@ func (s *Sandbox) receiveHandles() error {
 func (s *Sandbox) activate(limits cgroup.Limits) error {
 	s.view, s.hostnames = resourceview.NewView(limits), newHostnames()
 	s.slot.guard.SetMachine(s.view)
+	s.slot.guard.SetCPULimit(float64(limits.CPUMillicores) / 1000)
 	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
 		return err
 	}

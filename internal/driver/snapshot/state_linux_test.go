@@ -286,3 +286,21 @@ func TestSoftLimitIsRestoredOnAHostWithALowerHardLimit(t *testing.T) {
 	require.NoError(t, s.target.Wait(s.ctx))
 	require.Equal(t, "ok", s.getBody("/check"))
 }
+
+// A failure would let the host repeat a request, or resume a suspended instance twice.
+func TestRestoreOfARunningAppSucceedsAlthoughTheHostHasNoFreeDescriptor(t *testing.T) {
+	saved := bootScenario(t, "keep_child_writing").saveImage()
+	s := startSandbox(t, 1)
+	require.NoError(t, s.prepareRestore(saved, restore.Options{})())
+	require.Eventually(t, func() bool {
+		info, err := s.output.Stat()
+		return err == nil && info.Size() > 0
+	}, timeout, time.Millisecond)
+	var limit unix.Rlimit
+	require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+	err := s.target.Wait(s.ctx)
+	require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, err)
+	require.Equal(t, "ok", s.getBody("/check"))
+}

@@ -21,6 +21,8 @@ type KeptConnections struct {
 
 	mutex       sync.Mutex
 	connections map[flow]*keptConnection // those that have not been resumed or closed
+	owner       *assignment              // the only one that may resume them
+	hasResumed  bool                     // connections lacks at least one
 }
 
 type keptConnection struct {
@@ -96,9 +98,28 @@ func (k *KeptConnections) Close() {
 	k.connections = nil
 }
 
-func (k *KeptConnections) takeConnection(key flow) *keptConnection {
+func (k *KeptConnections) setOwner(owner *assignment) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
+	k.owner = owner
+}
+
+// Reclaim follows a failed restore, whose late packets can then resume no connection.
+// It reports whether all connections are left for another restore.
+func (k *KeptConnections) Reclaim() (isComplete bool) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.owner = nil
+	return !k.hasResumed
+}
+
+func (k *KeptConnections) takeConnection(owner *assignment, key flow) *keptConnection {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if owner != k.owner || k.connections[key] == nil {
+		return nil
+	}
+	k.hasResumed = true
 	defer delete(k.connections, key)
 	return k.connections[key]
 }
@@ -109,7 +130,7 @@ func (e *Endpoint) resumeConnection(pending *handshake) bool {
 	if owner == nil || owner.Kept == nil {
 		return false
 	}
-	remote := owner.Kept.takeConnection(pending.syn.flow)
+	remote := owner.Kept.takeConnection(owner, pending.syn.flow)
 	if remote == nil {
 		return false
 	}

@@ -183,7 +183,11 @@ func (p *Proxy) NewEndpoint(sockets Sockets) (*Endpoint, error) {
 func (e *Endpoint) Assign(tenant Tenant, visitSockets SocketVisitor) (release func()) {
 	const noticeInterval, noticeBurst = 10 * time.Second, 5
 	ctx, cancel := context.WithCancel(e.context)
-	e.assignment.Store(&assignment{Tenant: tenant, visitSockets: visitSockets, noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst), dialContext: ctx})
+	owner := &assignment{Tenant: tenant, visitSockets: visitSockets, noticeLimiter: rate.NewLimiter(rate.Every(noticeInterval), noticeBurst), dialContext: ctx}
+	if tenant.Kept != nil {
+		tenant.Kept.setOwner(owner)
+	}
+	e.assignment.Store(owner)
 	return func() {
 		e.assignment.Store(nil)
 		cancel()

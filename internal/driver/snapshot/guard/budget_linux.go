@@ -10,13 +10,19 @@ import (
 
 // The guard runs in the host's process, outside the app's CPU quota, so it has its own.
 const (
-	maxCoreShare = 0.25
+	minCoreShare = 0.25
 	maxCPUBurst  = 250 * time.Millisecond
 )
 
 // newCPUBudget returns a token bucket of nanoseconds of CPU time.
 func newCPUBudget() *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(maxCoreShare*float64(time.Second)), int(maxCPUBurst))
+	return rate.NewLimiter(rate.Limit(minCoreShare*float64(time.Second)), int(maxCPUBurst))
+}
+
+// SetCPULimit gives the guard as much CPU time as the app has, though it never uses more than one core. While it
+// is throttled, the app's threads queue in their calls, and Go's runtime starts another for each, up to the task limit.
+func (g *Guard) SetCPULimit(coreCount float64) {
+	g.budget.SetLimit(rate.Limit(max(coreCount, minCoreShare) * float64(time.Second)))
 }
 
 // runWithinBudget calls work, and then sleeps until budget covers the CPU time that it used.

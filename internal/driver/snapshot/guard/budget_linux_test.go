@@ -17,5 +17,5 @@ func TestContinuousCallsAreLimitedToAShareOfOneCore(t *testing.T) {
 			}
 		})
 	}
-	require.GreaterOrEqual(t, time.Since(startTime).Seconds(), (callCount*workTime-maxCPUBurst).Seconds()/maxCoreShare)
+	require.GreaterOrEqual(t, time.Since(startTime).Seconds(), (callCount*workTime-maxCPUBurst).Seconds()/minCoreShare)
 }

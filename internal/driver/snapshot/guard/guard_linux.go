@@ -23,6 +23,7 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -32,6 +33,7 @@ import (
 type Guard struct {
 	listener *os.File
 	done     chan struct{}
+	budget   *rate.Limiter
 	machine  atomic.Pointer[Machine]
 
 	failureObserver atomic.Pointer[func(threadID int)]
@@ -60,7 +62,7 @@ func Install(ctx context.Context, channel *syscallvm.Channel) (*Guard, error) {
 	}
 	// From Linux 6.6, this switches between the two sides without changing CPU.
 	_ = unix.IoctlSetInt(descriptors[0], unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
-	guard := &Guard{listener: os.NewFile(uintptr(descriptors[0]), "seccomp listener"), done: make(chan struct{})}
+	guard := &Guard{listener: os.NewFile(uintptr(descriptors[0]), "seccomp listener"), done: make(chan struct{}), budget: newCPUBudget()}
 	poller, err := guard.listener.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, guard.listener.Close())
@@ -106,11 +108,10 @@ func pollListener(listener uintptr) int16 {
 
 func (g *Guard) serveNotifications(poller syscall.RawConn) {
 	defer close(g.done)
-	budget := newCPUBudget()
 	_ = poller.Read(func(listener uintptr) (finished bool) {
 		for {
 			var events int16
-			runWithinBudget(budget, func() { events = g.serveNextCall(listener) })
+			runWithinBudget(g.budget, func() { events = g.serveNextCall(listener) })
 			if events&(unix.POLLIN|unix.POLLERR) == 0 {
 				return events&unix.POLLHUP != 0
 			}

@@ -212,16 +212,31 @@ func (t *Target) isStoredProgram(program *syscallvm.Program) bool {
 	return assembleErr == nil && err == nil && bytes.Equal(code, stored)
 }
 
+// waitForReply returns the descriptors for resumeStages, if the image needs it. If this process has no room
+// for them and the app already runs, the restore has succeeded: the closed pipe releases all stages at once.
+func (t *Target) waitForReply(ctx context.Context) ([]int, error) {
+	if t.hasPrologue {
+		if _, err := t.channel.Wait(ctx); err != nil {
+			return nil, err
+		}
+	}
+	descriptors, err := t.channel.Wait(ctx)
+	if _, isStep := errors.AsType[*syscallvm.StepError](err); !isStep && errors.Is(err, unix.EMFILE) {
+		_ = t.channel.CloseRead() // fails only if the channel is closed
+		if _, replyError := t.channel.Wait(ctx); replyError == nil {
+			return nil, nil
+		}
+	}
+	return descriptors, err
+}
+
 // Wait blocks until the restore reports success, which it does before any app
 // code runs. Otherwise it returns the step that failed, and the caller kills pid
 // 1. The error wraps image.ErrIncompatible if a file that the app uses is missing
 // or has changed. It may be called once.
 func (t *Target) Wait(ctx context.Context) error {
-	descriptors, err := t.channel.Wait(ctx)
-	if err == nil && t.hasPrologue {
-		descriptors, err = t.channel.Wait(ctx)
-	}
-	if err == nil && t.stages.NeedHost() {
+	descriptors, err := t.waitForReply(ctx)
+	if err == nil && len(descriptors) > 0 {
 		go t.resumeStages(descriptors[0], descriptors[1])
 		return nil
 	}

@@ -754,6 +754,15 @@ def check_many_descriptors():
     assert [int.from_bytes(os.read(event, 8), "little") for event in events[1:]] == list(range(1, len(events)))
 
 
+def keep_child_writing():
+    def write_output():
+        while os.write(1, b"x"):
+            time.sleep(0.05)
+
+    start_child(write_output)
+    yield
+
+
 def check_soft_limit():
     resource.setrlimit(resource.RLIMIT_NOFILE, (100, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     yield
