@@ -3,11 +3,17 @@
 package process
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // A host uses only the stored snapshots and boot plans of its own class. Earlier releases cloned and
@@ -16,4 +22,20 @@ func TestSnapshotsOfEarlierReleasesHaveAnotherClass(t *testing.T) {
 	for _, releasedSuffix := range []string{"-s1", "-s2", "-s3", "-s4"} {
 		require.NotEqual(t, image.LocalClass()+releasedSuffix, new(Driver).CompatibilityClass())
 	}
+}
+
+// An image stores its restore program, which runs on the stub of whichever release has the same class.
+func TestSandboxVersionCoversWhatAStoredProgramDependsOn(t *testing.T) {
+	digestByVersion := map[int]string{5: "723f5435ca65a9ff"}
+	stub, err := syscallvm.OpenExecutable()
+	require.NoError(t, err)
+	defer stub.Close()
+	digest := sha256.New()
+	_, err = io.Copy(digest, io.NewSectionReader(stub, 0, math.MaxInt32))
+	require.NoError(t, err)
+	fmt.Fprintf(digest, "%+v %v", plan.AssignDescriptors(&image.Summary{}), []uint64{
+		plan.LoadAddress, plan.BarrierAddress, plan.MarkerAddress, plan.VDSOAddress, plan.CPUTimePointerAddress, plan.LastPIDDescriptor,
+	})
+	require.Equal(t, digestByVersion[sandboxVersion], fmt.Sprintf("%.8x", digest.Sum(nil)),
+		"the stub or the layout of a restore has changed: increase sandboxVersion, and add its digest")
 }

@@ -19,3 +19,13 @@ func TestContinuousCallsAreLimitedToAShareOfOneCore(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, time.Since(startTime).Seconds(), (callCount*workTime-maxCPUBurst).Seconds()/minCoreShare)
 }
+
+func TestBudgetFollowsTheCPULimitOfTheApp(t *testing.T) {
+	for coreCount, expectedDelay := range map[float64]time.Duration{2: maxCPUBurst / 2, 0.5: 2 * maxCPUBurst, 0.1: 4 * maxCPUBurst} {
+		g := &Guard{budget: newCPUBudget()}
+		g.SetCPULimit(coreCount)
+		now := time.Now()
+		g.budget.ReserveN(now, int(maxCPUBurst))
+		require.Equal(t, expectedDelay, g.budget.ReserveN(now, int(maxCPUBurst)).DelayFrom(now))
+	}
+}

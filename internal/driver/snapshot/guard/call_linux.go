@@ -20,6 +20,7 @@ import (
 type blockedCall struct {
 	notification
 	listener uintptr
+	callers  *callerCache
 	// mayReserve is false for a thread that has already tried to reserve gaps.
 	mayReserve bool
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -12,6 +13,26 @@ import (
 
 // callerIDs identifies the thread of a blockedCall. The inner IDs are those in the sandbox.
 type callerIDs struct{ hostPID, innerPID, innerThreadID int }
+
+// callerCache halves the cost of a read of CPU time. Its zero value is empty.
+type callerCache struct {
+	expiry        time.Time
+	idsByThreadID map[int]callerIDs
+}
+
+func (c *callerCache) readIDs(threadID int) (ids callerIDs, err error) {
+	const lifetime = 50 * time.Millisecond // too short for the kernel to reuse a thread ID
+	if now := time.Now(); now.After(c.expiry) {
+		c.expiry, c.idsByThreadID = now.Add(lifetime), map[int]callerIDs{}
+	}
+	ids, found := c.idsByThreadID[threadID]
+	if !found {
+		if ids, err = readCallerIDs(threadID); err == nil {
+			c.idsByThreadID[threadID] = ids
+		}
+	}
+	return ids, err
+}
 
 // readCallerIDs avoids procfs.ReadFields, which takes longer than all else that a call needs.
 func readCallerIDs(threadID int) (callerIDs, error) {

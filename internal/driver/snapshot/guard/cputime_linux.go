@@ -39,7 +39,7 @@ func (c *blockedCall) findCPUTimeOffset() (err error) {
 		return nil
 	}
 	header := &headers[0]
-	c.caller, err = readCallerIDs(int(c.threadID))
+	c.caller, err = c.callers.readIDs(int(c.threadID))
 	if err != nil || int64(c.caller.innerPID) != header.PID {
 		return err
 	}

@@ -40,6 +40,7 @@ type Guard struct {
 
 	mutex               sync.Mutex // held from the receipt of a call until its completion
 	lastReservingThread uint32
+	callers             callerCache
 }
 
 // Install adds the filter to a stub that has no_new_privs or CAP_SYS_ADMIN, and
@@ -124,7 +125,7 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	events = pollListener(listener) // the receive ioctl ignores O_NONBLOCK
-	call := &blockedCall{listener: listener}
+	call := &blockedCall{listener: listener, callers: &g.callers}
 	// The ioctl fails if a signal has interrupted the app's call.
 	if events&unix.POLLIN == 0 || issueRequest(listener, unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call.notification)) != nil {
 		return events

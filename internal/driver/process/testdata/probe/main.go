@@ -15,6 +15,7 @@ import (
 	"os/signal"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,6 +39,15 @@ var operations = map[string]func(argument string) (any, error){
 		fmt.Sscan(argument, &number, &first, &second, &third)
 		_, _, errno := syscall.Syscall(number, first, second, third)
 		return int(errno), nil
+	},
+	"/read-cpu-time": func(argument string) (any, error) {
+		goroutineCount, err := strconv.Atoi(argument)
+		var readers sync.WaitGroup
+		for range goroutineCount {
+			readers.Go(func() { syscall.Syscall(syscall.SYS_TIMES, 0, 0, 0) })
+		}
+		readers.Wait()
+		return "ok", err
 	},
 	"/dial": func(address string) (any, error) {
 		connection, err := net.DialTimeout("tcp", address, 10*time.Second)
