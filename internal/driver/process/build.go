@@ -258,7 +258,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 
 // findPatches records the hazards in the app's memory, and returns the patches of its clones.
 func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
-	statHazard, err := procstat.FindHazard(ctx, processes)
+	statReaders, err := procstat.Inspect(ctx, processes)
 	if err != nil {
 		return nil, err
 	}
@@ -266,10 +266,10 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if err != nil {
 		return nil, err
 	}
-	_ = b.reportHazard(cmp.Or(statHazard, monitorHazard))
-	b.plan.FailsAfterSleep = statHazard != nil || monitorHazard != nil
+	_ = b.reportHazard(cmp.Or(statReaders.Hazard, monitorHazard))
+	b.plan.FailsAfterSleep = statReaders.Hazard != nil || monitorHazard != nil
 	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
-		return nil, nil
+		return statReaders.Patches, nil
 	}
 	found, err := reseed.FindPatches(ctx, processes)
 	if err != nil && (isTransient(err) || !b.canFallBackToBoot(ctx, err)) {
@@ -279,7 +279,7 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if b.reportHazard(cmp.Or(err, found.Hazard)) != nil {
 		found.Patches = nil
 	}
-	return found.Patches, nil
+	return append(found.Patches, statReaders.Patches...), nil
 }
 
 func isTransient(err error) bool {

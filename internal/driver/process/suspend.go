@@ -178,20 +178,20 @@ func (s *suspension) checkAbort() error {
 }
 
 func (s *suspension) inspectStoppedApp(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	statReaders, err := procstat.Inspect(s.ctx, processes)
 	if !s.spec.IgnoresHazards {
-		hazard, err := procstat.FindHazard(s.ctx, processes)
-		if err := cmp.Or(s.checkAbort(), err, hazard); err != nil {
+		if err := cmp.Or(s.checkAbort(), err, statReaders.Hazard); err != nil {
 			return nil, err
 		}
 		// After another error, such as that for an unknown JVM, the sleep trial decides.
-		if hazard, err = reseed.FindFixedRateTimer(s.ctx, processes); hazard != nil || isTransient(err) || s.ctx.Err() != nil {
+		if hazard, err := reseed.FindFixedRateTimer(s.ctx, processes); hazard != nil || isTransient(err) || s.ctx.Err() != nil {
 			return nil, cmp.Or(s.checkAbort(), hazard, err)
 		}
 	}
-	return s.pauseConnections(processes)
+	return statReaders.Patches, s.pauseConnections(processes)
 }
 
-func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {
+func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) error {
 	s.manifest = *s.instance.snapshot.manifest
 	s.manifest.Version, s.manifest.ConnectionCount = sandboxVersion, len(s.instance.sandbox.ReadEgressActivity().Destinations)
 	s.manifest.HasTimerIO = s.instance.snapshot.hasTimerIO()
@@ -202,7 +202,7 @@ func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) ([]
 	if err == nil {
 		s.pause = pause
 	}
-	return nil, err
+	return err
 }
 
 // writeAttachment stores the instance's changes to its directory over those that it was restored with.

@@ -6,6 +6,7 @@ package procstat
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -13,64 +14,78 @@ import (
 	"strconv"
 	"strings"
 
+	"cirrus.example/cirrus/internal/driver/reseed/hotspot"
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 var statPath = regexp.MustCompile(`/proc/\d+(/task/\d+)?/stat$`)
 
-// FindHazard returns why a restore of processes would mislead a reader of /proc/PID/stat, or nil.
-// In a restored process it searches only the pages written since the restore, whose image has passed the same check.
-func FindHazard(ctx context.Context, processes []checkpoint.StoppedProcess) (hazard, err error) {
-	for _, process := range processes {
-		hasChild := slices.ContainsFunc(processes, func(other checkpoint.StoppedProcess) bool { return other.ParentPID == process.PID })
-		reader, err := findReader(ctx, process.HostPID, hasChild)
-		if err != nil {
-			return nil, fmt.Errorf("search process %d for readers of /proc/PID/stat: %w", process.PID, err)
-		}
-		if reader != "" {
-			return fmt.Errorf("process %d %q %s, and a restore resets the start time and CPU time in /proc", process.PID, process.Name, reader), nil
-		}
-	}
-	return nil, nil
+// Result is what Inspect found in all processes of an app.
+type Result struct {
+	// Hazard is why a restore would mislead a reader of /proc/PID/stat despite Patches, or nil.
+	Hazard  error
+	Patches []image.Patch
 }
 
-// findReader returns a description of the reader, or "".
-func findReader(ctx context.Context, pid int, hasChild bool) (string, error) {
+// Inspect searches processes for readers of /proc/PID/stat.
+// In a restored process it searches only the pages written since the restore, whose image has passed the same check.
+func Inspect(ctx context.Context, processes []checkpoint.StoppedProcess) (result Result, err error) {
+	for _, process := range processes {
+		hasChild := slices.ContainsFunc(processes, func(other checkpoint.StoppedProcess) bool { return other.ParentPID == process.PID })
+		found, err := findReader(ctx, process.HostPID, hasChild)
+		if err != nil {
+			return Result{}, fmt.Errorf("search process %d for readers of /proc/PID/stat: %w", process.PID, err)
+		}
+		if found.Hazard != nil && result.Hazard == nil {
+			result.Hazard = fmt.Errorf("process %d %q %w, and a restore resets the start time and CPU time in /proc", process.PID, process.Name, found.Hazard)
+		}
+		for _, patch := range found.Patches {
+			patch.PID = process.PID
+			result.Patches = append(result.Patches, patch)
+		}
+	}
+	return result, nil
+}
+
+// findReader describes the reader in the Hazard of its result.
+func findReader(ctx context.Context, pid int, hasChild bool) (memory.Findings, error) {
 	descriptors, err := procfs.ListNumbers(pid, "fd")
 	if err != nil {
-		return "", err
+		return memory.Findings{}, err
 	}
 	for _, descriptor := range descriptors {
 		// pidusage keeps the file open for as long as it keeps the previous reading.
 		target, _ := os.Readlink(procfs.FormatPath(pid, "fd/"+strconv.Itoa(descriptor))) // checkpoint.Save reports a failure
 		if path := statPath.FindString(target); path != "" {
-			return "keeps " + path + " open", nil
+			return memory.Findings{Hazard: fmt.Errorf("keeps %s open", path)}, nil
 		}
 	}
 	mappings, err := procfs.ReadText(pid, "maps")
 	switch isJVM := strings.Contains(mappings, "/libjvm.so"); {
 	case isJVM && hasChild: // Process.destroy does nothing if the child's start time has changed.
-		return "is a JVM with a child process", nil
+		return memory.Findings{Hazard: errors.New("is a JVM with a child process")}, nil
 	case isJVM:
-		return searchMemory(ctx, pid, hasProcessInfoClass, "uses ProcessHandle.info")
+		return memory.Search(ctx, pid, inspectProcessHandle)
 	case strings.Contains(mappings, "/_psutil_linux."):
-		return searchMemory(ctx, pid, hasPsutilProcess, "holds a psutil.Process")
+		return memory.Search(ctx, pid, func(space *memory.Space) error {
+			if hasPsutilProcess(space) {
+				space.ReportHazard("holds a psutil.Process")
+			}
+			return nil
+		})
 	}
-	return "", err
+	return memory.Findings{}, err
 }
 
-func searchMemory(ctx context.Context, pid int, hasReader func(*memory.Space) bool, description string) (string, error) {
-	space, err := memory.Open(ctx, pid)
-	if err != nil {
-		return "", err
+func inspectProcessHandle(space *memory.Space) error {
+	callsInfo, err := hotspot.PatchProcessHandle(space)
+	if callsInfo || hasProcessInfoClass(space) {
+		space.ReportHazard("uses ProcessHandle.info")
 	}
-	isFound := hasReader(space)
-	if _, err := space.Close(); err != nil || !isFound {
-		return "", err
-	}
-	return description, nil
+	return err
 }
 
 // hasProcessInfoClass finds HotSpot's Symbol, a length and a name, for the native method of ProcessHandleImpl.Info.

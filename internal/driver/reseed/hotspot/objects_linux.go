@@ -108,10 +108,14 @@ func (h *heap) locateField(object uint64, name string) uint64 {
 	return 0
 }
 
+func (h *heap) isArrayClass(class uint64) bool {
+	return int32(h.ReadInteger(class+h.getMember("Klass::_layout_helper"), 4)) < 0
+}
+
 // listSupertypes returns class, its superclasses and all of their interfaces. It returns nil for an array class.
 func (h *heap) listSupertypes(class uint64) (supertypes []uint64) {
 	const maxInterfaceCount = 256
-	if int32(h.ReadInteger(class+h.getMember("Klass::_layout_helper"), 4)) < 0 {
+	if h.isArrayClass(class) {
 		return nil
 	}
 	interfaces := h.readMember(class, "InstanceKlass::_transitive_interfaces", "Klass::_secondary_supers")

@@ -88,6 +88,17 @@ func Open(ctx context.Context, pid int) (*Space, error) {
 	return s, nil
 }
 
+// Search runs find on the address space of the stopped process pid.
+func Search(ctx context.Context, pid int, find func(*Space) error) (Findings, error) {
+	space, err := Open(ctx, pid)
+	if err != nil {
+		return Findings{}, err
+	}
+	findErr := find(space)
+	findings, err := space.Close()
+	return findings, cmp.Or(err, findErr) // findErr may be only a consequence of err
+}
+
 // MarkRuntimeKnown sets Findings.IsRuntimeKnown.
 func (s *Space) MarkRuntimeKnown() { s.findings.IsRuntimeKnown = true }
 
