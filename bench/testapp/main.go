@@ -10,7 +10,9 @@
 package main
 
 import (
-	"crypto/rand"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -42,17 +44,24 @@ type app struct {
 	peakActiveCount int
 }
 
+// fillWithKeystream fills data with incompressible bytes that depend on seed.
+func fillWithKeystream(data []byte, seed string) {
+	key := sha256.Sum256([]byte(seed))
+	block, _ := aes.NewCipher(key[:]) // The key has a valid size.
+	cipher.NewCTR(block, make([]byte, aes.BlockSize)).XORKeyStream(data, data)
+}
+
 func main() {
 	heapMegabytes, _ := strconv.Atoi(os.Getenv("HEAP_MB"))
 	keepAliveTimeout, _ := time.ParseDuration(os.Getenv("KEEP_ALIVE_TIMEOUT"))
 	a := &app{
-		bootID:        rand.Text(),
+		bootID:        strconv.FormatInt(time.Now().UnixNano(), 36), // A use of crypto/rand would prevent cloning.
 		version:       os.Getenv("VERSION"),
 		logsRequests:  os.Getenv("LOG_REQUESTS") == "1",
 		heap:          make([]byte, heapMegabytes<<20),
 		confirmations: make(chan struct{}),
 	}
-	rand.Read(a.heap)
+	fillWithKeystream(a.heap, a.bootID)
 	a.heapChecksum = crc32.ChecksumIEEE(a.heap)
 	fmt.Println("boot", a.bootID)
 	if brokerAddress != "" && !strings.HasSuffix(os.Getenv("BROKER_LOGIN"), ",lazy") {

@@ -3,6 +3,7 @@
 import gc
 import hashlib
 import uuid
+from datetime import datetime
 
 from flask import Flask, abort, request
 
@@ -10,9 +11,14 @@ PAGE_SIZE = 1000
 PAGE_COUNT = 100
 
 app = Flask(__name__)
-boot_id = uuid.uuid4()
+boot_id = datetime.now().isoformat()
 digests = [hashlib.sha256(b"%d" % index).hexdigest() for index in range(PAGE_SIZE * PAGE_COUNT)]
 print(f"booted {boot_id}")
+
+
+@app.get("/health")
+def get_health() -> str:
+    return "ok"
 
 
 @app.get("/items")

@@ -12,6 +12,7 @@ import (
 	"os"
 	"runtime/debug"
 	"strconv"
+	"time"
 )
 
 const pageSize, pageCount = 1000, 100
@@ -22,7 +23,7 @@ type item struct {
 }
 
 func main() {
-	bootID := rand.Text()
+	bootID := time.Now().Format(time.RFC3339Nano)
 	catalog := make([]item, pageSize*pageCount)
 	for id := range catalog {
 		catalog[id] = item{id, fmt.Sprintf("%x", sha256.Sum256([]byte(strconv.Itoa(id))))}

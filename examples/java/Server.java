@@ -5,6 +5,7 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.StringJoiner;
@@ -15,7 +16,7 @@ import java.util.concurrent.Executors;
 public class Server {
     private static final int PAGE_SIZE = 1000;
     private static final int PAGE_COUNT = 100;
-    private static final UUID BOOT_ID = UUID.randomUUID();
+    private static final Instant BOOT_ID = Instant.now();
     private static final String[] DIGESTS = new String[PAGE_SIZE * PAGE_COUNT];
 
     public static void main(String[] arguments) throws Exception {

@@ -33,6 +33,7 @@ const (
 	single     = "--env=DATABASE_CLIENT=single"
 	subscriber = "--env=DATABASE_CLIENT=subscriber"
 	warmProbe  = "--warmup=/probe"
+	forceClone = "--start-mode=clone"
 	warmQuery  = "--warmup=/query?seed=0"
 )
 
@@ -53,11 +54,14 @@ var testCases = []testCase{
 	{"rust", "boot", nil},
 	{"php", "boot", nil},
 
-	{"express-warm", "boot", []string{warmProbe}}, // The probe calls randomUUID.
-	{"express-warm-forced", "clone", []string{warmProbe, "--start-mode=clone"}},
-	{"django-warm", "clone", []string{warmProbe}},
-	{"java-warm", "clone", []string{warmProbe}},
-	{"go-warm", "clone", []string{warmProbe}},
+	{"nextjs-rendered", "clone", []string{"--warmup=/?seed=0"}},
+	// The probe draws random values, so it selects "boot" unless the mode is forced.
+	{"express-warm", "boot", []string{warmProbe}},
+	{"nextjs-warm", "boot", []string{warmProbe}},
+	{"express-warm-forced", "clone", []string{warmProbe, forceClone}},
+	{"django-warm-forced", "clone", []string{warmProbe, forceClone}},
+	{"java-warm-forced", "clone", []string{warmProbe, forceClone}},
+	{"go-warm-forced", "clone", []string{warmProbe, forceClone}},
 
 	{"express-pool", "boot", []string{postgres}},
 	{"express-client", "boot", []string{postgres, single}},

@@ -2,13 +2,13 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
-import java.util.UUID;
 
 /** An HTTP server with HEAP_MB of live heap. */
 public final class Server {
     public static void main(String[] arguments) throws IOException {
-        String bootId = UUID.randomUUID().toString();
+        String bootId = Instant.now().toString();
         long[][] heap = new long[128 * Integer.parseInt(System.getenv().getOrDefault("HEAP_MB", "0"))][1024];
         for (int index = 0; index < heap.length; index++) {
             Arrays.fill(heap[index], index);

@@ -2,10 +2,10 @@
 
 import json
 import os
-import uuid
+from datetime import datetime
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-BOOT_ID: str = str(uuid.uuid4())
+BOOT_ID: str = datetime.now().isoformat()
 HEAP: list[bytes] = [index.to_bytes(8, "little") * 1024 for index in range(128 * int(os.environ.get("HEAP_MB", "0")))]
 
 

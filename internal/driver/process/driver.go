@@ -186,6 +186,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	files := map[string][]byte{resolverPath: d.poolConfig.Proxy.FormatResolverFile(), javaAgentPath: javaAgent}
 	files[sandbox.ReplacedFilesDirectory+"/.empty"] = nil
 	addNodeFiles(files)
+	addPythonFiles(files)
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"cirrus.example/cirrus/internal/driver/reseed/nodejs"
+	"cirrus.example/cirrus/internal/driver/reseed/preload"
 )
 
 // The timer of V8's memory reducer is in the snapshot and expires during sleep, so every wake would
@@ -35,7 +35,7 @@ const (
 var nodeInstallDirectories = []string{"/usr/local/bin", "/usr/bin"}
 
 func addNodeFiles(files map[string][]byte) {
-	files[entropyTrackerPath] = nodejs.EntropyTracker
+	files[entropyTrackerPath] = preload.NodeTracker
 	files[nodePreloadPath] = []byte(nodePreload)
 	for _, directory := range nodeInstallDirectories {
 		// The kernel appends the wrapper's own path. A shell script would drop variables whose names have a dot.

@@ -62,6 +62,10 @@ func patchGo(space *memory.Space) error {
 	for _, candidate := range candidates {
 		if isStateOffset[candidate.offset] {
 			space.RandomizeBytes(candidate.address, chachaIndexOffset)
+			// m.cheaprand follows, which libraries reach through go:linkname. A pointer there would mean another layout.
+			if cheapState := candidate.address + chachaSize; space.ReadWord(cheapState)>>48 != 0 {
+				space.RandomizeBytes(cheapState, memory.WordSize)
+			}
 			threadStates = append(threadStates, candidate.address)
 		}
 	}
@@ -88,19 +92,11 @@ func canFillChaCha8Buffer(space *memory.Space) bool {
 }
 
 // inspectGoProgram marks the runtime as known if the executable, and not only a
-// library, is written in Go. Its build information lists the modules that it contains.
+// library, is written in Go, and so has build information.
 func inspectGoProgram(space *memory.Space) {
 	for _, area := range space.Areas {
-		if area.Path != space.Executable || area.Protection&unix.PROT_WRITE == 0 {
-			continue
-		}
-		if _, buildInfo, found := bytes.Cut(space.ReadArea(area), []byte("\xff Go buildinf:")); found {
+		if area.Path == space.Executable && area.Protection&unix.PROT_WRITE != 0 && bytes.Contains(space.ReadArea(area), []byte("\xff Go buildinf:")) {
 			space.MarkRuntimeKnown()
-			for _, module := range []string{"go.mongodb.org/mongo-driver", "github.com/rs/xid"} {
-				if bytes.Contains(buildInfo, []byte("\ndep\t"+module)) {
-					space.ReportHazard("%s derives every identifier from one random value", module)
-				}
-			}
 		}
 	}
 	// The state of each of these is at most 16 arbitrary bytes, and cannot be found.
@@ -114,6 +110,7 @@ func inspectGoProgram(space *memory.Space) {
 		}
 	}
 	findGoSources(space)
+	findGoEntropyUse(space)
 	patchGoReadBuffer(space)
 }
 

@@ -1,6 +1,7 @@
 package reseed_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
@@ -17,6 +19,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		CGO_ENABLED=0 go build -o server gosource/main.go
 		CGO_ENABLED=0 go build -ldflags=-s -o pcg-server gosource/main.go gosource/pcg.go
 		CGO_ENABLED=0 go build -o reader-server gosource/main.go gosource/reader.go
+		CGO_ENABLED=0 go build -buildmode=pie -ldflags=-s -o stripped-server gosource/main.go
 		g++ -shared -fPIC -o native.so native.cc; g++ -shared -fPIC -DREENTRANT -o reentrant.so native.cc
 		(cd extension; cargo build --offline --quiet; mv target/debug/libextension.so ../extension.node; rm -r target)
 		mkdir markupsafe; cp native.so markupsafe/_speedups.so; gcc -shared -fPIC -o libsqlite3.so.0 old_sqlite.c
@@ -36,35 +39,44 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		// bootReason is empty if the app must be cloned, and value if every wake must yield a new one.
 		bootReason, value string
 	}{
-		"unknown runtime":           {"perl server.pl", `"perl" cannot be cloned: its runtime is not one`, ""},
-		"unknown sidecar":           {"perl -e sleep & " + runPython("import random", "random.random()"), `"perl" cannot be cloned`, ""},
-		"unknown OpenSSL":           {runPython(`import ctypes, random; ctypes.CDLL("./libcrypto.so.99")`, "random.random()"), "is not OpenSSL", ""},
-		"unknown Python layout":     {runPython("import random; del random._inst", "random.random()"), "random module was not found", ""},
-		"Python constant seed":      {runPython("import random; random.seed(42)", "random.random()"), "the app seeded", "0.6394267984578837"},
-		"Python used constant seed": {runPython("import random; random.seed(42); random.randbytes(400000)", "random.random()"), "the app seeded", "0.9666234772105508"},
-		"Python text seed":          {runPython(`import random; random.seed("a" * 64)`, "random.random()"), "the app seeded", "0.27802844632239254"},
-		"Python time seed":          {runPython("import random, time; random.seed(time.time_ns()); random.random()", "random.random()"), "the app seeded", ""},
-		"Python seed of gunicorn":   {runPython("import random; random.seed(os.urandom(64)); random.random()", "random.random()"), "", ""},
-		"Python subclass":           {runPython(`import random; own = type("Own", (random.Random,), {})()`, "own.random()"), "", ""},
-		"Python indirect subclass":  {runPython(`import random; own = type("C", (type("B", (type("A", (random.Random,), {}),), {}),), {})()`, "own.random()"), "", ""},
-		"Python base class":         {runPython("import random, _random; own = _random.Random()", "own.random()"), "", ""},
-		"Python small random seed":  {runPython("import random; random.seed(os.urandom(1)[0])", "os.urandom(8)"), "the app seeded", ""},
-		"Python long seed":          {runPython(`import random; own = random.Random("k" * 2000)`, "os.urandom(8)"), "the app seeded", ""},
-		"Python cached gauss":       {runPython("import random; random.gauss(0, 1)", "random.gauss(0, 1)"), "random.gauss", ""},
-		"Python consumed gauss":     {runPython("import random; random.gauss(0, 1); random.gauss(0, 1)", "random.gauss(0, 1)"), "", ""},
-		"Python tempfile":           {runPython("import tempfile; tempfile.mktemp()", "tempfile.mktemp()"), "", ""},
-		"NumPy":                     {runPython("import numpy.random", "numpy.random.random()"), "numpy/random", ""},
-		"Python bson":               {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},
+		"unknown runtime":               {"perl server.pl", `"perl" cannot be cloned: its runtime is not one`, ""},
+		"unknown sidecar":               {"perl -e sleep & " + runPython("import random", "random.random()"), `"perl" cannot be cloned`, ""},
+		"unknown OpenSSL":               {runPython(`import ctypes, random; ctypes.CDLL("./libcrypto.so.99")`, "random.random()"), "is not OpenSSL", ""},
+		"unknown Python layout":         {runPython("import random; del random._inst", "random.random()"), "random module was not found", ""},
+		"Python constant seed":          {runPython("import random; random.seed(42)", "random.random()"), "the app seeded", "0.6394267984578837"},
+		"Python used constant seed":     {runPython("import random; random.seed(42); random.randbytes(400000)", "random.random()"), "the app seeded", "0.9666234772105508"},
+		"Python text seed":              {runPython(`import random; random.seed("a" * 64)`, "random.random()"), "the app seeded", "0.27802844632239254"},
+		"Python time seed":              {runPython("import random, time; random.seed(time.time_ns()); random.random()", "random.random()"), "the app seeded", ""},
+		"Python seed of gunicorn":       {runPython("import gunicorn.util, random; gunicorn.util.seed(); random.random()", "random.random()"), "", ""},
+		"Python subclass":               {runPython(`import random; own = type("Own", (random.Random,), {})()`, "own.random()"), "", ""},
+		"Python indirect subclass":      {runPython(`import random; own = type("C", (type("B", (type("A", (random.Random,), {}),), {}),), {})()`, "own.random()"), "", ""},
+		"Python base class":             {runPython("import random, _random; own = _random.Random()", "own.random()"), "", ""},
+		"Python small random seed":      {runPython("import random; random.seed(os.urandom(1)[0])", "os.urandom(8)"), "the app seeded", ""},
+		"Python long seed":              {runPython(`import random; own = random.Random("k" * 2000)`, "os.urandom(8)"), "the app seeded", ""},
+		"Python cached gauss":           {runPython("import random; random.gauss(0, 1)", "random.gauss(0, 1)"), "random.gauss", ""},
+		"Python consumed gauss":         {runPython("import random; random.gauss(0, 1); random.gauss(0, 1)", "random.gauss(0, 1)"), "", ""},
+		"Python tempfile":               {runPython("import tempfile; tempfile.mktemp()", "tempfile.mktemp()"), "", ""},
+		"Python prefix":                 {runPython("import uuid; prefix = uuid.uuid4()", "prefix"), `"<string>" called "os.urandom"`, ""},
+		"Python pool":                   {runPython("pool = iter(os.getrandom(64).hex(\" \", 8).split())", "next(pool)"), `"os.getrandom"`, ""},
+		"Python seed from secrets":      {runPython("import secrets; state = secrets.randbits(64)", "state"), `"os.urandom"`, ""},
+		"Python first use in a request": {runPython("import multiprocessing, uuid", "uuid.uuid4()"), "", ""},
+		"Python without the preload":    {"PYTHONPATH=. " + runPython("", "os.urandom(8)"), "without the preload", ""},
+		"NumPy":                         {runPython("import numpy.random", "numpy.random.random()"), "numpy/random", ""},
+		"Python bson":                   {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},
 		"Node bson": {`node -e 'const { ObjectId } = require("bson"); new ObjectId();
 			http.createServer((_, response) => response.end(new ObjectId().toString().slice(8))).listen(8080)'`, "bson", ""},
 		"Node first use in a request": {runNode(`const { randomUUID } = require("crypto")`, "randomUUID()"), "", ""},
+		"Node seed from Math.random":  {runNode("let counter = Math.random()", "counter++"), `"Math.random"`, ""},
 		"Node pool":                   {runNode(`const a = require("crypto").randomFillSync(Buffer.alloc(64))`, `a.toString("hex")`), `"randomFillSync"`, ""},
 		"Node Web Crypto pool":        {runNode(`const a = require("crypto").getRandomValues(new Uint8Array(64))`, "a"), `"getRandomValues"`, ""},
 		"Node prefix from an import":  {runNode(`const a = import("node:crypto").then(({ randomUUID }) => randomUUID())`, "await a"), `"randomUUID"`, ""},
 		"Node seed in a worker":       {runNode(startWorker+"{ eval: true })", "Math.random()"), `"randomBytes"`, ""},
-		"Node untracked worker":       {runNode(startWorker+"{ eval: true, env: {}, execArgv: [] })", "Math.random()"), "node:crypto", ""},
+		"Node untracked worker":       {runNode(startWorker+"{ eval: true, env: {}, execArgv: [] })", "Math.random()"), "without the preload", ""},
 		"Node without the preload":    {"NODE_OPTIONS= /usr/bin/" + runNode("", "Math.random()"), "without the preload", ""},
 		"Go used ChaCha8":             {"./reader-server reader $(./reader-server offset)", "a ChaCha8 generator", ""},
+		"Go prefix":                   {"./server prefix", "used crypto/rand", ""},
+		"Go prefix in a stripped PIE": {"./stripped-server prefix", "used crypto/rand", ""},
+		"Go first use in a request":   {"./stripped-server crypto", "", ""},
 		"Go rand.Read":                {"./server read", "", ""},
 		"Go source":                   {"./server source", "a source of math/rand", ""},
 		"Go ChaCha8":                  {"./server chacha8", "a ChaCha8 generator", ""},
@@ -83,16 +95,19 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Rust in Python":    {runPython(`import ctypes; rust = ctypes.CDLL("./extension.node"); rust.draw_value()`, "rust.draw_value()"), "has Rust code", ""},
 		"Rust in Node": {`node -e 'const drawValue = require("./extension.node"); drawValue();
 			http.createServer((_, response) => response.end(String(drawValue()))).listen(8080)'`, "has Rust code", ""},
-		"known Rust extension":    {runPython("import random, cryptography.hazmat.bindings._rust", "random.random()"), "", ""},
-		"Ruby":                    {"ruby server.rb", `"ruby" cannot be cloned`, ""},
-		"Java Random":             {"java Server unseeded", "java/util/Random", ""},
-		"Java seeded Random":      {"java Server seeded", "java/util/Random", "-1170105035"},
-		"Java seeded SHA1PRNG":    {"java Server sha1", "SHA1PRNG", "-720715128"},
-		"Java unreachable Random": {"java Server garbage", "", ""},
-		"Java Random on a stack":  {"java Server local", "java/util/Random", ""},
-		"Java RandomGenerator":    {"java Server default", "L32X64MixRandom", ""},
-		"Java other provider":     {"java Server provider", "Server$CounterProvider", ""},
-		"Java fixed-rate Timer":   {"java Server timer", "missed ticks", ""},
+		"known Rust extension":     {runPython("import random, cryptography.hazmat.bindings._rust", "random.random()"), "", ""},
+		"Ruby":                     {"ruby server.rb", `"ruby" cannot be cloned`, ""},
+		"Java Random":              {"java Server unseeded", "java/util/Random", ""},
+		"Java seeded Random":       {"java Server seeded", "java/util/Random", "-1170105035"},
+		"Java seeded SHA1PRNG":     {"java Server sha1", "SHA1PRNG", "-720715128"},
+		"Java unreachable Random":  {"java Server garbage", "", ""},
+		"Java Random on a stack":   {"java Server local", "java/util/Random", ""},
+		"Java RandomGenerator":     {"java Server default", "L32X64MixRandom", ""},
+		"Java other provider":      {"java Server provider", "Server$CounterProvider", ""},
+		"Java prefix":              {"java Server prefix", "used SecureRandom", ""},
+		"Java DRBG prefix":         {"java Server drbg", "used SecureRandom", ""},
+		"Java unused SecureRandom": {"java Server secure", "", ""},
+		"Java fixed-rate Timer":    {"java Server timer", "missed ticks", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -131,4 +146,29 @@ func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
 		second, _ := wakeApp(t, d, built)
 		require.NotEqual(t, first, second)
 	}
+}
+
+func TestGeneratorInTheAppsOwnCodeRepeatsNoValue(t *testing.T) {
+	d, spec := startDriver(t), prepareApp(t, app{directory: "hazards", command: "python3 server.py"})
+	spec.StartMode = driver.StartAuto
+	spec.Environment = append(spec.Environment, "BOOT=import itertools, time; counter = itertools.count(time.time_ns())", "VALUE=next(counter)")
+	built := buildSnapshot(t, d, spec)
+	first, _ := wakeApp(t, d, built)
+	var violation error
+	if second, _ := wakeApp(t, d, built); first == second {
+		violation = fmt.Errorf("two instances returned %s", first)
+	}
+	knownbug.Expect(t, "clones repeat the values of an unrecognized generator", violation)
+}
+
+func TestPythonPreloadIsTransparent(t *testing.T) {
+	d, spec := startDriver(t), prepareApp(t, app{directory: "hazards", command: "python3 server.py"})
+	require.NoError(t, os.WriteFile(filepath.Join(spec.ArtifactDirectory, "sitecustomize.py"), []byte("owner = 'app'"), 0o644))
+	spec.StartMode = driver.StartAuto
+	spec.Environment = append(spec.Environment, "PYTHONPATH=/app", "BOOT=import pickle, sitecustomize, sys; source = type('Source', (), {'read': os.urandom})()",
+		"VALUE=sitecustomize.owner, sys.path[:2], len(source.read(3)), pickle.loads(pickle.dumps(os.urandom)) is os.urandom")
+	built := buildSnapshot(t, d, spec)
+	require.Equal(t, driver.StartClone, built.Snapshot.GetStartDecision().Mode)
+	body, _ := wakeApp(t, d, built)
+	require.Equal(t, "('app', ['/app', '/app'], 3, True)", body)
 }

@@ -21,7 +21,7 @@ var (
 		`c|m|dl|rt|util|pthread|resolv|gcc_s|stdc\+\+|atomic|ffi|iconv|ssl|crypto|sqlite3|expat|mpdec|readline|tinfow?|ncursesw?|` +
 		`z|bz2|lzma|zstd|brotli(common|dec|enc)|uv|cares|nghttp2|icu(data|i18n|uc)|uuid))(-[0-9a-f]{8})?\.so[\d.]*$`)
 	// safeExtension matches the extension modules of common Python packages.
-	safeExtension = regexp.MustCompile(`/((aiohttp|asyncpg|charset_normalizer|frozenlist|google/_upb|greenlet|hiredis|httptools|markupsafe|` +
+	safeExtension = regexp.MustCompile(`/((aiohttp|asyncpg|backports/zstd|charset_normalizer|frozenlist|google/_upb|greenlet|hiredis|httptools|markupsafe|` +
 		`msgpack|msgspec|multidict|propcache|psutil|psycopg2|psycopg_binary|psycopg2?_binary\.libs|pydantic|regex|simplejson|sqlalchemy|` +
 		`tornado|uvloop|websockets|wrapt|yaml|yarl|zope/interface|zstandard)/([^/]+/)?|(_brotli|_cffi_backend|ujson)\.)[^/]+\.so[\d.]*$`)
 )

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
+	"cirrus.example/cirrus/internal/driver/reseed/preload"
 )
 
 var pythonName = regexp.MustCompile(`^python(3[.0-9]*t?)?$`)
@@ -62,14 +63,20 @@ func (g pythonGenerator) hasCachedGaussValue(space *memory.Space) bool {
 	return false
 }
 
+// inspectPythonProgram marks the runtime as known if the executable is CPython, and reports its use of os.urandom.
+func inspectPythonProgram(space *memory.Space) error {
+	if pythonName.MatchString(path.Base(space.Executable)) {
+		space.MarkRuntimeKnown()
+		preload.FindEntropyUse(space, "PYTHONPATH")
+	}
+	return nil
+}
+
 // patchPython randomizes each Mersenne Twister of CPython's random module that the
 // kernel seeded. An explicit seed may be a constant, a time or a process ID, so neither keeping
 // nor replacing its state is safe.
 func patchPython(space *memory.Space) error {
 	const maxGeneratorCount = 64
-	if pythonName.MatchString(path.Base(space.Executable)) {
-		space.MarkRuntimeKnown()
-	}
 	shared, found := findSharedGenerator(space)
 	if !found {
 		for range space.FindBytes([]byte("_randbelow_with_getrandbits")) { // a method of Random

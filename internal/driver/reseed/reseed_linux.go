@@ -41,10 +41,10 @@ type finder func(space *memory.Space) error
 // Every finder runs on every process, because a program can have any name and can embed several runtimes.
 var finders = []finder{
 	nodejs.PatchGenerators, hotspot.PatchGenerators, patchGo, patchPython, patchOpenSSL, patchSQLite,
-	findKnownHazards, findNativeGenerators, findRustLibraries, findUnlistedLibraries,
+	findKnownHazards, findNativeGenerators, findRustLibraries, findUnlistedLibraries, inspectPythonProgram,
 }
 
-var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.22 or later)")
+var errUnknownRuntime = errors.New("its runtime is not one whose random number generators Cirrus reseeds (Node, CPython, HotSpot, Go 1.24 or later)")
 
 // Result is what FindPatches found in all processes of an app.
 type Result struct {
@@ -65,7 +65,7 @@ func FindPatches(ctx context.Context, processes []checkpoint.StoppedProcess) (Re
 	for index := range findings {
 		process, find := processes[index/len(finders)], finders[index%len(finders)]
 		group.Go(func() (err error) {
-			if findings[index], err = runFinder(ctx, process, find); err != nil {
+			if findings[index], err = memory.Search(ctx, process.HostPID, find); err != nil {
 				return fmt.Errorf("process %d %q: cannot reseed its random number generators: %w", process.PID, process.Name, err)
 			}
 			return nil
@@ -97,14 +97,4 @@ func (r *Result) addProcess(process checkpoint.StoppedProcess, findings []memory
 	if hazard != nil && r.Hazard == nil {
 		r.Hazard = fmt.Errorf("process %d %q cannot be cloned: %w", process.PID, process.Name, hazard)
 	}
-}
-
-func runFinder(ctx context.Context, process checkpoint.StoppedProcess, find finder) (memory.Findings, error) {
-	space, err := memory.Open(ctx, process.HostPID)
-	if err != nil {
-		return memory.Findings{}, err
-	}
-	findErr := find(space)
-	findings, err := space.Close()
-	return findings, cmp.Or(err, findErr) // findErr may be only a consequence of err
 }

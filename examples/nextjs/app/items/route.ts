@@ -1,5 +1,5 @@
 // Serves pages of a catalog that it computes once, when Next.js loads this route.
-import { createHash } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import type { NextRequest } from "next/server";
 
 const PAGE_SIZE = 1000;
@@ -21,5 +21,5 @@ export function GET(request: NextRequest): Response {
     return new Response(null, { status: 404 });
   }
   const items = catalog.slice(page * PAGE_SIZE, (page + 1) * PAGE_SIZE);
-  return Response.json({ boot_id: bootId, request_id: Math.random().toString(36).slice(2), gc_count: gcCount, items });
+  return Response.json({ boot_id: bootId, request_id: randomUUID(), gc_count: gcCount, items });
 }

@@ -56,6 +56,15 @@ func (h *heap) reportLiveHazards() {
 	}
 }
 
+// findEntropyUse reports that a SecureRandom has produced bytes. They may be a pool, a seed or a prefix of identifiers,
+// which no search can find. NativePRNG creates one of mixers for its first bytes, and the other algorithms load a seeder.
+func (h *heap) findEntropyUse(mixers []uint64) {
+	hasSeeder := h.classes[providerPackage+"SecureRandom$SeederHolder"] != 0 || h.classes[providerPackage+"AbstractDrbg$SeederHolder"] != 0
+	if hasSeeder || slices.Max(mixers) != 0 {
+		h.ReportHazard("the app used SecureRandom or UUID.randomUUID before the snapshot")
+	}
+}
+
 func (h *heap) listUncoveredGeneratorClasses() (classes []uint64) {
 	isGeneratorType := map[uint64]bool{}
 	for class := range h.isClass {

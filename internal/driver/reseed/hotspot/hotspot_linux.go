@@ -58,9 +58,11 @@ func PatchGenerators(space *memory.Space) error {
 	}
 	h.patchSeeds()
 	threadCount := h.patchThreadLocalRandom()
-	h.patchSHA1Generators(h.patchNativeGenerators())
+	mixers := h.patchNativeGenerators()
+	h.patchSHA1Generators(mixers)
 	h.patchDRBGs()
 	h.findHazards()
+	h.findEntropyUse(mixers)
 	switch {
 	case h.missingMember != "":
 		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", h.missingMember)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
+	"cirrus.example/cirrus/internal/driver/reseed/preload"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 )
 
@@ -39,7 +40,7 @@ func PatchGenerators(space *memory.Space) error {
 		return &checkpoint.TransientError{Cause: fmt.Errorf("%w; use Node 18 to 26", err)}
 	}
 	h.patchIsolateGenerators()
-	h.findEntropyUse()
+	preload.FindEntropyUse(space, "NODE_OPTIONS")
 	return nil
 }
 

@@ -7,7 +7,7 @@ import random
 import signal
 import time
 
-boot_id = os.urandom(8).hex()
+boot_id = str(time.time_ns())
 requests: list[str] = []
 start_time = time.monotonic_ns()
 

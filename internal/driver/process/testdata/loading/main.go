@@ -4,7 +4,6 @@ package main
 
 import (
 	"bufio"
-	"crypto/rand"
 	"fmt"
 	"log"
 	"net"
@@ -74,7 +73,7 @@ var bootSteps = map[string]func(){
 }
 
 func main() {
-	bootID := rand.Text()
+	bootID := time.Now().Format(time.RFC3339Nano)
 	var isLoaded atomic.Bool
 	go func() {
 		bootSteps[os.Args[1]]()

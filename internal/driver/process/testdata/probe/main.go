@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"io"
 	"log"
@@ -22,7 +21,7 @@ import (
 )
 
 var (
-	bootID    = rand.Text()
+	bootID    = time.Now().Format(time.RFC3339Nano)
 	hookCount atomic.Int32
 )
 

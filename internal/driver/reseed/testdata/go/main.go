@@ -15,9 +15,13 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	_ "unsafe"
 )
 
 var seeded = rand.NewChaCha8([32]byte([]byte("a seed that the app chose itself")))
+
+//go:linkname cheaprand runtime.cheaprand
+func cheaprand() uint32
 
 func readClientRandom() []byte {
 	client, server := net.Pipe()
@@ -32,6 +36,7 @@ func writeValues(output io.Writer) {
 	key, _ := ecdh.X25519().GenerateKey(cryptorand.Reader)
 	fmt.Fprintln(output, "math/rand", oldrand.Int63())
 	fmt.Fprintln(output, "math/rand/v2", rand.Uint64())
+	fmt.Fprintln(output, "cheaprand", cheaprand(), cheaprand())
 	fmt.Fprintln(output, "maphash", maphash.MakeSeed())
 	fmt.Fprintln(output, "crypto/rand", cryptorand.Text())
 	fmt.Fprintf(output, "ecdh %x\ntls %x\n", key.Bytes(), readClientRandom())

@@ -6,9 +6,11 @@ import java.security.SecureRandomSpi;
 import java.util.Random;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -50,6 +52,12 @@ public class Server {
             case "provider":
                 var provider = new CounterProvider();
                 return () -> ByteBuffer.wrap(provider.engineGenerateSeed(8)).getLong();
+            case "prefix":
+                return UUID.randomUUID()::toString;
+            case "drbg":
+                return new AtomicLong(SecureRandom.getInstance("DRBG").nextLong())::incrementAndGet;
+            case "secure":
+                return new SecureRandom()::nextLong;
             case "timer":
                 new Timer().scheduleAtFixedRate(new TimerTask() { public void run() {} }, 60_000, 60_000);
                 return Math::random;

@@ -2,6 +2,7 @@
 package main
 
 import (
+	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -27,6 +28,14 @@ var constructors = map[string]func() func() uint64{
 		readValue()
 		return readValue
 	},
+	"crypto": func() func() uint64 { return readEntropy },
+	"prefix": func() func() uint64 {
+		counter := readEntropy()
+		return func() uint64 {
+			counter++
+			return counter
+		}
+	},
 	"threads": func() func() uint64 {
 		for range 4 {
 			var threads sync.WaitGroup
@@ -38,6 +47,12 @@ var constructors = map[string]func() func() uint64{
 		}
 		return rand.Uint64
 	},
+}
+
+func readEntropy() uint64 {
+	var value [8]byte
+	cryptorand.Read(value[:])
+	return binary.LittleEndian.Uint64(value[:])
 }
 
 func main() {

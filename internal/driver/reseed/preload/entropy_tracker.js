@@ -1,4 +1,4 @@
-// Records the first call of a random function of node:crypto, for the host to find in memory.
+// Records the first call of Math.random or of a random function of node:crypto, for the host to find in memory.
 // The result may be a pool, a seed or a prefix of identifiers, which all clones would share.
 "use strict";
 
@@ -18,24 +18,50 @@ function addRecord(text) {
   return record;
 }
 
+/** Next.js wraps each tracked function again, for the app's calls as for its own. */
+const NEXT_WRAPPER_DIRECTORY = "/next/dist/server/node-environment-extensions/";
+
 /**
  * @param {Function} callee
- * @returns {string} the end of the path of the file that called callee
+ * @returns {string} the path of the file that called callee
  */
 function findCallerPath(callee) {
   try {
     const trace = { stack: "" };
     Error.captureStackTrace(trace, callee);
-    return /(\/[^/():\s][^():\n]*):\d+/.exec(trace.stack)?.[1].slice(-90) ?? "";
+    const paths = Array.from(trace.stack.matchAll(/(\/[^/():\s][^():\n]*):\d+/g), (match) => match[1]);
+    return paths.find((path) => !path.includes(NEXT_WRAPPER_DIRECTORY)) ?? "";
   } catch {
     return ""; // The app's Error.prepareStackTrace has failed.
   }
 }
 
-/** Next.js draws one ID for the traces of its builds, which a server does not write. */
-const HARMLESS_CALLER = /\/next\/dist\/trace\/shared\.js$/;
+/**
+ * These derive no identifier of the app from their values. Next.js names the traces of its builds, and its renderer makes
+ * React keys. React and core-js name private properties, Fastify's avvio labels its plugins, and package managers only start the app.
+ */
+const HARMLESS_CALLER = /\/node_modules\/(next\/dist\/(trace|compiled\/next-server)|react-dom|core-js(-pure)?|avvio|npm|pnpm|yarn)\//;
 
+const originalMathRandom = Math.random;
 let hasCall = false;
+
+/**
+ * @param {string} name
+ * @param {Function} callee
+ */
+function recordCall(name, callee) {
+  if (hasCall) return;
+  hasCall = true; // Error.prepareStackTrace may call a tracked function.
+  const path = findCallerPath(callee);
+  hasCall = !HARMLESS_CALLER.test(path);
+  if (hasCall) addRecord(`call ${name} ${path.slice(-90)}`);
+}
+
+// Unlike a proxy, a plain function can be inlined.
+Math.random = function random() {
+  if (!hasCall) recordCall("Math.random", random);
+  return originalMathRandom();
+};
 
 /**
  * @param {any} owner
@@ -46,12 +72,7 @@ function trackFunction(owner, name, original) {
   if (typeof original !== "function") return;
   /** @type {(target: Function, receiver: unknown, parameters: unknown[]) => unknown} */
   const apply = (target, receiver, parameters) => {
-    if (!hasCall) {
-      hasCall = true; // Error.prepareStackTrace may call a tracked function.
-      const path = findCallerPath(apply);
-      hasCall = !HARMLESS_CALLER.test(path);
-      if (hasCall) addRecord(`call ${name} ${path}`);
-    }
+    recordCall(name, apply);
     return Reflect.apply(target, receiver, parameters);
   };
   Object.defineProperty(owner, name, { value: new Proxy(original, { apply }), writable: true });
