@@ -103,6 +103,8 @@ func (e *exchange) run(ctx context.Context) (history.Outcome, error) {
 		return history.DeadlineExceeded, nil
 	case wasAborted:
 		return history.Aborted, nil
+	case errors.Is(err, errNeedsConnection):
+		return history.ConnectFailed, err
 	case !time.Now().Before(e.deadline):
 		return history.TimedOut, err
 	default:

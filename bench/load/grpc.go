@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -14,6 +15,10 @@ import (
 
 	"cirrus.example/cirrus/bench/payload"
 )
+
+// errNeedsConnection ends a call that grpc-go wants to make on another connection, because it has not
+// sent the call or a GOAWAY shows that the router has not processed it. A record covers one connection.
+var errNeedsConnection = errors.New("the connection was closed before the router took the call")
 
 // grpcTransport makes one call with grpc-go. The method is the target, and each body is the concatenation of its messages.
 type grpcTransport struct {
@@ -33,7 +38,7 @@ func connectGRPC(e *exchange) (transport, error) {
 	var isSocketUsed atomic.Bool
 	dial := func(context.Context, string) (net.Conn, error) {
 		if isSocketUsed.Swap(true) {
-			return nil, net.ErrClosed
+			return nil, errNeedsConnection
 		}
 		return socket, nil
 	}
@@ -87,6 +92,9 @@ func (t *grpcTransport) Read(buffer []byte) (int, error) {
 func (t *grpcTransport) recordStatus(err error) error {
 	if !errors.Is(err, io.EOF) {
 		t.record.GRPCCode = status.Code(err).String()
+	}
+	if strings.Contains(err.Error(), errNeedsConnection.Error()) { // grpc-go keeps only the text of a dial error.
+		return errNeedsConnection
 	}
 	return err
 }
