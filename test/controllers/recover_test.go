@@ -93,6 +93,9 @@ func TestCrashedRouterIsReplacedAsRecorder(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "8")
 	host, crashed := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "crashed")
+	for _, name := range []string{"router-0", "router-1", "router-2"} { // Four recorders must remain.
+		site.joinNode(pki.RoleRouter, name)
+	}
 	isRecorder := func() bool {
 		return strings.Contains(progress.Open(host.dataDir, host.role).Get().Recorders.String(), crashed.name)
 	}

@@ -209,8 +209,7 @@ func (b *Barrier) updateRecorders(ctx context.Context) error {
 // startSetChange stores the set that the node records call for, unless it is the current one.
 func (b *Barrier) startSetChange(ctx context.Context) error {
 	record := b.store.Recorders.Get(store.SingletonKey)
-	candidates := slices.DeleteFunc(b.store.Nodes.List(), func(node *clusterv1.NodeRecord) bool { return b.suspicions.hasExpired(node.Name) })
-	selected := selectRecorders(candidates, record.GetCurrent())
+	selected := replaceSilentRecorders(b.store.Nodes.List(), record.GetCurrent(), b.suspicions.hasExpired)
 	if slices.EqualFunc(selected, record.GetCurrent(), func(a, b *clusterv1.NodeEndpoint) bool { return proto.Equal(a, b) }) {
 		return nil
 	}

@@ -104,6 +104,25 @@ func selectRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEnd
 // after about that time, but a silent router stays suspect until an operator removes it.
 const recorderReplaceTimeout = 10 * time.Second
 
+// minTolerantRecorderCount is the smallest set whose read quorum tolerates the loss of a recorder.
+const minTolerantRecorderCount = 4
+
+// replaceSilentRecorders is selectRecorders without the nodes whose suspicion has expired, as long as
+// minTolerantRecorderCount remain. The silent ones may be the first victims of a power loss, and return.
+func replaceSilentRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEndpoint, hasExpired func(name string) bool) []*clusterv1.NodeEndpoint {
+	selected := selectRecorders(nodes, current)
+	for _, recorder := range current {
+		if !hasExpired(recorder.Name) {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(nodes), func(node *clusterv1.NodeRecord) bool { return node.Name == recorder.Name })
+		if replaced := selectRecorders(others, current); len(replaced) >= min(len(selected), minTolerantRecorderCount) {
+			nodes, selected = others, replaced
+		}
+	}
+	return selected
+}
+
 // suspicionTimes has, by node name, when this controller first saw the node's current suspicion.
 type suspicionTimes struct{ sync.Map }
 

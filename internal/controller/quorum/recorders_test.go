@@ -3,6 +3,7 @@ package quorum
 import (
 	"net"
 	"net/http"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,29 @@ func TestRecorderIsReplacedOnlyAfterItsSuspicion(t *testing.T) {
 	require.Len(t, selectRecorders(nodes, nil), 3)
 	nodes[0].State = clusterv1.NodeState_NODE_STATE_FENCED
 	require.Len(t, selectRecorders(nodes, current), 3)
+}
+
+func TestSilentRecordersStayWhileTheSetNeedsThemToTolerateALoss(t *testing.T) {
+	for name, test := range map[string]struct{ nodeCount, silentCount, expectedCount, expectedSilentCount int }{
+		"enough others":         {6, 2, 4, 0},
+		"a spare node":          {8, 1, 7, 0},
+		"staggered power loss":  {6, 5, 4, 3},
+		"all silent":            {6, 6, 4, 4},
+		"fewer than four nodes": {3, 1, 3, 1},
+	} {
+		var nodes []*clusterv1.NodeRecord
+		for index := range test.nodeCount {
+			nodeName := strconv.Itoa(index)
+			nodes = append(nodes, &clusterv1.NodeRecord{Name: nodeName, Machine: nodeName, Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
+		}
+		current, silent := selectRecorders(nodes, nil), nameSet{}
+		for _, record := range nodes[:test.silentCount] {
+			record.State, silent[record.Name] = clusterv1.NodeState_NODE_STATE_SUSPECT, true
+		}
+		hasExpired := func(nodeName string) bool { return silent[nodeName] }
+		selected := replaceSilentRecorders(nodes, current, hasExpired)
+		require.Len(t, selected, test.expectedCount, name)
+		require.Equal(t, test.expectedSilentCount, silent.countNodes(selected), name)
+		require.Equal(t, selected, replaceSilentRecorders(nodes, selected, hasExpired), name)
+	}
 }

@@ -13,7 +13,7 @@ import (
 
 // An app with one thread for each connection cannot serve a new connection while
 // idle ones occupy its threads. So while a connection beyond the endpoint's
-// provenCapacity has no response, idle connections are evicted at these intervals.
+// provenCapacity has no input, idle connections are evicted at these intervals.
 const (
 	minEvictionInterval = 10 * time.Millisecond
 	maxEvictionInterval = 250 * time.Millisecond
@@ -74,7 +74,7 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 	connection.conn.DeferErrorUntilRead()
 	pool.worker.dialCount.Add(1)
 	switch capacity := endpoint.provenCapacity.Load(); {
-	case endpoint.openCount.Add(1) <= max(capacity, 1) || protocol == ProtocolH2C:
+	case endpoint.openCount.Add(1) <= max(capacity, 1):
 	case capacity > 1: // an app that is not single-threaded is more likely just slow
 		loop.StartTimer(&connection.evictionTimer, maxEvictionInterval, connection)
 	default:

@@ -91,6 +91,7 @@ func (c *h2cConn) cancelStream() {
 }
 
 func (c *h2cConn) OnData(data []byte) (consumed int) {
+	c.pool.worker.loop.StopTimer(&c.evictionTimer)
 	consumed = measureFrames(data)
 	var err error
 	for c.input.Reset(data[:consumed]); err == nil && c.input.Len() > 0; {

@@ -78,14 +78,16 @@ func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 }
 
 func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
-	f := newFixture(t, ProtocolHTTP1)
-	f.instance.listener = netutil.LimitListener(f.instance.listener, 4)
-	f.publishGrant()
-	f.serveRaw(respondWith(okResponse, true))
-	for range 20 {
-		f.clientConnectionID++
-		f.performCall(getHead).requireComplete(t, "ok")
-	}
+	runForEachProtocol(t, func(t *testing.T, f *fixture) {
+		f.instance.listener = netutil.LimitListener(f.instance.listener, 4)
+		f.publishGrant()
+		f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
+		f.serveHTTP(func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok") })
+		for range 20 {
+			f.clientConnectionID++
+			f.performCall(getHead).requireComplete(t, "ok")
+		}
+	})
 }
 
 func TestH2CConnectionIsNotReusedAfterRequestTrailers(t *testing.T) {
