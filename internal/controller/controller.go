@@ -164,6 +164,9 @@ func useStore(ctx context.Context, server *quorum.Server, use func(*store.Store)
 }
 
 func (c *controller) startComponents(ctx context.Context, group *errgroup.Group, server *quorum.Server, s *store.Store) error {
+	if err := c.member.StoreUnverifiedStart(ctx); err != nil {
+		return err
+	}
 	parts, err := c.newComponents(ctx, s)
 	if err != nil {
 		return err

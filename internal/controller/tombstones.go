@@ -23,7 +23,7 @@ func (c *controller) runTombstoneExpiry(ctx context.Context, parts *publicapi.Se
 		if !parts.Store.IsLeader() {
 			continue
 		}
-		if tombstones := parts.Domains.ListTombstones(previousRevision); len(tombstones) > 0 && c.member.SupportsTombstoneExpiry(ctx) {
+		if tombstones := parts.Domains.ListTombstones(previousRevision); len(tombstones) > 0 && c.member.IsUpgradeComplete(ctx) {
 			if err := parts.Domains.DeleteTombstones(ctx, tombstones); err != nil && ctx.Err() == nil {
 				slog.Warn("cannot delete the records of removed domains", "error", err)
 			}

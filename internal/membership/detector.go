@@ -53,6 +53,8 @@ type Detector struct {
 	// side. Fencing hosts that the witnesses keep in service would turn that into
 	// an outage, so a host becomes Suspect only if they do not hear it either.
 	isolatedUntil time.Time
+	// hasUnregisteredRouter is the last value of ObserveUnregisteredRouters.
+	hasUnregisteredRouter bool
 }
 
 type trackedNode struct {
@@ -126,6 +128,10 @@ func (d *Detector) ObserveWitnesses(record WitnessRecord) {
 		d.revision = max(d.revision, record.Revision)
 	}
 }
+
+// ObserveUnregisteredRouters notes whether a router without a Record may send requests
+// to hosts, as one from before a restore can. No report covers those requests.
+func (d *Detector) ObserveUnregisteredRouters(hasAny bool) { d.hasUnregisteredRouter = hasAny }
 
 // ObserveHeartbeat notes that a controller received a renewal at heardAt.
 func (d *Detector) ObserveHeartbeat(heartbeat Heartbeat, heardAt time.Time) {
@@ -205,7 +211,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 	switch host.State {
 	case Active:
 		silence := now.Sub(host.silentSince)
-		if isIsolated && !host.RemovalRequested && !host.hasWaitingSuccessor {
+		if isIsolated && !host.isDeclaredGone() && !host.hasWaitingSuccessor {
 			silence = host.inspectedAt.Sub(maxTime(host.silentSince, host.witnessHeardAt))
 		}
 		if silence >= d.timing.SuspectTimeout {
@@ -236,7 +242,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 // isRemovalDue takes the operator's word in place of the witnesses that do not answer. It still
 // waits for the survival deadline, because the instances of a paused host run until then.
 func (d *Detector) isRemovalDue(host *trackedNode, now time.Time) bool {
-	return host.RemovalRequested && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay()
+	return host.isDeclaredGone() && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay()
 }
 
 func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State {
@@ -245,7 +251,7 @@ func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State 
 		return Suspect
 	case router.State == Suspect && router.Phase == Stopping && now.Sub(router.silentSince) < d.timing.DeathDelay():
 		// A removal would close the sessions of a router that is only paused in its drain.
-	case router.State != Active && router.RemovalRequested:
+	case router.State == Suspect && router.isDeclaredGone(), router.State == Dead && router.RemovalRequested:
 		return Removed
 	}
 	return router.State

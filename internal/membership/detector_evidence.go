@@ -161,7 +161,7 @@ func (d *Detector) isReportComplete(routerName string, reply InspectReply) bool 
 // follows from the routers' reports, and whether it should be written.
 func (d *Detector) sumOpenRequests(host *trackedNode, now time.Time) (sum map[string]uint32, changed bool) {
 	// Every write is sent to all nodes, so updates are limited to two per RenewInterval.
-	if host.State != Fenced || (host.OpenRequestsKnown && now.Sub(host.observedAt) < d.timing.RenewInterval/2) {
+	if host.State != Fenced || d.hasUnregisteredRouter || (host.OpenRequestsKnown && now.Sub(host.observedAt) < d.timing.RenewInterval/2) {
 		return nil, false
 	}
 	sum = map[string]uint32{}

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ func (c *testCluster) waitForReports(host *testProcess, timeout time.Duration) m
 
 func (c *testCluster) requestRemoval(process *testProcess) {
 	record := c.records[process.Name]
-	record.RemovalRequested = true
+	record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
 	c.writeRecord(record)
 }
 
@@ -186,6 +187,22 @@ func TestOperatorRemovesHostWhenAllWitnessesAreLost(t *testing.T) {
 	require.Equal(t, Suspect, c.records[host.Name].State)
 	c.requestRemoval(host)
 	c.waitForState(host, Removed, 40*time.Second)
+}
+
+func TestHostThatDrainsForItsRemovalOutlastsAPartitionOfTheControllers(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	host := c.hosts[0]
+	c.requestRemoval(host)
+	c.runFor(3 * time.Second)
+	for _, process := range slices.Concat(c.hosts, c.routers) {
+		c.blockLinks(controllerName, process.Name)
+	}
+	c.runFor(2 * time.Minute)
+	require.NotEqual(t, Removed, c.records[host.Name].State)
+	clear(c.blockedLinks)
+	c.waitForState(host, Active, 5*time.Second)
+	c.killProcess(host)
+	c.waitForState(host, Removed, 45*time.Second)
 }
 
 func TestOperatorRemovesTheOnlyHostWhenAllWitnessesAreLost(t *testing.T) {

@@ -105,6 +105,9 @@ type Record struct {
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool
+	// RenewedSinceRemovalRequest means that the node ran after the operator's last request
+	// for its removal. That request is then no evidence that the node is gone.
+	RenewedSinceRemovalRequest bool
 	// OpenRequestsKnown is set in a Fenced record once every router has
 	// reported. OpenRequests then bounds the host's open requests by service
 	// key, and all other slots that were granted to the host are free.
@@ -121,6 +124,9 @@ func (r Record) AssignRevision(revision int64) Record {
 	}
 	return r
 }
+
+// isDeclaredGone reports whether the operator's word may replace evidence that the node has stopped.
+func (r Record) isDeclaredGone() bool { return r.RemovalRequested && !r.RenewedSinceRemovalRequest }
 
 // IsDraining reports whether the node should hand over its duties and get no new ones.
 func (r Record) IsDraining() bool {

@@ -64,9 +64,10 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 		return reply, new(record.withState(Dead))
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
-	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots:
+	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots,
+		record.isDeclaredGone():
 		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
-		record.LacksSnapshots = request.LacksSnapshots
+		record.LacksSnapshots, record.RenewedSinceRemovalRequest = request.LacksSnapshots, record.RemovalRequested
 		return reply, new(record.withState(Active))
 	}
 	reply = RenewReply{

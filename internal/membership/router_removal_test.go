@@ -74,6 +74,21 @@ func TestRouterThatDrainsForItsRemovalSurvivesAPause(t *testing.T) {
 	c.runFor(21 * time.Second)
 	router.isPaused = false
 	c.waitForState(router, Active, 2*time.Second)
+	c.blockLinks(router.Name, controllerName)
+	c.runFor(2 * time.Minute)
+	require.Equal(t, Suspect, c.records[router.Name].State)
 	c.killProcess(router)
-	c.waitForState(router, Removed, 45*time.Second)
+	c.requestRemoval(router)
+	c.waitForState(router, Removed, 4*time.Second)
+}
+
+func TestUnregisteredRouterBlocksTheSlotCount(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	host, detector := c.hosts[0], c.leaders[0].detector
+	detector.ObserveUnregisteredRouters(true)
+	host.isPaused = true
+	c.runFor(15 * time.Second)
+	require.False(t, c.records[host.Name].OpenRequestsKnown)
+	detector.ObserveUnregisteredRouters(false)
+	require.Empty(t, c.waitForReports(host, 5*time.Second))
 }

@@ -105,6 +105,8 @@ func TestControllersFlagMovesNodesFromRunningCluster(t *testing.T) {
 	site.createFirstController("restored-0", site.createBackup()...)
 	for _, moved := range nodes {
 		site.waitForNodeProblem(moved.name, "stays with its previous controllers")
+	}
+	moveNode := func(moved *machine) {
 		moved.stopProcess(syscall.SIGTERM)
 		moved.extraArguments = []string{"--controllers", site.controllers[0].ip + ":7401"}
 		moved.startProcess()
@@ -112,6 +114,14 @@ func TestControllersFlagMovesNodesFromRunningCluster(t *testing.T) {
 			require.Error(t, moved.wait())
 			moved.startProcess()
 		}
+	}
+	moveNode(nodes[0])
+	site.waitForNodeProblem(nodes[0].name, "may have requests on hosts that have not moved: router-0")
+	require.NotEqual(t, "ok", nodes[0].readReadiness())
+	moveNode(nodes[2])
+	nodes[0].waitUntilReady()
+	moveNode(nodes[1])
+	for _, moved := range nodes {
 		moved.waitUntilReady()
 		harness.WaitUntil(t, moved.name+" has moved", func() bool { return site.getNode(moved.name).State == "active" })
 	}
@@ -128,4 +138,30 @@ func TestRefusalOfRestoredClusterOutlivesRestart(t *testing.T) {
 	host.startProcess()
 	requireNeverReady(t, host)
 	site.waitForNodeProblem(host.name, "stays with its previous controllers")
+}
+
+func TestPendingRemovalInBackupSparesTheSuccessor(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	removed, router := site.joinNode(pki.RoleHost, "reused"), site.joinNode(pki.RoleRouter, "router-0")
+	site.deployTestApp("web")
+	stream, err := harness.OpenEventStream(router.newHTTPClient(), "web", "first", 10_000, 100*time.Millisecond)
+	require.NoError(t, err)
+	defer stream.Close()
+	other := site.joinNode(pki.RoleHost, "other")
+	require.ErrorContains(t, site.tryCommand("node", "remove", removed.name), "open streams")
+	restoreCommand := site.createBackup()
+	stream.Close()
+	require.NoError(t, removed.wait())
+	harness.WaitUntil(t, "the host is removed", func() bool { return site.getNode(removed.name) == nil })
+	successor := site.joinNode(pki.RoleHost, removed.name)
+	killMachines(site.controllers[0], router, other, successor)
+
+	site.createFirstController("restored-0", restoreCommand...)
+	site.runCommand("node", "remove", router.name)
+	successor.extraArguments = []string{"--controllers", site.controllers[0].ip + ":7401"}
+	successor.startProcess()
+	harness.WaitUntil(t, "the successor registers", func() bool { return site.getNode(successor.name).GetState() != "missing" })
+	require.NotNil(t, site.getNode(successor.name))
+	require.False(t, site.getNode(successor.name).Draining)
 }

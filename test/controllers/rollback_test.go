@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/client"
@@ -215,6 +216,44 @@ func TestOnlyControllerWithOldDiskStopsWhenNodesReturn(t *testing.T) {
 			site.deployTestApp("web")
 		})
 	}
+}
+
+func TestControllersThatStartBeforeTheRecordersCheckTheirDisksLater(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.joinNode(pki.RoleController, "controller-1")
+	site.joinNode(pki.RoleController, "controller-2")
+	controllers, host := site.controllers, site.joinNode(pki.RoleHost, "host-0")
+	site.deployTestApp("web")
+	restartControllersFirst := func(changeDisk func(dataDir string)) {
+		killMachines(host)
+		killMachines(controllers...)
+		for _, controller := range controllers {
+			changeDisk(controller.dataDir)
+		}
+		startMachines(controllers...)
+		for _, controller := range controllers {
+			controller.waitUntilReady()
+		}
+		site.runCommand("project", "set", "team")
+		host.startProcess()
+	}
+	restartControllersFirst(func(dataDir string) {
+		_, err := harness.CaptureOutput(exec.Command("cp", "-a", dataDir, dataDir+".old"))
+		require.NoError(t, err)
+	})
+	host.waitUntilReady()
+	site.deployTestApp("web", "--env", "VERSION=2")
+
+	swapDisks := func(dataDir string) {
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, dataDir, unix.AT_FDCWD, dataDir+".old", unix.RENAME_EXCHANGE))
+	}
+	restartControllersFirst(swapDisks)
+	controllers[0].waitForProblem("the store was rolled back")
+
+	restartControllersFirst(swapDisks)
+	host.waitUntilReady()
+	site.joinNode(pki.RoleRouter, "router-0").requireRevision("web", "r2")
 }
 
 // Without a leader, only etcd learns that the member on the old disk was replaced.

@@ -947,6 +947,87 @@ func (x *LockRecord) GetExpireUnixNanos() int64 {
 	return 0
 }
 
+// UnverifiedStartRecord describes a member that resumed without a read quorum of the recorders.
+// Key: the ID of its process.
+type UnverifiedStartRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	MemberId      uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// The end of its Raft log at that start.
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The recorders at that start. The record is deleted once all of them are in verified_names.
+	RecorderNames []string `protobuf:"bytes,4,rep,name=recorder_names,json=recorderNames,proto3" json:"recorder_names,omitempty"`
+	// The nodes whose evidence has been compared with last_index, and may since have been overwritten.
+	VerifiedNames []string `protobuf:"bytes,5,rep,name=verified_names,json=verifiedNames,proto3" json:"verified_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnverifiedStartRecord) Reset() {
+	*x = UnverifiedStartRecord{}
+	mi := &file_controller_v1_records_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnverifiedStartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnverifiedStartRecord) ProtoMessage() {}
+
+func (x *UnverifiedStartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnverifiedStartRecord.ProtoReflect.Descriptor instead.
+func (*UnverifiedStartRecord) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UnverifiedStartRecord) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+func (x *UnverifiedStartRecord) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *UnverifiedStartRecord) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *UnverifiedStartRecord) GetRecorderNames() []string {
+	if x != nil {
+		return x.RecorderNames
+	}
+	return nil
+}
+
+func (x *UnverifiedStartRecord) GetVerifiedNames() []string {
+	if x != nil {
+		return x.VerifiedNames
+	}
+	return nil
+}
+
 var File_controller_v1_records_proto protoreflect.FileDescriptor
 
 const file_controller_v1_records_proto_rawDesc = "" +
@@ -1042,7 +1123,14 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"LockRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12*\n" +
-	"\x11expire_unix_nanos\x18\x03 \x01(\x03R\x0fexpireUnixNanosB6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
+	"\x11expire_unix_nanos\x18\x03 \x01(\x03R\x0fexpireUnixNanos\"\xc8\x01\n" +
+	"\x15UnverifiedStartRecord\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12%\n" +
+	"\x0erecorder_names\x18\x04 \x03(\tR\rrecorderNames\x12%\n" +
+	"\x0everified_names\x18\x05 \x03(\tR\rverifiedNamesB6Z4cirrus.example/cirrus/api/controller/v1;controllerv1b\x06proto3"
 
 var (
 	file_controller_v1_records_proto_rawDescOnce sync.Once
@@ -1056,40 +1144,41 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),      // 0: cirrus.controller.v1.RevisionSpec
-	(*SpecBlock)(nil),         // 1: cirrus.controller.v1.SpecBlock
-	(*SpecSet)(nil),           // 2: cirrus.controller.v1.SpecSet
-	(*OperationLog)(nil),      // 3: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),         // 4: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),    // 5: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),     // 6: cirrus.controller.v1.ProjectRecord
-	(*ControllerRecord)(nil),  // 7: cirrus.controller.v1.ControllerRecord
-	(*TokenRecord)(nil),       // 8: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),       // 9: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),       // 10: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),        // 11: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),        // 12: cirrus.controller.v1.LockRecord
-	nil,                       // 13: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                       // 14: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	nil,                       // 15: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	nil,                       // 16: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	(*v1.Settings)(nil),       // 17: cirrus.v1.Settings
-	(*v1.ConfigFileKeys)(nil), // 18: cirrus.v1.ConfigFileKeys
-	(*v1.Quota)(nil),          // 19: cirrus.v1.Quota
-	(*v1.Token)(nil),          // 20: cirrus.v1.Token
+	(*RevisionSpec)(nil),          // 0: cirrus.controller.v1.RevisionSpec
+	(*SpecBlock)(nil),             // 1: cirrus.controller.v1.SpecBlock
+	(*SpecSet)(nil),               // 2: cirrus.controller.v1.SpecSet
+	(*OperationLog)(nil),          // 3: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),             // 4: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),        // 5: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),         // 6: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil),      // 7: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),           // 8: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),           // 9: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),           // 10: cirrus.controller.v1.UsageCursor
+	(*AcmeRecord)(nil),            // 11: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),            // 12: cirrus.controller.v1.LockRecord
+	(*UnverifiedStartRecord)(nil), // 13: cirrus.controller.v1.UnverifiedStartRecord
+	nil,                           // 14: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                           // 15: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	nil,                           // 16: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	nil,                           // 17: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	(*v1.Settings)(nil),           // 18: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil),     // 19: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),              // 20: cirrus.v1.Quota
+	(*v1.Token)(nil),              // 21: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	17, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
-	13, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
-	14, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	15, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	18, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	16, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	18, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	14, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
+	15, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	16, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	19, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	17, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
 	4,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	19, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	20, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	20, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	21, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
 	0,  // 9: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
@@ -1109,7 +1198,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,7 +93,12 @@ func (l *detectorLoop) observeRecords() {
 	}
 	var nodes []*clusterv1.NodeRecord
 	var witnesses *clusterv1.WitnessRecord
+	var hasUnregisteredRouter bool
 	l.store.View(func(revision int64) {
+		hasUnregisteredRouter = slices.ContainsFunc(l.store.FormerNodes.List(), func(former *clusterv1.FormerNodeRecord) bool {
+			record := l.store.Nodes.Get(former.Node.Name)
+			return former.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && (record == nil || record.State == clusterv1.NodeState_NODE_STATE_REMOVED)
+		})
 		l.observedRevision, nodes, witnesses = revision, l.store.Nodes.List(), l.store.Witnesses.Get(store.SingletonKey)
 	})
 	now := time.Now()
@@ -102,6 +107,7 @@ func (l *detectorLoop) observeRecords() {
 			l.detector.ObserveNode(wire.DecodeRecord(record), now)
 		}
 	}
+	l.detector.ObserveUnregisteredRouters(hasUnregisteredRouter)
 	l.detector.ObserveWitnesses(wire.DecodeWitnessRecord(witnesses))
 }
 

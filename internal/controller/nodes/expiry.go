@@ -60,6 +60,10 @@ func (s *Service) expireRemovedNodes(ctx context.Context, now time.Time) error {
 func (s *Service) storeMissingRemovals(ctx context.Context) error {
 	for _, name := range s.store.Nodes.ListKeys() {
 		if removal := s.store.FindRemoval(name); removal != nil && removal.StoreRevision == 0 {
+			// A controller of that release would give a successor the join time that this revokes.
+			if s.config.IsUpgradeComplete != nil && !s.config.IsUpgradeComplete(ctx) {
+				return errors.New("a controller is down or has an earlier release")
+			}
 			txn := s.store.Begin()
 			s.store.Removals.Expect(txn, name, 0)
 			s.store.Removals.Put(txn, name, removal)

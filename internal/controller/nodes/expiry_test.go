@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -45,4 +46,24 @@ func TestRemovedNodeIsRefusedUntilItsCertificateExpiresAndThenDeleted(t *testing
 	putNode("reused", membership.RoleHost, membership.Active, false)
 	require.NoError(t, service.expireRemovedNodes(t.Context(), now.Add(removedRecordRetention)))
 	require.ElementsMatch(t, []string{"reused", "dead", "holder", "recent-router", "witness"}, s.Nodes.ListKeys())
+}
+
+// An earlier release signs every certificate with the join time 0.
+func TestRemovalByEarlierReleaseIsRevokedOnlyAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	s, isUpgradeComplete := storetest.Open(t), false
+	putRouter := func(name string, state clusterv1.NodeState) {
+		storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{Name: name, Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, State: state})
+	}
+	putRouter("removed", clusterv1.NodeState_NODE_STATE_REMOVED)
+	putRouter("reused", clusterv1.NodeState_NODE_STATE_REMOVED)
+	service := New(s, Config{IsUpgradeComplete: func(context.Context) bool { return isUpgradeComplete }})
+	require.Error(t, service.storeMissingRemovals(t.Context()))
+	require.False(t, s.IsRemoved("reused", 0))
+
+	putRouter("reused", clusterv1.NodeState_NODE_STATE_ACTIVE)
+	isUpgradeComplete = true
+	require.NoError(t, service.storeMissingRemovals(t.Context()))
+	require.False(t, s.IsRemoved("reused", 0))
+	require.True(t, s.IsRemoved("removed", 0))
 }

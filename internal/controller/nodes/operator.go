@@ -58,7 +58,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 			}
 			s.store.Nodes.Expect(txn, other.Name, other.StoreRevision) // A concurrent call may remove it.
 		}
-		record.RemovalRequested = true
+		record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
 		return nil
 	})
 	if err != nil {
@@ -98,7 +98,8 @@ func (s *Service) updateNode(ctx context.Context, name string, update func(*stor
 		record := previous
 		err := update(txn, &record)
 		// Rewriting a Suspect record restarts the wait before the host is fenced.
-		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested {
+		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested ||
+			record.RenewedSinceRemovalRequest != previous.RenewedSinceRemovalRequest {
 			s.nodes.putRecord(txn, record)
 		}
 		return err

@@ -31,6 +31,8 @@ type Config struct {
 	ListPeers func() []string
 	// CheckRegistration, if set, returns an error while the named host must not register.
 	CheckRegistration func(hostName string) error
+	// IsUpgradeComplete, if set, reports whether every controller runs this release.
+	IsUpgradeComplete func(context.Context) bool
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Timing defaults to membership.DefaultTiming.

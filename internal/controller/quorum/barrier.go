@@ -118,6 +118,9 @@ func (b *Barrier) runRoundLocked(ctx context.Context, recorders *clusterv1.Recor
 	}
 
 	targets, current := slices.Concat(voters, listRecorders(recorders)), m.progress.Get()
+	if _, err := b.store.Sync(ctx); err != nil { // for checkLateEvidence; it also fails after a rollback
+		return err
+	}
 	isOnEveryVoter := func(answered nameSet) bool { return answered.countNodes(voters) == len(voters) }
 	isOnQuorums := func(answered nameSet) bool {
 		return isMajority(answered) && hasQuorum(recorders, answered, computeWriteQuorum)
@@ -234,6 +237,9 @@ func (m *Member) WaitForIndex(ctx context.Context, request *connect.Request[cont
 	server := m.server.Load()
 	if server == nil || uint64(server.etcd.Server.MemberID()) != request.Msg.MemberId {
 		return nil, rpcerror.NewUnavailable("controller %q does not run member %x", m.config.Name, request.Msg.MemberId)
+	}
+	if m.unstoredStart.Load() != nil {
+		return nil, rpcerror.NewUnavailable("controller %q is still starting", m.config.Name)
 	}
 	// The log of a superseded process can have other entries at the same indexes.
 	if err := m.checkStartCount(request.Msg.CallerMemberId, request.Msg.CallerStartCount); err != nil {

@@ -101,7 +101,7 @@ func (m *Member) checkDisk(ctx context.Context) (isUsable bool, err error) {
 			return err
 		}
 		if recorderError != nil {
-			m.expectLateEvidence(position)
+			m.expectLateEvidence(position, statuses)
 		}
 		return m.raiseStartCount(ctx, position.memberID, statuses)
 	})

@@ -141,7 +141,6 @@ func (m *Member) AddLearner(ctx context.Context, request *connect.Request[contro
 			}
 		}
 		slog.Info("adding a controller as a learner", "controller", name)
-		m.unreadRecorders.Clear()
 		_, err := etcd.AddMember(ctx, *membership.NewMemberAsLearner(name, formatURLs(request.Msg.StoreAddress), rand.Text(), nil))
 		return err
 	})

@@ -58,8 +58,8 @@ type Member struct {
 	startCount atomic.Uint64
 	// startError is why Start has not returned, or nil.
 	startError atomic.Pointer[error]
-	// unreadRecorders maps the name of a recorder to the logPosition that checkLateEvidence verifies.
-	unreadRecorders sync.Map
+	// unstoredStart is set from expectLateEvidence until StoreUnverifiedStart has succeeded.
+	unstoredStart atomic.Pointer[controllerv1.UnverifiedStartRecord]
 	// server is nil until the etcd member runs.
 	server atomic.Pointer[Server]
 	// store is nil until SetStore.
@@ -133,6 +133,7 @@ func (m *Member) Start(ctx context.Context) (*Server, error) {
 
 func (m *Member) attemptStart(ctx context.Context) (*Server, error) {
 	m.startCount.Store(0)
+	m.unstoredStart.Store(nil)
 	if err := m.discardInterruptedRecovery(ctx); err != nil {
 		return nil, err
 	}

@@ -26,9 +26,12 @@ import (
 
 const (
 	peerStateVersion = 1
-	pollInterval     = 500 * time.Millisecond
-	pollTimeout      = time.Second
-	reclaimInterval  = time.Minute
+	// featureLevel identifies what every controller must support before any uses it. Level 1 signs
+	// join times, follows the deletion of a domain's tombstone, and checks the table UnverifiedStarts.
+	featureLevel    = 1
+	pollInterval    = 500 * time.Millisecond
+	pollTimeout     = time.Second
+	reclaimInterval = time.Minute
 )
 
 // PeerStatus is the answer of the controller at Address.
@@ -122,8 +125,7 @@ func (m *Member) GetStatus(ctx context.Context, request *connect.Request[control
 		HasStore:        hasEverHadStore(m.config.DataDir),
 		ProcessId:       m.processID,
 		IsMemberRunning: m.server.Load() != nil,
-
-		SupportsTombstoneExpiry: true,
+		FeatureLevel:    featureLevel,
 	}
 	for _, member := range m.ListMembers() {
 		if member.Name == node.GetCaller(ctx).Name && member.Name != m.config.Name {
@@ -164,11 +166,11 @@ func (m *Member) PollPeers(ctx context.Context, confirmLeadership bool) map[stri
 	return m.requestStatuses(ctx, &controllerv1.GetStatusRequest{ConfirmLeadership: confirmLeadership})
 }
 
-// SupportsTombstoneExpiry reports whether every member confirms that it can follow the deletion of a tombstone.
-func (m *Member) SupportsTombstoneExpiry(ctx context.Context) bool {
+// IsUpgradeComplete reports whether every member answers, and has this release's featureLevel.
+func (m *Member) IsUpgradeComplete(ctx context.Context) bool {
 	statuses := m.PollPeers(ctx, false)
 	return !slices.ContainsFunc(m.ListMembers(), func(member *controllerv1.Member) bool {
-		return statuses[member.Name] == nil || !statuses[member.Name].SupportsTombstoneExpiry
+		return statuses[member.Name] == nil || statuses[member.Name].FeatureLevel < featureLevel
 	})
 }
 

@@ -25,15 +25,18 @@ type survey struct {
 	mayAdmitLater bool
 	// mayHaveRequests means that a pending router may have open requests on a pending host.
 	mayHaveRequests bool
+	// mayRunBeside means the same if either refuses this cluster. No lease then has to expire, since its controllers may run.
+	mayRunBeside bool
 }
 
 func (a *Announcer) surveyFormerCluster() (result survey) {
-	var hasPendingHost, hasStoppedRouter bool
+	var hasPendingHost, hasRefusingHost, hasStoppedRouter bool
 	var witnessCounts []uint32
 	for _, record := range a.Store.FormerNodes.List() {
 		switch state := a.getAnswer(record.Node.Name).state; {
 		case state == stateFollowing:
 		case record.Node.Role != clusterv1.NodeRole_NODE_ROLE_ROUTER:
+			hasRefusingHost = hasRefusingHost || state == stateRefused
 			hasPendingHost = hasPendingHost || (state == statePending && !record.IsStopped)
 		case record.IsStopped:
 			hasStoppedRouter = true
@@ -46,6 +49,8 @@ func (a *Announcer) surveyFormerCluster() (result survey) {
 			}
 		}
 	}
+	hasRefusingRouter := len(result.refusingRouters) > 0
+	result.mayRunBeside = (hasRefusingRouter && (hasRefusingHost || hasPendingHost)) || (hasRefusingHost && len(result.pendingRouters) > 0)
 	slices.Sort(result.pendingRouters)
 	slices.Sort(result.refusingRouters)
 
@@ -70,6 +75,9 @@ func (a *Announcer) CheckRegistration(hostName string) error {
 		return nil
 	}
 	switch former := a.surveyFormerCluster(); {
+	case former.mayRunBeside:
+		return rpcerror.NewUnavailable("hosts wait while routers from before the restore may have requests on hosts that have not moved: %s; restart those routers with --controllers first",
+			strings.Join(slices.Concat(former.refusingRouters, former.pendingRouters), ", "))
 	case former.mayHaveRequests:
 		return rpcerror.NewUnavailable("hosts wait while routers from before the restore may have requests on missing hosts: %s; run cirrus node remove for those that are gone",
 			strings.Join(former.pendingRouters, ", "))

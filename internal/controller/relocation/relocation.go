@@ -166,7 +166,9 @@ func (a *Announcer) AddNodes(ctx context.Context, report *clusterv1.ReportFormer
 			continue
 		}
 		updated := cmp.Or(proto.CloneOf(stored), &clusterv1.FormerNodeRecord{})
-		if stored.GetNode().GetClusterAddress() != reported.ClusterAddress {
+		if reported.JoinTimeUnixMicros > stored.GetNode().GetJoinTimeUnixMicros() { // The operator's requests were for an earlier node of this name.
+			updated = &clusterv1.FormerNodeRecord{Node: reported, WitnessCount: updated.WitnessCount}
+		} else if stored.GetNode().GetClusterAddress() != reported.ClusterAddress {
 			updated.Node, updated.IsStopped = reported, false
 		}
 		if slices.Contains(report.Witnesses, reported.Name) {
@@ -200,6 +202,13 @@ func (a *Announcer) RemoveNode(ctx context.Context, name string) (isRemoved bool
 	isRemoved = a.findRegistered(name) == nil
 	if isRemoved {
 		txn.RevokeNode(wire.DecodePeer(record.Node))
+	}
+	if isRemoved && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER {
+		// The failure detector counts a removed router's requests until they have ended.
+		a.Store.Nodes.Expect(txn, name, a.Store.Nodes.Get(name).GetStoreRevision())
+		a.Store.Nodes.Put(txn, name, &clusterv1.NodeRecord{
+			Name: name, Role: record.Node.Role, State: clusterv1.NodeState_NODE_STATE_REMOVED, JoinTimeUnixMicros: record.Node.JoinTimeUnixMicros,
+		})
 	}
 	_, err = txn.Commit(ctx)
 	return isRemoved, err

@@ -12,8 +12,9 @@ import (
 const RemovalRetention = pki.CertificateLifetime + 24*time.Hour
 
 // IsRemoved reports whether an operator has removed the node whose certificate has name and joinTime.
+// It omits the removals by earlier releases until the leader has added them to the table Removals.
 func (s *Store) IsRemoved(name string, joinTime int64) bool {
-	removal := s.FindRemoval(name)
+	removal := s.Removals.Get(name)
 	return removal != nil && joinTime <= removal.LastJoinTimeUnixMicros
 }
 

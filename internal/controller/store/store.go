@@ -54,6 +54,8 @@ type Store struct {
 	Usage       *EncodedTable[*controllerv1.UsageRecord]
 	Controllers *Table[*controllerv1.ControllerRecord]
 
+	UnverifiedStarts *Table[*controllerv1.UnverifiedStartRecord]
+
 	Specs        *SpecTable
 	Operations   *DiskTable[*controllerv1.OperationLog]
 	UsageCursors *DiskTable[*controllerv1.UsageCursor]
@@ -109,6 +111,7 @@ func (s *Store) defineTables() {
 	s.Tokens = newTable[*controllerv1.TokenRecord](s, "tokens")
 	s.Usage = newEncodedTable[*controllerv1.UsageRecord](s, "usage")
 	s.Controllers = newTable[*controllerv1.ControllerRecord](s, "controllers")
+	s.UnverifiedStarts = newTable[*controllerv1.UnverifiedStartRecord](s, "unverified-starts")
 	s.Specs = &SpecTable{blocks: newDiskTable[*controllerv1.SpecBlock](s, "specs-v2"), unpacked: newDiskTable[*controllerv1.RevisionSpec](s, "specs")}
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")
 	s.UsageCursors = newDiskTable[*controllerv1.UsageCursor](s, "usage-cursors")

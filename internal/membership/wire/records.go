@@ -40,6 +40,8 @@ func EncodeRecord(record membership.Record) *clusterv1.NodeRecord {
 		PredecessorMayRun:  record.PredecessorMayRun,
 		DrainRequested:     record.DrainRequested,
 		RemovalRequested:   record.RemovalRequested,
+
+		RenewedSinceRemovalRequest: record.RenewedSinceRemovalRequest,
 	}
 }
 
@@ -78,6 +80,9 @@ func DecodeRecord(message *clusterv1.NodeRecord) membership.Record {
 		PredecessorMayRun: message.PredecessorMayRun,
 		DrainRequested:    message.DrainRequested,
 		RemovalRequested:  message.RemovalRequested,
+
+		RenewedSinceRemovalRequest: message.RenewedSinceRemovalRequest,
+
 		OpenRequestsKnown: message.OpenSlotsKnown,
 		OpenRequests:      message.OpenSlots,
 	}
