@@ -87,7 +87,7 @@ func (c *connection) checkBacklog() {
 		switch {
 		case open.backlogSize > 0 && !isReading && open.exceedsProjectBacklog():
 			open.reset(http2.ErrCodeCancel)
-		case open.waitingHead != nil && c.worker.Loop.Now()-open.arrivalTime >= policy.DefaultWaitTimeout && open.isThrottled():
+		case open.waitingHead != nil && !isReading && c.worker.Loop.Now()-open.arrivalTime >= policy.DefaultWaitTimeout && open.isThrottled():
 			open.refusalCode = failure.QueueFull
 		}
 	}

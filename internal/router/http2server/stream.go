@@ -32,12 +32,13 @@ const (
 
 // stream is one request and its response. Except for relay, it belongs to its connection's loop.
 type stream struct {
-	connection  *connection
-	relay       relay
-	route       routing.Route
-	timer       reactor.Timer
-	id          uint32
-	arrivalTime time.Duration
+	connection   *connection
+	relay        relay
+	route        routing.Route
+	timer        reactor.Timer
+	id           uint32
+	arrivalTime  time.Duration
+	wasThrottled bool // since arrivalTime
 
 	// waitingHead is the request head while the stream is in connection.waitingStreams.
 	waitingHead  []byte

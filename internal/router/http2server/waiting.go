@@ -13,7 +13,7 @@ import (
 // the stream wait. If refusalCode is set, the exchange answers with it.
 func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode failure.Code) {
 	s.arrivalTime, s.refusalCode = s.connection.worker.Loop.Now(), refusalCode
-	if s.mustWait() {
+	if s.decideToWait() {
 		if s.startWaiting(text) {
 			return
 		}
@@ -22,8 +22,19 @@ func (s *stream) dispatchRequest(head *http1.Request, text []byte, refusalCode f
 	s.startExchange(head, text)
 }
 
-func (s *stream) mustWait() bool {
-	return s.refusalCode == failure.None && (s.awaitsPin() || s.isThrottled())
+// decideToWait reports whether s must wait. The wait of a throttled stream is for its
+// client's own link, so its wait timeout starts only when that ends.
+func (s *stream) decideToWait() bool {
+	switch {
+	case s.refusalCode != failure.None:
+		return false
+	case s.isThrottled():
+		s.wasThrottled = true
+		return true
+	case s.wasThrottled:
+		s.wasThrottled, s.arrivalTime = false, s.connection.worker.Loop.Now()
+	}
+	return s.awaitsPin()
 }
 
 // startWaiting returns false if the activator buffer has no room for the head and the body that may follow it.
@@ -63,7 +74,7 @@ func (s *stream) stopWaiting() {
 // dispatchWaitingStreams must not run within a callback of an exchange.
 func (c *connection) dispatchWaitingStreams() {
 	for _, waiting := range slices.Clone(c.waitingStreams) {
-		if text := waiting.waitingHead; text != nil && !waiting.mustWait() {
+		if text := waiting.waitingHead; text != nil && !waiting.decideToWait() {
 			waiting.stopWaiting()
 			waiting.startExchange(parseValidHead(text), text)
 		}

@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +58,35 @@ func TestStalledHTTP2ClientLosesItsResponsesAboveTheProjectShare(t *testing.T) {
 	_, stalled := startBacklog(t, 50*time.Millisecond)
 	for event := stalled.readEvent(); event != "RST_STREAM CANCEL"; event = stalled.readEvent() {
 		require.Equal(t, "HEADERS 200", event)
+	}
+}
+
+func TestThrottledStreamsOfASlowReaderAreAllServed(t *testing.T) {
+	t.Parallel()
+	const streamCount, backlogInterval, waitTimeout = 18, 4 * time.Second, 5 * time.Second
+	f := routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, backlogResponseSize)) },
+		func(f *routertest.Fixture) {
+			f.Options.MaxBacklogSize, f.Options.BacklogInterval, f.Dispatch.WaitTimeout = 128<<10, backlogInterval, waitTimeout
+		})
+	client := openStalledStreams(t, f, 16)
+	f.WaitForCount(&f.AppCalls, 16)
+	f.WaitForMetric("open_requests", 0)
+	require.NoError(t, client.WriteWindowUpdate(0, streamCount*backlogResponseSize))
+	for index := uint32(16); index < streamCount; index++ {
+		client.sendHead(1+2*index, true)
+	}
+	// 35 KB/s for 13 s, which completes no response.
+	for range 26 {
+		for index := range uint32(16) {
+			require.NoError(t, client.WriteWindowUpdate(1+2*index, 1100))
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: backlogResponseSize}))
+	for headCount := 0; headCount < streamCount; {
+		if event := client.readEvent(); !strings.HasPrefix(event, "DATA") {
+			require.Equal(t, "HEADERS 200", event)
+			headCount++
+		}
 	}
 }
