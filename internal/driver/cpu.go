@@ -17,4 +17,6 @@ type CPUUsage struct {
 	RunTime, WaitTime time.Duration
 	// CoreLimit is the instance's CPU quota.
 	CoreLimit float64
+	// IsLoading means that the host is reading the instance's working set. That wait is in neither counter.
+	IsLoading bool
 }

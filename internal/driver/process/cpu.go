@@ -39,5 +39,5 @@ func (i *instance) setBackground(isBackground bool) {
 
 func (c cpuController) ReadCPUUsage() (driver.CPUUsage, error) {
 	runTime, waitTime, err := c.ReadCPUTimes()
-	return driver.CPUUsage{RunTime: runTime, WaitTime: waitTime, CoreLimit: c.coreLimit}, err
+	return driver.CPUUsage{RunTime: runTime, WaitTime: waitTime, CoreLimit: c.coreLimit, IsLoading: c.IsLoading()}, err
 }

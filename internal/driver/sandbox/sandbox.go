@@ -35,15 +35,17 @@ var ErrMemoryLimit = errors.New("the app was killed because it exceeded its memo
 // Sandbox runs one app, once. Its owner calls Boot or StartRestore, then Wait,
 // then Release. The other methods are safe for concurrent use at any time.
 type Sandbox struct {
-	pool      *Pool
-	slot      *slot
-	channel   *syscallvm.Channel // to the sandbox's init
-	target    *restore.Target
-	memory    *pager.Memory // set by StartRestore
-	output    *os.File
-	scratch   int // descriptor of the root of the scratch filesystem
-	view      resourceview.View
-	hostnames Hostnames
+	pool    *Pool
+	slot    *slot
+	channel *syscallvm.Channel // to the sandbox's init
+	target  *restore.Target
+	memory  *pager.Memory // set by StartRestore
+	// loadingMemory is memory, for readers that may run concurrently with StartRestore.
+	loadingMemory atomic.Pointer[pager.Memory]
+	output        *os.File
+	scratch       int // descriptor of the root of the scratch filesystem
+	view          resourceview.View
+	hostnames     Hostnames
 
 	sampleAccessesOnce func() workingset.Accesses // set by StartRestore
 
@@ -100,11 +102,26 @@ func (s *Sandbox) StartRestore(snapshot *image.Image, mode plan.Mode, layers []s
 	if err != nil {
 		return err
 	}
+	s.loadingMemory.Store(s.memory)
 	return s.explainFailure(s.sendRestorePrograms(snapshot, mode, layers))
 }
 
 // Memory returns the memory of the restored app, or nil if the app was booted.
 func (s *Sandbox) Memory() *pager.Memory { return s.memory }
+
+// IsLoading reports whether the pager is still reading the working set of the restore. It is safe for concurrent use.
+func (s *Sandbox) IsLoading() bool {
+	memory := s.loadingMemory.Load()
+	if memory == nil {
+		return false
+	}
+	select {
+	case <-memory.Loaded():
+		return false
+	default:
+		return true
+	}
+}
 
 // explainFailure replaces a non-nil err with the cause for which the pager has killed the sandbox, if it has.
 func (s *Sandbox) explainFailure(err error) error {

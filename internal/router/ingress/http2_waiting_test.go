@@ -92,4 +92,5 @@ func TestCompleteRequestsOfUnknownLengthReserveOnlyTheirSize(t *testing.T) {
 	}
 	f.WaitForMetric("buffer_requests", streamCount)
 	require.Eventually(t, func() bool { return f.ReadMetric("buffer_bytes") < streamCount<<10 }, routertest.WaitTimeout, time.Millisecond)
+	require.EqualValues(t, streamCount, f.ReadMetric("buffer_requests"))
 }

@@ -32,6 +32,8 @@ type modelInstance struct {
 	jobs                      []*modelJob
 	runTime, waitTime         time.Duration
 	runTimeAtLatestKernelTick time.Duration
+	// loadTime is the time for which the restore still needs the whole disk. It precedes the jobs.
+	loadTime time.Duration
 }
 
 type modelResult struct {
@@ -42,6 +44,8 @@ type modelResult struct {
 type cpuModel struct {
 	*fixture
 	restoreCost, requestCost cost
+	// loadTime is the time that each restore needs on the disk, which the restores share equally.
+	loadTime time.Duration
 	// hasSpinningThread adds a thread that never sleeps, on a further CPU.
 	hasSpinningThread bool
 	// foreignThreadCount is the number of busy threads outside instances.
@@ -58,6 +62,7 @@ type cpuModel struct {
 	running                   map[InstanceID]*modelInstance
 	startTimes                map[LeaseID]time.Duration
 	served, refused, timedOut []modelResult
+	refusalCodes              []failure.Code
 }
 
 func newCPUModel(t *testing.T, cpuCount int, instanceConcurrency uint32) *cpuModel {
@@ -100,6 +105,7 @@ func (m *cpuModel) applyDecision(decision Decision) {
 		running := m.running[decision.Instance]
 		running.jobs = append(running.jobs, &modelJob{m.requestCost, decision.Lease})
 	case Rejected:
+		m.refusalCodes = append(m.refusalCodes, decision.Code)
 		m.endRequest(decision.Lease, Aborted, &m.refused)
 	case Pending:
 	}
@@ -124,14 +130,14 @@ func (m *cpuModel) runStep() {
 		m.applyDecision(decision)
 	}
 	for _, action := range output.Restores {
-		m.running[action.Instance] = &modelInstance{jobs: []*modelJob{{cost: m.restoreCost}}}
+		m.running[action.Instance] = &modelInstance{jobs: []*modelJob{{cost: m.restoreCost}}, loadTime: m.loadTime}
 		if m.isBoot {
 			m.ReportBoot(action.Instance, time.Minute)
 		}
 	}
 	for _, request := range output.Samples {
 		sampled := m.running[request.Instance]
-		sample := limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick + m.spinTime, WaitTime: sampled.waitTime, CoreLimit: 1}
+		sample := limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick + m.spinTime, WaitTime: sampled.waitTime, CoreLimit: 1, IsLoading: sampled.loadTime > 0}
 		m.AddCPUSample(request.Instance, sample, m.now)
 	}
 	if m.now%stealPeriod >= m.stolenTime {
@@ -150,14 +156,22 @@ func needsCPU(job *modelJob) bool { return job.cpuTime > 0 }
 
 func (m *cpuModel) runInstances() {
 	var activeIDs []InstanceID
+	var loading []*modelInstance
 	runnableCount := m.foreignThreadCount
 	for id, running := range m.running {
+		if running.loadTime > 0 {
+			loading = append(loading, running)
+			continue
+		}
 		if len(running.jobs) > 0 {
 			activeIDs = append(activeIDs, id)
 		}
 		if slices.ContainsFunc(running.jobs, needsCPU) {
 			runnableCount++
 		}
+	}
+	for _, running := range loading {
+		running.loadTime -= modelStep / time.Duration(len(loading))
 	}
 	slices.Sort(activeIDs)
 	share := min(modelStep, modelStep*time.Duration(m.config.CPUCount)/time.Duration(max(1, runnableCount)))

@@ -35,8 +35,13 @@ type instance struct {
 	consecutiveFailures            int
 	// isWaking lasts until the first response, or until the restore or that response is slow.
 	isWaking bool
-	// isWakeStarved means that the latest sample of the wake found it runnable with less than minWakeCPUShare.
+	// isWakeStarved means that the latest sample of the wake found it runnable with less than minWakeCPUShare, or loading for slowLoadDuration.
 	isWakeStarved bool
+	// isLoading is limiter.Sample.IsLoading, which has been set in every sample since loadingSince.
+	isLoading    bool
+	loadingSince time.Duration
+	// delayedAt is the latest sample that found the wake starved while the wake limit was lowered.
+	delayedAt time.Duration
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool
 	// isResume is set by ReportResume.
@@ -123,7 +128,7 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 	switch instance.state {
 	case Restoring:
 		// A second restore beside a starved one would only halve its share.
-		if !instance.isSlow && !g.isDelayedByOtherWakes(instance) && g.isDue(service, instance.startedAt+g.config.SlowRestoreTimeout, now) {
+		if !instance.isSlow && g.isWakePhaseSlow(instance, instance.startedAt, now) {
 			instance.isSlow = true
 			if instance.pool.bootTimeout == 0 {
 				g.endWake(instance)
@@ -134,7 +139,7 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 			g.stopInstance(instance)
 		}
 	case Ready, Retiring:
-		if instance.isWaking && (instance.requestCount == 0 || !g.isDelayedByOtherWakes(instance) && g.isDue(service, instance.readyAt+g.config.SlowRestoreTimeout, now)) {
+		if instance.isWaking && (instance.requestCount == 0 || g.isWakePhaseSlow(instance, instance.readyAt, now)) {
 			g.endWake(instance)
 		}
 		if g.isReapable(instance, now) {

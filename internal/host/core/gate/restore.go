@@ -81,7 +81,7 @@ func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration
 	}
 	if code == failure.None {
 		g.setInstanceState(instance, Ready)
-		instance.readyAt, instance.lastUsedAt = now, now
+		instance.readyAt, instance.lastUsedAt, instance.isLoading = now, now, false
 		instance.limiter = limiter.New(g.config.InstanceBurstSize) // The CPU use of a boot says nothing about requests.
 		if pool.service.grant.IsSpread {
 			instance.limiter.AssumeBusy() // A burst would be seconds of work for a costly app on a shared CPU.
@@ -212,6 +212,7 @@ func (g *Gate) planRestore(pool *pool, now time.Duration) {
 		if !pool.isQueued && g.needsRestore(pool, counts) {
 			g.queueRestore(pool, now)
 		}
+		g.shedWakeBehindSlowLoads(pool, now)
 		return
 	}
 	if counts == (instanceCounts{}) {

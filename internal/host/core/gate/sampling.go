@@ -63,8 +63,8 @@ func (g *Gate) AddCPUSample(id InstanceID, sample limiter.Sample, now time.Durat
 	pool, service := instance.pool, instance.pool.service
 	interval := instance.limiter.AddSample(sample)
 	instance.cpuTime += time.Duration(interval.UsedCores * float64(interval.Duration))
-	if instance.isWaking && interval.Duration > 0 {
-		g.adjustWakeLimit(instance, interval, sample.CoreLimit)
+	if instance.isWaking {
+		g.recordWakeSample(instance, sample, interval, now)
 	}
 	if instance.state != Restoring {
 		duration := float64(min(interval.Duration, streamSampleInterval))

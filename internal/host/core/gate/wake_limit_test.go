@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/model/failure"
 )
 
 // The gate counts 32 CPUs and gets 3, as one of a dozen hosts on a machine does.
@@ -22,4 +24,31 @@ func TestHostWithAFractionOfItsCPUsStartsOnlyWakesThatItCanFinish(t *testing.T) 
 	for _, result := range m.refused {
 		require.Zero(t, result.duration)
 	}
+}
+
+// The disk can load 6 working sets per second, and so 60 within WakeTimeout.
+func TestHostWithASaturatedDiskStartsOnlyWakesThatItCanFinish(t *testing.T) {
+	for name, burstDuration := range map[string]time.Duration{"gradual": 3 * time.Second, "sudden": 10 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			m := newCPUModel(t, 32, 100)
+			m.loadTime = time.Second / 6
+			m.sendPoisson(120/burstDuration.Seconds(), burstDuration, true)
+			m.runUntilAllEnded()
+			require.GreaterOrEqual(t, len(m.served), 30)
+			require.Len(t, m.running, len(m.served), "each wake needs one restore")
+			for index, result := range m.refused {
+				require.Equal(t, failure.NoCapacity, m.refusalCodes[index])
+				require.Less(t, result.duration, 6*time.Second)
+			}
+		})
+	}
+}
+
+func TestLoadsFromAFastDiskDoNotLowerTheWakeLimit(t *testing.T) {
+	m := newCPUModel(t, 32, 100)
+	m.loadTime, m.requestCost = 2*time.Millisecond, cost{cpuTime: 40 * time.Millisecond}
+	m.sendPoisson(400, time.Second, true)
+	m.runUntilAllEnded()
+	require.Empty(t, m.refused)
+	require.Less(t, computeQuantile(m.served, 1), 200*time.Millisecond)
 }

@@ -12,13 +12,13 @@ import (
 
 // Wakes that share a CPU all finish late, so only Config.MaxParallelRestores run at once. A wake
 // lasts until the instance's first response, which often costs more than the restore. It
-// occupies no slot while it uses no CPU, as in a download or a slow query.
+// occupies no slot while it uses neither a CPU nor the disk, as in a download or a slow query.
 //
 // The others wait in Gate.restoreQueue, and the project that occupies the fewest slots goes first.
 // A new wake is refused on arrival if one that would precede it has waited too long. As in
 // CoDel, a burst may build a longer queue than a lasting overload.
 
-func (i *instance) occupiesWakeSlot() bool { return i.isWaking && !i.limiter.IsIdle() }
+func (i *instance) occupiesWakeSlot() bool { return i.isWaking && (i.isLoading || !i.limiter.IsIdle()) }
 
 // endWake must be followed by startRestores.
 func (g *Gate) endWake(ended *instance) {

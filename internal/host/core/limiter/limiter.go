@@ -47,6 +47,8 @@ type Sample struct {
 	RunTime, WaitTime time.Duration
 	// CoreLimit is the instance's CPU quota.
 	CoreLimit float64
+	// IsLoading means that the host is reading the instance's working set. A Limiter ignores it.
+	IsLoading bool
 }
 
 // Limiter bounds an instance's unanswered requests: those without a response head.
