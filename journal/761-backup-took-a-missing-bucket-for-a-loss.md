@@ -1,6 +1,6 @@
 # 761: A backup omitted files that were intact in the bucket
 
-**Found by** the `runbook` tester. A backup through a controller without `--artifact-bucket` exited with 0 and had no app's files. The previous release failed instead.
+**Found by** the `runbook` tester. A backup through a controller without `--artifact-bucket` exited with 0 and had no app's files. The previous release failed instead. A new host that selected such a controller could start no stored app.
 
 **Cause.** Entry 717 took "not found" for proof of a loss. But a controller asked only its own bucket, if it had one, and the other controllers' disks.
 

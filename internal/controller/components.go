@@ -50,8 +50,9 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 	artifacts := artifacts.New(storage)
 	c.health.addCheck(artifacts.CheckCopies)
 	c.health.addCheck(artifacts.CheckBucketFlag)
+	ledger := usage.NewLedger(s)
 	deployer := deploy.New(deploy.Config{
-		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts,
+		Store: s, Catalog: services, Repository: artifacts, Hosts: hosts, Usage: ledger,
 		DataKey: c.credentials.DataKey, HashKey: c.credentials.HashKey, Metrics: c.metrics,
 	})
 	announcer := &relocation.Announcer{Store: s, Identity: c.config.Identity, ListControllers: c.member.ListAddresses}
@@ -68,7 +69,7 @@ func (c *controller) newComponents(ctx context.Context, s *store.Store) (_ *publ
 		Members:      nodes.New(s, nodes.Config{Identity: c.config.Identity, ListPeers: c.member.ListPeerAddresses, CheckRegistration: announcer.CheckRegistration, IsUpgradeComplete: c.member.IsUpgradeComplete, Metrics: c.metrics}),
 		Quorum:       c.member,
 		Repository:   artifacts,
-		Usage:        usage.NewLedger(s),
+		Usage:        ledger,
 		PublicScheme: c.config.PublicScheme,
 		PublicPort:   c.config.PublicPort,
 	}, nil

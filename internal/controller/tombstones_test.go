@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/router/routing"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // listFeedDomains returns the names of the records, including tombstones, that a new router receives.
@@ -52,4 +54,23 @@ func TestRouterDropsDomainWhoseTombstoneExpiredInItsAbsence(t *testing.T) {
 	require.Nil(t, table.GetDomain(removedName))
 	require.Nil(t, follower.GetDomain(removedName))
 	require.NotNil(t, table.GetDomain(keptName))
+}
+
+func TestDeletedProjectLeavesNoServiceRecords(t *testing.T) {
+	c, ctx := startCluster(t, clusterOptions{configure: shortenRetention}), t.Context()
+	require.NoError(t, getError(c.api.SetProject(ctx, &cirrusv1.SetProjectRequest{Name: "team"})))
+	request := newDeployRequest("web")
+	request.Project = "team"
+	require.NoError(t, getError(c.api.DeployDirectory(ctx, writeApp(t, "content"), request, nil)))
+	require.NoError(t, getError(c.api.SetDomain(ctx, &cirrusv1.SetDomainRequest{Project: "team", Service: "web", Name: "web.example.com"})))
+	require.NoError(t, getError(c.api.DeleteService(ctx, &cirrusv1.DeleteServiceRequest{Project: "team", Service: "web"})))
+	require.NoError(t, getError(c.api.DeleteProject(ctx, &cirrusv1.DeleteProjectRequest{Name: "team"})))
+	harness.WaitUntil(t, "the domain's tombstone has expired", func() bool { return len(c.listFeedDomains()) == 0 })
+
+	require.NoError(t, c.hosts[0].Follower.Sync(ctx))
+	var violation error
+	if record := c.hosts[0].GetService("web.team"); record != nil {
+		violation = fmt.Errorf("the host has the record %v", record)
+	}
+	knownbug.Expect(t, "the record of a deleted service is never freed", violation)
 }

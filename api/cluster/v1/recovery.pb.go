@@ -164,8 +164,10 @@ type NodeEndpoint struct {
 	ClusterAddress string                 `protobuf:"bytes,3,opt,name=cluster_address,json=clusterAddress,proto3" json:"cluster_address,omitempty"`
 	// Set only for a former node.
 	JoinTimeUnixMicros int64 `protobuf:"varint,4,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set only for a former router: HOST:PORT of a listener for clients.
+	ClientAddress string `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeEndpoint) Reset() {
@@ -224,6 +226,13 @@ func (x *NodeEndpoint) GetJoinTimeUnixMicros() int64 {
 		return x.JoinTimeUnixMicros
 	}
 	return 0
+}
+
+func (x *NodeEndpoint) GetClientAddress() string {
+	if x != nil {
+		return x.ClientAddress
+	}
+	return ""
 }
 
 // FormerNodeRecord is a node of the cluster before a restore that has not yet
@@ -504,12 +513,13 @@ const file_cluster_v1_recovery_proto_rawDesc = "" +
 	"\x0eRecorderRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x129\n" +
 	"\acurrent\x18\x02 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\acurrent\x12;\n" +
-	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"\xaf\x01\n" +
+	"\bprevious\x18\x03 \x03(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\bprevious\"\xd6\x01\n" +
 	"\fNodeEndpoint\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x1b.cirrus.cluster.v1.NodeRoleR\x04role\x12'\n" +
 	"\x0fcluster_address\x18\x03 \x01(\tR\x0eclusterAddress\x121\n" +
-	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicros\"\x88\x02\n" +
+	"\x15join_time_unix_micros\x18\x04 \x01(\x03R\x12joinTimeUnixMicros\x12%\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"\x88\x02\n" +
 	"\x10FormerNodeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x123\n" +
 	"\x04node\x18\x02 \x01(\v2\x1f.cirrus.cluster.v1.NodeEndpointR\x04node\x12\x1d\n" +

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -174,5 +175,8 @@ func (f *Follower) reportFormerNodes(ctx context.Context, controller clusterv1co
 
 // BuildEndpoint returns what is needed to call the node of record.
 func BuildEndpoint(record *clusterv1.NodeRecord) *clusterv1.NodeEndpoint {
-	return &clusterv1.NodeEndpoint{Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress, JoinTimeUnixMicros: record.JoinTimeUnixMicros}
+	return &clusterv1.NodeEndpoint{
+		Name: record.Name, Role: record.Role, ClusterAddress: record.ClusterAddress, JoinTimeUnixMicros: record.JoinTimeUnixMicros,
+		ClientAddress: cmp.Or(record.ClientAddress, record.TlsClientAddress),
+	}
 }

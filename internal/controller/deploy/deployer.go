@@ -26,6 +26,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/hostpool"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/controller/store"
+	"cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -54,6 +55,7 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Repository *artifacts.Repository
 	Hosts      *hostpool.Pool
+	Usage      *usage.Ledger
 	DataKey    *seal.Key
 	// HashKey is the secret key of snapshot keys and request hashes.
 	HashKey []byte

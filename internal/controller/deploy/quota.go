@@ -9,6 +9,9 @@ import (
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
+// maxDeletedServiceCount bounds the tombstones, idempotency keys and usage records of a project with a quota of services.
+const maxDeletedServiceCount = 100_000
+
 // limitToQuota lowers default settings, so that a deploy without settings is within the quota.
 func limitToQuota(settings *cirrusv1.Settings, quota *cirrusv1.Quota) *cirrusv1.Settings {
 	if limit := quota.GetMaxConcurrency(); limit > 0 {
@@ -53,6 +56,10 @@ func (d *Deployer) reserveService(a *attempt, project string) error {
 	if limit := int(record.GetQuota().GetMaxServices()); limit > 0 {
 		if serviceCount >= limit {
 			return rpcerror.New(connect.CodeResourceExhausted, "project %q has reached its quota of %d services", project, limit)
+		}
+		if count := d.config.Usage.CountServices(project); count >= limit+maxDeletedServiceCount {
+			return rpcerror.New(connect.CodeResourceExhausted, "project %q has created %d services, and its quota of %d allows %d more that are deleted; an admin can raise --max-services",
+				project, count, limit, maxDeletedServiceCount)
 		}
 		// The write makes concurrent creations conflict, so each counts the others.
 		d.config.Store.Projects.Put(a.txn, project, record)

@@ -153,6 +153,9 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 	if errors.Is(err, nodes.ErrLastInService) {
 		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", s.describeOutageWithout(request.Name), request.Name)
 	}
+	if err == nil {
+		_, err = s.Announcer.RemoveNode(ctx, request.Name)
+	}
 	return &cirrusv1.RemoveNodeResponse{Warning: warning}, err
 }
 

@@ -30,12 +30,15 @@ type survey struct {
 }
 
 func (a *Announcer) surveyFormerCluster() (result survey) {
-	var hasPendingHost, hasRefusingHost, hasStoppedRouter bool
+	var hasPendingHost, hasRefusingHost, hasStoppedHost, hasStoppedRouter, hasFilteredRouter bool
 	var witnessCounts []uint32
 	for _, record := range a.Store.FormerNodes.List() {
-		switch state := a.getAnswer(record.Node.Name).state; {
+		last := a.getAnswer(record.Node.Name)
+		hasFilteredRouter = hasFilteredRouter || last.isFiltered
+		switch state := last.state; {
 		case state == stateFollowing:
 		case record.Node.Role != clusterv1.NodeRole_NODE_ROLE_ROUTER:
+			hasStoppedHost = hasStoppedHost || record.IsStopped
 			hasRefusingHost = hasRefusingHost || state == stateRefused
 			hasPendingHost = hasPendingHost || (state == statePending && !record.IsStopped)
 		case record.IsStopped:
@@ -49,6 +52,8 @@ func (a *Announcer) surveyFormerCluster() (result survey) {
 			}
 		}
 	}
+	// A host has no public port, so the firewall that rejects the calls to a router may also make a host look stopped.
+	hasPendingHost = hasPendingHost || (hasStoppedHost && hasFilteredRouter)
 	hasRefusingRouter := len(result.refusingRouters) > 0
 	result.mayRunBeside = (hasRefusingRouter && (hasRefusingHost || hasPendingHost)) || (hasRefusingHost && len(result.pendingRouters) > 0)
 	slices.Sort(result.pendingRouters)

@@ -7,8 +7,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,6 +68,8 @@ const (
 type answer struct {
 	state nodeState
 	err   error
+	// isFiltered means that a router's cluster port refuses connections, but its port for clients does not.
+	isFiltered bool
 }
 
 func (a *Announcer) getAnswer(name string) answer {
@@ -107,11 +111,16 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		} else if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			last.state = stateRefused
 		}
+		isRefused := errors.Is(err, syscall.ECONNREFUSED)
+		if address := record.Node.ClientAddress; isRefused && address != "" && !isRefusingConnections(ctx, address) {
+			isRefused, last.isFiltered = false, true
+			last.err = fmt.Errorf("%w, but %s does not refuse connections, so a firewall may reject this controller", err, address)
+		}
 		a.answers.Store(name, last)
 		if err == nil { // The node is about to restart or to register.
 			interval = minAnnounceInterval
 		}
-		if !errors.Is(err, syscall.ECONNREFUSED) {
+		if !isRefused {
 			refusedSince = time.Time{}
 		} else if refusedSince.IsZero() {
 			refusedSince = time.Now()
@@ -125,6 +134,14 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		}
 		sleepFor(ctx, interval)
 	}
+}
+
+func isRefusingConnections(ctx context.Context, address string) bool {
+	connection, err := (&net.Dialer{Timeout: announceTimeout}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		connection.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 // updateRecord deletes an obsolete record, or else inverts its IsStopped.
@@ -191,27 +208,27 @@ func (a *Announcer) findRegistered(name string) *clusterv1.NodeRecord {
 	return nil
 }
 
-// RemoveNode stops calling a former node. It reports true if that completes the removal, because the node has no registration.
+// RemoveNode revokes a former node and stops calling it. It does nothing, and reports false, unless
+// the node is a former one without a registration: the removal of a registered one may yet be refused.
 func (a *Announcer) RemoveNode(ctx context.Context, name string) (isRemoved bool, err error) {
 	record := a.Store.FormerNodes.Get(name)
-	if record == nil {
+	if record == nil || a.findRegistered(name) != nil {
 		return false, nil
 	}
 	txn := a.Store.Begin()
 	a.Store.FormerNodes.Delete(txn, name)
-	isRemoved = a.findRegistered(name) == nil
-	if isRemoved {
+	if !a.Store.IsRemoved(name, record.Node.JoinTimeUnixMicros) {
 		txn.RevokeNode(wire.DecodePeer(record.Node))
-	}
-	if isRemoved && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER {
-		// The failure detector counts a removed router's requests until they have ended.
-		a.Store.Nodes.Expect(txn, name, a.Store.Nodes.Get(name).GetStoreRevision())
-		a.Store.Nodes.Put(txn, name, &clusterv1.NodeRecord{
-			Name: name, Role: record.Node.Role, State: clusterv1.NodeState_NODE_STATE_REMOVED, JoinTimeUnixMicros: record.Node.JoinTimeUnixMicros,
-		})
+		if record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER {
+			// The failure detector counts a removed router's requests until they have ended.
+			a.Store.Nodes.Expect(txn, name, a.Store.Nodes.Get(name).GetStoreRevision())
+			a.Store.Nodes.Put(txn, name, &clusterv1.NodeRecord{
+				Name: name, Role: record.Node.Role, State: clusterv1.NodeState_NODE_STATE_REMOVED, JoinTimeUnixMicros: record.Node.JoinTimeUnixMicros,
+			})
+		}
 	}
 	_, err = txn.Commit(ctx)
-	return isRemoved, err
+	return true, err
 }
 
 // DescribeProblem returns why the named node has not moved to this cluster, or "" if it is not missing.

@@ -177,6 +177,12 @@ func addIncrement(previous total, increment *clusterv1.ServiceUsage) *controller
 	return record
 }
 
+// CountServices returns how many services of project have a record. Every deleted one has.
+func (l *Ledger) CountServices(project string) (count int) {
+	l.store.View(func(int64) { count = l.recordCounts[project] })
+	return count
+}
+
 // GetServiceUsage returns the total of one service.
 func (l *Ledger) GetServiceUsage(identity naming.ServiceIdentity) *cirrusv1.GetUsageResponse {
 	return describeTotal(parseRecord(l.store.Usage.Get(string(identity))))

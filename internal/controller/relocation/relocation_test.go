@@ -1,0 +1,49 @@
+package relocation
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
+	"cirrus.example/cirrus/internal/controller/controllertest"
+	"cirrus.example/cirrus/internal/controller/store/storetest"
+	"cirrus.example/cirrus/test/harness"
+)
+
+func TestRouterWithOpenClientPortIsNotStopped(t *testing.T) {
+	t.Parallel()
+	s, ip := storetest.Open(t), controllertest.NewLoopbackIP()
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	listener, err := net.Listen("tcp", ip+":0")
+	require.NoError(t, err)
+	defer listener.Close()
+	for name, clientAddress := range map[string]string{"filtered": listener.Addr().String(), "stopped": ip + ":2"} {
+		storetest.Put(t, s, s.FormerNodes, name, &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{
+			Name: name, Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: ip + ":1", ClientAddress: clientAddress,
+		}})
+	}
+	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
+	go func() { _ = announcer.Run(t.Context()) }()
+	harness.WaitUntil(t, "the stopped router is recognized", func() bool { return s.FormerNodes.Get("stopped").IsStopped })
+	require.Contains(t, announcer.DescribeProblem("filtered"), "a firewall may reject this controller")
+	require.Equal(t, []string{"filtered"}, announcer.surveyFormerCluster().pendingRouters)
+}
+
+func TestRegisteredRouterIsCalledUntilItIsRemoved(t *testing.T) {
+	t.Parallel()
+	s, role := storetest.Open(t), clusterv1.NodeRole_NODE_ROLE_ROUTER
+	announcer := &Announcer{Store: s}
+	storetest.Put(t, s, s.Nodes, "registered", &clusterv1.NodeRecord{Name: "registered", Role: role, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
+	for name, expected := range map[string]bool{"registered": false, "unregistered": true} {
+		storetest.Put(t, s, s.FormerNodes, name, &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{Name: name, Role: role}})
+		isRemoved, err := announcer.RemoveNode(t.Context(), name)
+		require.NoError(t, err)
+		require.Equal(t, expected, isRemoved)
+	}
+	require.Equal(t, []string{"registered"}, s.FormerNodes.ListKeys())
+	require.Equal(t, clusterv1.NodeState_NODE_STATE_REMOVED, s.Nodes.Get("unregistered").GetState(), "the failure detector waits for its requests")
+}
