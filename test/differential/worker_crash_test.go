@@ -3,6 +3,7 @@
 package differential
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -11,12 +12,13 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/crashwatch"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestOnlyTheCrashOfItsWriterFailsACloseDelimitedBody(t *testing.T) {
 	cluster := startCluster(t)
 	deployServer(t, cluster, "app", "python3 workers.py single")
-	truncatedPaths := []string{"fail_script", "fail_worker"}
+	truncatedPaths := []string{"fail_script", "fail_worker", "fail_threaded_writer"}
 	if monitor, err := crashwatch.StartMonitor(); err == nil {
 		monitor.Close()
 		truncatedPaths = append(truncatedPaths, "kill_new_worker", "kill_late_worker")
@@ -30,13 +32,27 @@ func TestOnlyTheCrashOfItsWriterFailsACloseDelimitedBody(t *testing.T) {
 			}
 		})
 	}
-	for _, path := range []string{"run_failing_commands", "continue_after_failure", "stop_helpers", "leave_zombie"} {
+	for _, path := range []string{"run_failing_commands", "continue_after_failure", "stop_helpers", "leave_zombie", "fail_threaded_job"} {
 		t.Run(path, func(t *testing.T) {
 			for range 20 {
 				require.Equal(t, "body", cluster.Get(t, "app", "/"+path).Body)
 			}
 		})
 	}
+}
+
+func TestWriterOfACloseDelimitedBodyIsToldFromAHelper(t *testing.T) {
+	cluster := startCluster(t)
+	deployServer(t, cluster, "app", "python3 workers.py single")
+	var violation error
+	for range 20 {
+		if _, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/terminate_new_worker")); err == nil {
+			violation = errors.New("half of a body looks complete")
+		}
+	}
+	knownbug.ExpectIntermittent(t, "SIGTERM right after the head truncates a body silently", violation)
+	_, violation = harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/fail_job_after_response"))
+	knownbug.Expect(t, "a forked helper that fails after the last byte resets a complete response", violation)
 }
 
 func TestSlowClientSeesTheCrashOfABusyWorker(t *testing.T) {

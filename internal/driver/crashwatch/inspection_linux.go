@@ -24,6 +24,8 @@ type appSockets struct {
 	// descriptors has the lowest descriptor of each connection, by the client's port.
 	descriptors map[uint16]int
 	hasListener bool
+	// hasAnySocket covers every kind and port, but not the standard streams.
+	hasAnySocket bool
 }
 
 // inspectionQueue holds the processes whose appSockets are to be read.
@@ -54,17 +56,36 @@ func (t *Tracker) runInspections() {
 			break
 		}
 		delete(queue.processes, target)
+		wasCommand := target.isCommand
 		t.mutex.Unlock()
 		time.Sleep(time.Until(queue.budgetTime))
 		startTime := time.Now()
 		sockets, err := listAppSockets(target.pid, t.app.Port)
+		hasNoSocket := err == nil && !sockets.hasAnySocket && !sockets.hasListener && len(sockets.descriptors) == 0
+		isCommand := hasNoSocket && (wasCommand || t.hasListeningAncestor(target.pid))
 		t.mutex.Lock()
 		if err == nil {
-			target.sockets, target.inspectionTime = sockets, startTime
+			target.sockets, target.inspectionTime, target.isCommand = sockets, startTime, isCommand
 		}
 		queue.budgetTime = startTime.Add(max(queue.budgetTime.Sub(startTime), -inspectionPeriod) + min(inspectionTimeDivisor*time.Since(startTime), inspectionPeriod))
 	}
 	queue.processes = nil
+}
+
+// hasListeningAncestor tells a server's command from a server that has not yet opened its listener.
+func (t *Tracker) hasListeningAncestor(pid int) bool {
+	for {
+		stat, err := procfs.ReadStat(pid)
+		if err != nil {
+			return false
+		}
+		if pid = int(stat.Numbers[parentField]); !t.isTracked(pid) {
+			return false
+		}
+		if sockets, _ := readAppSockets(pid, t.app.Port, true); sockets.hasListener { // fails if the process has ended
+			return true
+		}
+	}
 }
 
 // HoldsConnection reports whether the process pid has the connection from clientPort to appPort.
@@ -75,7 +96,9 @@ func HoldsConnection(pid, appPort, clientPort int) bool {
 }
 
 // listAppSockets fails for a process that is exiting, since that may have closed some.
-func listAppSockets(pid, appPort int) (appSockets, error) {
+func listAppSockets(pid, appPort int) (appSockets, error) { return readAppSockets(pid, appPort, false) }
+
+func readAppSockets(pid, appPort int, stopsAtListener bool) (appSockets, error) {
 	pidfd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return appSockets{}, err
@@ -90,12 +113,16 @@ func listAppSockets(pid, appPort int) (appSockets, error) {
 		target, err := os.Readlink(procfs.FormatPath(pid, "fd/"+strconv.Itoa(descriptor)))
 		if strings.HasPrefix(target, "socket:") {
 			err = sockets.addSocket(pidfd, descriptor, appPort)
+			sockets.hasAnySocket = sockets.hasAnySocket || descriptor > unix.Stderr
 		}
 		if isClosed := procfs.IsGone(err) || errors.Is(err, unix.EBADF); err != nil && !isClosed {
 			return appSockets{}, err
 		}
+		if stopsAtListener && sockets.hasListener {
+			break
+		}
 	}
-	if isExiting(pid) {
+	if isThreadExiting(pid) {
 		return appSockets{}, unix.ESRCH
 	}
 	return sockets, nil

@@ -50,6 +50,12 @@ func (e *kernelEvent) getAcknowledgement() uint32 { return binary.NativeEndian.U
 func (e *kernelEvent) getKind() uint32            { return binary.NativeEndian.Uint32(e[36:]) }
 func (e *kernelEvent) getField(index int) int     { return int(binary.NativeEndian.Uint32(e[52+4*index:])) }
 
+func (e *kernelEvent) getTime() time.Time {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an invalid clock or pointer
+	return time.Now().Add(time.Duration(int64(binary.NativeEndian.Uint64(e[44:])) - now.Nano()))
+}
+
 // Monitor passes the machine's process events to the Trackers that they concern.
 type Monitor struct {
 	socket *os.File
@@ -149,7 +155,6 @@ func (m *Monitor) receiveEvents() (isRelevant bool) {
 	}
 }
 
-// applyEventLocked ignores threads other than the main one.
 func (m *Monitor) applyEventLocked(event *kernelEvent) (isRelevant bool) {
 	threadID, pid := event.getField(0), event.getField(1) // for eventFork, of the parent
 	tracker := m.trackers[pid]
@@ -164,9 +169,12 @@ func (m *Monitor) applyEventLocked(event *kernelEvent) (isRelevant bool) {
 	case tracker == nil:
 	case kind == eventExec:
 		tracker.recordExec(pid)
-	case kind == eventExit && threadID == pid:
-		delete(m.trackers, pid)
-		tracker.recordExit(pid, unix.WaitStatus(event.getField(2)))
+	case kind == eventExit:
+		// The main thread also ends with status 0 in pthread_exit, and when another thread calls exec.
+		if status := unix.WaitStatus(event.getField(2)); threadID == pid && status != 0 || tracker.mayHaveEnded(pid, threadID) && isExiting(pid) {
+			delete(m.trackers, pid)
+			tracker.recordExit(pid, status, event.getTime())
+		}
 	}
 	return tracker != nil
 }

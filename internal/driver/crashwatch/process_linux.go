@@ -12,16 +12,23 @@ import (
 
 // Field numbers of proc_pid_stat(5).
 const (
+	parentField   = 4
 	flagsField    = 9
 	exitCodeField = 52
 )
+
+// maxExitEventDelay allows for the kernel waking the parent of a process before it stamps the exit event.
+const maxExitEventDelay = 250 * time.Millisecond
 
 // process is what a Tracker knows of one process. Tracker.mutex guards it.
 type process struct {
 	pid           int
 	discoveryTime time.Time
 	// isForkObserved means that the process was created shortly before discoveryTime.
-	isForkObserved bool
+	isForkObserved                 bool
+	hasExecuted, hasLostMainThread bool
+	// isCommand means that it has no socket through which to get a connection, and another process listens.
+	isCommand bool
 	// sockets were read after inspectionTime, which is zero if they are unknown.
 	sockets        appSockets
 	inspectionTime time.Time
@@ -29,7 +36,7 @@ type process struct {
 
 // mayHaveTruncated reports whether the death of p with status counts against the response of watch.
 // It does unless p is known not to have held the connection, or the app seems to have stopped a helper.
-func (p *process) mayHaveTruncated(watch *Watch, status unix.WaitStatus) bool {
+func (p *process) mayHaveTruncated(watch *Watch, status unix.WaitStatus, exitTime time.Time) bool {
 	isNew := p.discoveryTime.After(watch.startTime)
 	if status == unknownStatus && isNew {
 		return false // Every worker that is forked for one request ends with it.
@@ -38,16 +45,31 @@ func (p *process) mayHaveTruncated(watch *Watch, status unix.WaitStatus) bool {
 	if !watch.bodyTime.IsZero() && p.inspectionTime.After(watch.bodyTime) {
 		return isHolder
 	}
-	if isNew && p.isForkObserved && !p.inspectionTime.IsZero() && !isHolder && !p.sockets.hasListener {
+	isInspected := !p.inspectionTime.IsZero()
+	if p.isCommand || isNew && p.isForkObserved && isInspected && !isHolder && !p.sockets.hasListener {
 		return false
 	}
-	return !slices.Contains([]unix.Signal{unix.SIGTERM, unix.SIGPIPE}, status.Signal())
+	if status.Signal() != unix.SIGTERM && status.Signal() != unix.SIGPIPE {
+		return true
+	}
+	// A helper that ends before the response looks like a writer that ends right after the head.
+	followsHead := !watch.bodyTime.IsZero() && exitTime.Sub(watch.bodyTime) > maxExitEventDelay
+	return followsHead && (isHolder || p.sockets.hasListener || !isInspected && !p.hasExecuted)
 }
 
 // isExiting is true from before a process closes its descriptors, and for one that no longer exists.
 func isExiting(pid int) bool {
+	if !isThreadExiting(pid) {
+		return false
+	}
+	threadIDs, _ := procfs.ListNumbers(pid, "task") // fails if the process has been reaped
+	// A thread that calls exec takes over the ID of the main one.
+	return !slices.ContainsFunc(threadIDs, func(id int) bool { return !isThreadExiting(id) }) && isThreadExiting(pid)
+}
+
+func isThreadExiting(id int) bool {
 	const exitingFlag = 0x4 // PF_EXITING
-	stat, err := procfs.ReadStat(pid)
+	stat, err := procfs.ReadStat(id)
 	return procfs.IsGone(err) || err == nil && stat.Numbers[flagsField]&exitingFlag != 0
 }
 

@@ -104,7 +104,7 @@ func (t *Tracker) adoptProcess(pid int) {
 	if t.monitor != nil {
 		t.monitor.trackers[pid] = t
 	} else {
-		watchExit(pid, t.recordExit)
+		watchExit(pid, func(pid int, status unix.WaitStatus) { t.recordExit(pid, status, time.Time{}) })
 	}
 }
 
@@ -127,12 +127,25 @@ func (t *Tracker) recordExec(pid int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if changed := t.processes[pid]; changed != nil {
+		changed.hasExecuted, changed.hasLostMainThread = true, false
 		t.queueInspectionLocked(changed)
 	}
 }
 
-// recordExit ignores a non-zero exit status, which RecordFailure has seen.
-func (t *Tracker) recordExit(pid int, status unix.WaitStatus) {
+// mayHaveEnded takes the exit of a thread, and reports whether the process's main thread has ever exited.
+func (t *Tracker) mayHaveEnded(pid, threadID int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	changed := t.processes[pid]
+	if changed == nil {
+		return threadID == pid
+	}
+	changed.hasLostMainThread = changed.hasLostMainThread || threadID == pid
+	return changed.hasLostMainThread
+}
+
+// recordExit ignores a non-zero exit status, which RecordFailure has seen. exitTime is zero if it is unknown.
+func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	ended := t.processes[pid]
@@ -142,7 +155,7 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus) {
 		return
 	}
 	for watch := range t.watches {
-		if ended.mayHaveTruncated(watch, status) {
+		if ended.mayHaveTruncated(watch, status, exitTime) {
 			watch.recordCrashLocked()
 		}
 	}
@@ -170,7 +183,7 @@ func (t *Tracker) repairAfterLostEvents() {
 	t.mutex.Unlock()
 	if isNeeded {
 		for _, pid := range t.listExitingProcesses() {
-			t.recordExit(pid, unknownStatus)
+			t.recordExit(pid, unknownStatus, time.Time{})
 		}
 		t.discoverChildrenLocked(t.app.InitPID)
 	}
@@ -196,9 +209,9 @@ func (t *Tracker) recordPendingExits() {
 	for _, pid := range t.listExitingProcesses() {
 		for interval := 50 * time.Microsecond; t.isTracked(pid); interval += interval / 2 {
 			if status, isKnown := readExitStatus(pid); isKnown {
-				t.recordExit(pid, status)
+				t.recordExit(pid, status, time.Time{})
 			} else if time.Now().After(deadline) {
-				t.recordExit(pid, unknownStatus)
+				t.recordExit(pid, unknownStatus, time.Time{})
 			} else {
 				time.Sleep(interval)
 			}
@@ -212,8 +225,8 @@ func (t *Tracker) isTracked(pid int) bool {
 	return t.processes[pid] != nil
 }
 
-// RecordFailure reports that the process of threadID is about to exit with a non-zero status. It blocks briefly.
-func (t *Tracker) RecordFailure(threadID int) {
+// RecordFailure is the guard.FailureObserver of the app. It blocks briefly.
+func (t *Tracker) RecordFailure(threadID int, stopOtherThreads func() error) {
 	t.mutex.Lock()
 	watches := slices.Collect(maps.Keys(t.watches))
 	t.mutex.Unlock()
@@ -221,12 +234,12 @@ func (t *Tracker) RecordFailure(threadID int) {
 		return
 	}
 	writer, err := inspectWriter(threadID, t.app.Port)
+	watches = slices.DeleteFunc(watches, func(watch *Watch) bool { return err == nil && !writer.ports[watch.client.Port()] })
+	mayStillWrite := len(watches) > 0 && (err != nil || writer.hasOtherThreads) && stopOtherThreads() != nil
 	for _, watch := range watches {
-		switch {
-		case err == nil && !writer.ports[watch.client.Port()]:
-		case writer.hasOtherThreads: // They may write until the process has ended.
+		if mayStillWrite {
 			watch.raiseCrashOffset(anyOffset)
-		default:
+		} else {
 			watch.raiseCrashOffset(watch.readWrittenBytes())
 		}
 	}

@@ -4,12 +4,15 @@ package process
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
@@ -41,4 +44,70 @@ finally: signal.setitimer(signal.ITIMER_REAL, 0)`
 		violation = fmt.Errorf("sched_getaffinity raised %s", output)
 	}
 	knownbug.ExpectIntermittent(t, "a call that the guard serves fails with EINTR", violation)
+}
+
+// interruptFailingExit sends signalCount signals to a worker with two threads whose _exit(3) waits for the guard.
+// hasFallback reports whether the C library has called exit after the first.
+func interruptFailingExit(t *testing.T, signalCount int) (exitCode string, hasFallback bool) {
+	const startWorker = `
+import select, signal, threading
+reader, writer = os.pipe()
+if (worker := os.fork()) == 0:
+    os.closerange(3, reader)
+    threading.Thread(target=time.sleep, args=[3600]).start()
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+    signal.signal(signal.SIGUSR2, lambda *_: os._exit(3))
+    os.write(writer, b"x")
+    while True: time.sleep(0.01)
+os.read(reader, 1)`
+	const waitForWorker = `print(os.waitstatus_to_exitcode(os.wait()[1]) if select.select([os.pidfd_open(worker)], [], [], 30)[0] else "running")`
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot)).(*instance)
+	require.Empty(t, callApp(t, app, "/", startWorker))
+	var workerPID int
+	visitProcesses(app.sandbox, func(newest appProcess) bool {
+		workerPID = newest.pid
+		return false
+	})
+	isInCall := func(number int) bool {
+		call, _ := procfs.ReadText(workerPID, "syscall") // fails after the exit
+		return strings.HasPrefix(call, fmt.Sprint(number, " "))
+	}
+	hasExited := func() bool {
+		stat, err := procfs.ReadStat(workerPID)
+		return err != nil || stat.HasExited()
+	}
+	func() {
+		defer app.sandbox.PauseGuard()()
+		require.NoError(t, unix.Tgkill(workerPID, workerPID, unix.SIGUSR2))
+		require.Eventually(t, func() bool { return isInCall(unix.SYS_EXIT_GROUP) }, testTimeout, pollInterval)
+		require.NoError(t, unix.Tgkill(workerPID, workerPID, unix.SIGUSR1))
+		require.Eventually(t, func() bool { return isInCall(unix.SYS_EXIT) || hasExited() }, testTimeout, pollInterval)
+		hasFallback = isInCall(unix.SYS_EXIT)
+		if signalCount > 1 && !hasExited() {
+			require.NoError(t, unix.Tgkill(workerPID, workerPID, unix.SIGUSR1))
+			require.Eventually(t, hasExited, testTimeout, pollInterval)
+		}
+	}()
+	return callApp(t, app, "/", waitForWorker), hasFallback
+}
+
+func TestInterruptedExitEndsEveryThread(t *testing.T) {
+	t.Parallel()
+	exitCode, hasFallback := interruptFailingExit(t, 1)
+	require.NotEqual(t, "running", exitCode)
+	if hasFallback {
+		require.Equal(t, "3", exitCode)
+	}
+}
+
+func TestInterruptedExitKeepsItsStatus(t *testing.T) {
+	t.Parallel()
+	exitCode, _ := interruptFailingExit(t, 2)
+	require.Contains(t, []string{"3", "-11"}, exitCode)
+	var violation error
+	if exitCode != "3" {
+		violation = fmt.Errorf("_exit(3) ended with %s", exitCode)
+	}
+	knownbug.Expect(t, "signals turn an exit that waits for the guard into SIGSEGV", violation)
 }

@@ -36,7 +36,7 @@ type Guard struct {
 	budget   *rate.Limiter
 	machine  atomic.Pointer[Machine]
 
-	failureObserver atomic.Pointer[func(threadID int)]
+	failureObserver atomic.Pointer[FailureObserver]
 
 	mutex               sync.Mutex // held from the receipt of a call until its completion
 	lastReservingThread uint32
@@ -134,6 +134,10 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 		g.reportFailure(call)
 		return events
 	}
+	if call.number == unix.SYS_EXIT {
+		call.handleThreadExit()
+		return events
+	}
 	if call.isMachineQuery() {
 		g.answerMachineQuery(call)
 		return events
@@ -150,11 +154,11 @@ func (g *Guard) serveNextCall(listener uintptr) (events int16) {
 
 // notification is the kernel's struct seccomp_notif.
 type notification struct {
-	id          uint64
-	threadID, _ uint32
-	number, _   uint32
-	_           uint64
-	arguments   [6]uint64
+	id                 uint64
+	threadID, _        uint32
+	number, _          uint32
+	instructionAddress uint64
+	arguments          [6]uint64
 }
 
 // response is the kernel's struct seccomp_notif_resp.

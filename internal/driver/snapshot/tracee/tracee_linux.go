@@ -16,6 +16,9 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
+// instructionSize is the length of the syscall instruction.
+const instructionSize = 2
+
 // Thread is a traced thread. Once it has exited, methods return an error for
 // which procfs.IsGone is true.
 type Thread struct {
@@ -128,7 +131,7 @@ func (t *Thread) Syscall(address uint64, number int, arguments ...uint64) (uint6
 }
 
 func (t *Thread) executeSyscall(registers *unix.PtraceRegs) error {
-	const syscallStop, instructionSize = unix.SIGTRAP | 0x80, 2
+	const syscallStop = unix.SIGTRAP | 0x80
 	expectedAddress := registers.Rip + instructionSize
 	if err := unix.PtraceSetRegs(t.ID, registers); err != nil {
 		return err
@@ -161,6 +164,13 @@ func (t *Thread) executeSyscall(registers *unix.PtraceRegs) error {
 		return unix.Errno(errno)
 	}
 	return nil
+}
+
+// ReplaceCall makes a thread that has stopped on its return from a system call execute that instruction again
+// after Detach, with another number. Its signals stay blocked, so the call should not return.
+func (t *Thread) ReplaceCall(number uint64) {
+	t.Registers.Rip, t.Registers.Rax, t.Registers.Orig_rax = t.Registers.Rip-instructionSize, number, ^uint64(0)
+	t.SignalMask, t.modified = ^uint64(0), true
 }
 
 // Detach resumes the stopped thread with Registers and SignalMask. If the thread

@@ -63,6 +63,38 @@ class Handler(BaseHTTPRequestHandler):
         helper.join()
         self.send_body()
 
+    def fail_threaded_job(self):
+        def fail():
+            threading.Thread(target=time.sleep, args=[60]).start()
+            os._exit(1)
+
+        run_forked(fail)
+        self.send_body()
+
+    def fail_threaded_writer(self):
+        def write_forever():
+            while True:
+                self.wfile.write(b"x")
+
+        def fail():
+            self.send_body()
+            threading.Thread(target=write_forever).start()
+            time.sleep(0.01)
+            os._exit(1)
+
+        run_forked(fail)
+
+    def terminate_new_worker(self):
+        def terminate():
+            self.send_body(b"bo")
+            signal.raise_signal(signal.SIGTERM)
+
+        run_forked(terminate)
+
+    def fail_job_after_response(self):
+        self.send_body()
+        run_forked(lambda: os._exit(1))
+
     def leave_zombie(self):
         zombie = subprocess.Popen("false")
         os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
