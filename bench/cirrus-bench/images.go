@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/bench/realmix"
 	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
 	"cirrus.example/cirrus/internal/cluster/pki"
 )
@@ -45,7 +46,11 @@ func findNewestImage(clusterDirectory, instanceName string) (newestPath string, 
 
 // evictWithArtifacts evicts an image and every deployed file of its host.
 func evictWithArtifacts(imagePath string) error {
-	return errors.Join(evictFile(imagePath), filepath.WalkDir(filepath.Join(imagePath, "../../../artifacts"), func(path string, entry os.DirEntry, err error) error {
+	artifacts := filepath.Join(imagePath, "../../../artifacts")
+	return errors.Join(evictFile(imagePath), filepath.WalkDir(artifacts, func(path string, entry os.DirEntry, err error) error {
+		if err == nil && filepath.Dir(path) == artifacts {
+			err = realmix.EvictVerifiedCopy(path)
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}

@@ -9,6 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/driver/fusemount"
+	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 )
 
 // evictFiles removes the service's deployed files from the page cache, and all snapshots,
@@ -19,7 +24,7 @@ func (m *Mix) evictFiles(service *Service) (err error) {
 		artifacts, _ := filepath.Glob(filepath.Join(hostDirectory, "artifacts", "*"+service.ArtifactDigest+"*")) // fails only for a malformed pattern
 		artifactCount += len(artifacts)
 		for _, directory := range artifacts {
-			err = errors.Join(err, evictTree(directory))
+			err = errors.Join(err, evictTree(directory), EvictVerifiedCopy(directory))
 		}
 		for m.openWakeCount.Load() > 0 { // An eviction would discard the readahead of those wakes.
 			time.Sleep(time.Millisecond)
@@ -28,6 +33,20 @@ func (m *Mix) evictFiles(service *Service) (err error) {
 	}
 	if artifactCount == 0 && len(m.HostDirectories) > 0 {
 		return fmt.Errorf("no host has the files of %s", service.Name)
+	}
+	return err
+}
+
+// EvictVerifiedCopy evicts the pages that instances have read of an artifact's directory, which belong to their host's FUSE mount.
+func EvictVerifiedCopy(directory string) error {
+	cluster, err := clusterfile.Read(filepath.Join(directory, "../../.."))
+	if err != nil {
+		return err
+	}
+	for _, host := range cluster.ListNodes(pki.RoleHost) {
+		for _, root := range fusemount.ListRoots(host.PID) {
+			err = errors.Join(err, evictTree(filepath.Join(root, artifactfs.FormatSubdirectoryName(directory))))
+		}
 	}
 	return err
 }

@@ -4,19 +4,14 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"syscall"
 
 	"cirrus.example/cirrus/bench/payload"
 )
 
-// serveAfterRestore hangs or exits if the extended attribute user.fault of RESTORE_FAULT_FILE is "hang" or "exit".
+// serveAfterRestore hangs or exits if the content of RESTORE_FAULT_FILE is "hang" or "exit".
 func serveAfterRestore(_ http.ResponseWriter, r *http.Request) {
-	var fault [16]byte
-	length := 0
-	if path := os.Getenv("RESTORE_FAULT_FILE"); path != "" {
-		length, _ = syscall.Getxattr(path, "user.fault", fault[:])
-	}
-	switch string(fault[:max(0, length)]) {
+	fault, _ := os.ReadFile(os.Getenv("RESTORE_FAULT_FILE")) // A missing file means no fault.
+	switch string(fault) {
 	case "hang":
 		<-r.Context().Done()
 	case "exit":

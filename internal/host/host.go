@@ -5,7 +5,6 @@ package host
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -56,6 +55,8 @@ type host struct {
 	quotas          *forwarder.Quotas
 	nodeAddresses   *nodeAddresses
 	controllers     *clusterclient.Client
+	artifacts       *dircache.Cache
+	checker         *artifactcheck.Checker
 
 	follower    *clusterclient.Follower
 	catalog     *catalog.Catalog
@@ -155,15 +156,29 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 	return err
 }
 
+// openArtifacts precedes the start of the driver, whose instances read through h.checker.
+func (h *host) openArtifacts(ctx context.Context) (err error) {
+	if h.artifacts, err = dircache.Open(filepath.Join(h.config.DataDir, "artifacts")); err != nil {
+		return err
+	}
+	h.checker = artifactcheck.New(ctx, artifactcheck.Config{
+		Artifacts:         h.artifacts,
+		ManifestDirectory: filepath.Join(h.config.DataDir, "manifests-v1"),
+		ChecksumDirectory: filepath.Join(h.config.DataDir, "checksums-v1"),
+		FetchBlob:         h.controllers.FetchBlob,
+		Metrics:           h.metrics,
+	})
+	return nil
+}
+
 func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	// The caches go first: on a full disk, they free space by deleting unfinished files.
-	artifacts, artifactsError := dircache.Open(filepath.Join(h.config.DataDir, "artifacts"))
 	h.snapshots, err = snapshots.Open(snapshots.Config{
 		Directory: filepath.Join(h.config.DataDir, "snapshots"),
 		Verifier:  h.driver,
 		DataKey:   dataKey,
 	})
-	if err = errors.Join(artifactsError, err); err != nil {
+	if err != nil {
 		return err
 	}
 	if h.logs, err = logs.Open(filepath.Join(h.config.DataDir, "logs")); err != nil {
@@ -177,7 +192,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		Driver:       h.driver,
 		DataKey:      dataKey,
 		Snapshots:    h.snapshots,
-		Artifacts:    artifacts,
+		Artifacts:    h.artifacts,
 		Logs:         h.logs,
 		Catalog:      h.catalog,
 		Controllers:  h.controllers,
@@ -185,9 +200,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		FindNode:     h.follower.GetNode,
 		GarbageDelay: h.config.GarbageDelay,
 		BeginBoot:    h.suspensions.BeginBoot,
-		Checker: artifactcheck.New(ctx, artifactcheck.Config{
-			Artifacts: artifacts, ManifestDirectory: filepath.Join(h.config.DataDir, "manifests-v1"), FetchBlob: h.controllers.FetchBlob, Metrics: h.metrics,
-		}),
+		Checker:      h.checker,
 		Disk: &provision.DiskConfig{
 			ReadSpace:     func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) },
 			FetchManifest: h.controllers.FetchManifest,

@@ -66,12 +66,19 @@ func Run(ctx context.Context, config Config) (err error) {
 	if h.quotas, err = newQuotas(); err != nil {
 		return err
 	}
+	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
+	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopComponents()
+	if err := h.openArtifacts(componentContext); err != nil {
+		return err
+	}
 	processes, err := process.New(process.Config{
 		StateDirectory:        filepath.Join(config.DataDir, "driver"),
 		AllowPartialIsolation: config.AllowPartialIsolation,
 		EgressPolicy:          config.EgressPolicy,
 		Descriptors:           h.quotas.Descriptors,
 		SocketMemory:          h.quotas.SocketMemory,
+		ArtifactReader:        h.checker,
 		Logger:                slog.Default(),
 	})
 	if err != nil {
@@ -83,8 +90,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		slog.Warn(gap.String())
 	}
 
-	// The components outlive ctx, because a draining host still renews its lease and follows its feed.
-	componentContext, stopComponents := context.WithCancel(context.WithoutCancel(ctx))
 	components, componentContext := errgroup.WithContext(componentContext)
 	var isServing atomic.Bool
 	components.Go(func() error {

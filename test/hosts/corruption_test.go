@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -62,5 +63,26 @@ func TestFlippedBitInExtractedFileIsRepaired(t *testing.T) {
 			return response.Status == http.StatusOK
 		})
 		require.Equal(t, "hellohello", response.Body, step.name)
+	}
+}
+
+func TestRunningInstanceNeverReadsACorruptFile(t *testing.T) {
+	t.Parallel()
+	sandboxtest.SkipWithoutArtifactFilesystem(t)
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	corruptions := map[string]func(path string) error{
+		"changed":   func(path string) error { return os.WriteFile(path, []byte("price=900"), 0) },
+		"truncated": func(path string) error { return os.Truncate(path, 7) },
+		"missing":   os.Remove,
+	}
+	directory := t.TempDir()
+	for name := range corruptions {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("price=100"), 0o644))
+	}
+	cluster.Deploy(t, "web", directory, nil, []string{"python3", "-m", "http.server", "8080"})
+	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/").Status)
+	for name, corrupt := range corruptions {
+		require.NoError(t, corrupt(filepath.Join(listArtifacts(t, cluster.GetNode("host-0"))[0], name)))
+		require.Equal(t, "price=100", cluster.Get(t, "web", "/"+name).Body, name)
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/util/atomicfile"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -98,21 +98,20 @@ func requirePlatformError(t *testing.T, response harness.Response, status int, d
 
 // deployWithRestoreFault returns a function that makes every later restore of
 // service "hang" or "exit", or succeed again with "". A deploy verifies a restore,
-// so the fault arrives afterwards, as an extended attribute in each host's copy of the
-// artifact. The host would repair a changed or added file.
+// so the fault arrives afterwards, as a file in the root directory of each host's sandboxes.
 func deployWithRestoreFault(t *testing.T, cluster *harness.Cluster, service string, flags ...string) (setFault func(string)) {
-	cluster.DeployTestApp(t, service, append(flags, "--idle-timeout=10ms", "--after-restore-path=/after-restore", "--env=RESTORE_FAULT_FILE=testapp")...)
-	var directories []string
-	for _, host := range cluster.ListNodes(pki.RoleHost) {
+	const faultPath = "/etc/restore-fault"
+	cluster.DeployTestApp(t, service, append(flags, "--idle-timeout=10ms", "--after-restore-path=/after-restore", "--env=RESTORE_FAULT_FILE="+faultPath)...)
+	hosts := cluster.ListNodes(pki.RoleHost)
+	for _, host := range hosts {
 		harness.WaitUntil(t, host.Name+" has the artifact", func() bool {
 			matches, _ := filepath.Glob(filepath.Join(host.DataDir, "artifacts", "[^.]*"))
-			directories = append(directories, matches...)
 			return len(matches) > 0
 		})
 	}
 	return func(fault string) {
-		for _, directory := range directories {
-			require.NoError(t, syscall.Setxattr(filepath.Join(directory, "testapp"), "user.fault", []byte(fault), 0))
+		for _, host := range hosts {
+			require.NoError(t, atomicfile.Write(filepath.Join(host.DataDir, "driver", "root", faultPath), []byte(fault), 0o644))
 		}
 		if fault != "" {
 			cluster.WaitUntilAsleep(t, service)

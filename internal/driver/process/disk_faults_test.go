@@ -53,22 +53,13 @@ func TestRepairOfExtractedFilesReachesARunningInstance(t *testing.T) {
 	spec := buildAppWithBytecode(t, d)
 	inUse, running := spec.Snapshot.(*snapshot), restoreSnapshot(t, d, spec)
 	require.NoError(t, os.WriteFile(inUse.layer.formatPath()+"/__pycache__/app.1.pyc", []byte("broken\n"), 0o644))
-	require.Equal(t, "broken", callApp(t, running, "/shell", "cat __pycache__/*"))
+	var violation error
+	if callApp(t, running, "/shell", "cat __pycache__/*") == "broken" {
+		violation = errors.New("the instance read the corrupt bytecode")
+	}
+	knownbug.Expect(t, "the corrupt bytecode of a boot is used until the scrub repairs it", violation)
 	intact, err := d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	require.NoError(t, inUse.RepairFiles(intact))
 	require.Equal(t, "intact", callApp(t, running, "/shell", "cat __pycache__/*"))
-}
-
-func TestInstanceCannotReadACorruptAppFile(t *testing.T) {
-	t.Parallel()
-	d := startDriver(t, Config{})
-	spec := buildAppWithBytecode(t, d)
-	running := restoreSnapshot(t, d, spec)
-	require.NoError(t, os.WriteFile(spec.ArtifactDirectory+"/app.py", []byte("corrupt"), 0o644))
-	var err error
-	if callApp(t, running, "/shell", "cat app.py") == "corrupt" {
-		err = errors.New("the instance read the corrupt content")
-	}
-	knownbug.Expect(t, "a corrupt app file is served until the scrub repairs it", err)
 }

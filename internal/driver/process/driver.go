@@ -61,7 +61,9 @@ type Config struct {
 	Descriptors, SocketMemory *quota.Pool
 	// ResolverPath names the DNS servers of instances. The default is /etc/resolv.conf.
 	ResolverPath string
-	Logger       *slog.Logger
+	// ArtifactReader is as in sandbox.Config.
+	ArtifactReader driver.ArtifactReader
+	Logger         *slog.Logger
 }
 
 // Driver runs instances as sandboxed processes.
@@ -157,6 +159,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 		IsPrivileged:   sandbox.IsPrivileged(),
 		DefaultLimits:  cgroup.Limits(defaultLimits),
 		SurplusTimeout: surplusTimeout,
+		ArtifactReader: config.ArtifactReader,
 		CanGrowReserve: d.capacity.hasRoomForReserve,
 		Logger:         cmp.Or(config.Logger, slog.Default()),
 	}

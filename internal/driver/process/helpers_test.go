@@ -58,7 +58,7 @@ func startDriver(t testing.TB, config Config) *Driver {
 	if config.StateDirectory == "" {
 		config.StateDirectory = t.TempDir()
 	}
-	config.AllowPartialIsolation = true
+	config.AllowPartialIsolation, config.ArtifactReader = true, plainReader{}
 	d, err := New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })

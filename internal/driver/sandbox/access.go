@@ -14,7 +14,7 @@ import (
 
 const (
 	streamSocketType = unix.SOCK_STREAM | unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
-	layerTreeFlags   = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC
+	layerTreeFlags   = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_EMPTY_PATH
 	layerAttributes  = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 )
 
@@ -22,9 +22,9 @@ const (
 type namespaceAccess interface {
 	// openSocket returns a stream socket, or for AF_NETLINK a sock_diag socket, of the network namespace of member.
 	openSocket(member pidfd, family int) (int, error)
-	// openLayer returns a detached, read-only mount of a host directory, in
-	// which the host's files belong to the slot's user.
-	openLayer(s *slot, directory string) (int, error)
+	// openLayer returns a detached, read-only mount of a host directory, in which the host's files belong
+	// to the slot's user. parent is AT_FDCWD, or the directory's own descriptor if directory is empty.
+	openLayer(s *slot, parent int, directory string) (int, error)
 }
 
 // directAccess is the namespaceAccess of a privileged host.
@@ -53,13 +53,13 @@ func (directAccess) openSocket(member pidfd, family int) (int, error) {
 	return socket, err
 }
 
-func (directAccess) openLayer(s *slot, directory string) (int, error) {
+func (directAccess) openLayer(s *slot, parent int, directory string) (int, error) {
 	users, err := s.openOuterUserNamespace()
 	if err != nil {
 		return -1, fmt.Errorf("open the sandbox's user namespace: %w", err)
 	}
 	defer unix.Close(users)
-	tree, err := unix.OpenTree(unix.AT_FDCWD, directory, layerTreeFlags)
+	tree, err := unix.OpenTree(parent, directory, layerTreeFlags)
 	if err != nil {
 		return -1, err
 	}
@@ -89,10 +89,18 @@ func (a delegatedAccess) openSocket(member pidfd, family int) (int, error) {
 	return a.supervisor.openInWatchdog(program, socket.Load(), nil, int(member))
 }
 
-func (a delegatedAccess) openLayer(_ *slot, directory string) (int, error) {
+func (a delegatedAccess) openLayer(_ *slot, parent int, directory string) (int, error) {
 	program := syscallvm.NewProgram()
-	tree := program.Try("clone the mount", unix.SYS_OPEN_TREE, unix.AT_FDCWD, directory, layerTreeFlags)
+	var inputs []int
+	var tree syscallvm.Value
+	if parent == unix.AT_FDCWD {
+		tree = program.Try("clone the mount", unix.SYS_OPEN_TREE, parent, directory, layerTreeFlags)
+	} else {
+		inputs = []int{parent}
+		tree = program.Try("clone the mount", unix.SYS_OPEN_TREE, syscallvm.Received(0), directory, layerTreeFlags)
+		addClose(program, syscallvm.Received(0))
+	}
 	return a.supervisor.openInWatchdog(program, tree, func() {
 		addSetMountAttributes(program, tree, "", unix.AT_EMPTY_PATH, layerAttributes)
-	})
+	}, inputs...)
 }

@@ -46,6 +46,19 @@ func addMountScratch(program *syscallvm.Program) {
 	program.Call("bind the temporary directory", unix.SYS_MOUNT, temporaryDirectory, rootfs.ScratchDirectory, 0, unix.MS_BIND, 0)
 }
 
+// openLayer is namespaceAccess.openLayer, through the pool's artifact file system if that applies.
+func (s *Sandbox) openLayer(directory string, isArtifact bool) (int, error) {
+	if !isArtifact || s.pool.artifacts == nil {
+		return s.pool.access.openLayer(s.slot, unix.AT_FDCWD, directory)
+	}
+	descriptor, err := s.pool.artifacts.OpenArtifact(directory)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(descriptor)
+	return s.pool.access.openLayer(s.slot, descriptor, "")
+}
+
 // addMountApp mounts a writable overlay of layers, uppermost first, as the app's
 // directory and enters it. The caller sends the returned descriptors with
 // program, and then closes them.
@@ -54,7 +67,7 @@ func (s *Sandbox) addMountApp(program *syscallvm.Program, layers []string) (desc
 	s.addHostnames(program)
 	names := make([]string, len(layers))
 	for index, directory := range layers {
-		tree, err := s.pool.access.openLayer(s.slot, directory)
+		tree, err := s.openLayer(directory, index == len(layers)-1)
 		if err != nil {
 			closeDescriptors(descriptors)
 			return nil, fmt.Errorf("mount %s: %w", directory, err)

@@ -3,6 +3,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/artifactfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
 	"cirrus.example/cirrus/internal/driver/sandbox/resourceview"
@@ -35,6 +38,8 @@ type Config struct {
 	IsPrivileged bool
 	Cgroups      *cgroup.Tree  // nil: no resource limits
 	Proxy        *egress.Proxy // nil: no outbound traffic
+	// ArtifactReader, if set, serves the lowest layer of the app's directory, where the kernel supports package artifactfs.
+	ArtifactReader driver.ArtifactReader
 	// DefaultLimits are set ahead of time, so that most wakes write no cgroup file.
 	DefaultLimits cgroup.Limits
 	// DescriptorLimit is the host's RLIMIT_NOFILE.
@@ -53,7 +58,8 @@ type Pool struct {
 	host               resourceview.Host
 	supervisor         *supervisor
 	pager              *pager.Pager
-	stopEgressWatchdog func() // nil without Config.Proxy
+	artifacts          *artifactfs.Filesystem // nil if sandboxes read artifacts directly
+	stopEgressWatchdog func()                 // nil without Config.Proxy
 	access             namespaceAccess
 	firstPrograms      [useCount]*syscallvm.Program // create a slot's first sandbox
 	recycleProgram     *syscallvm.Program           // creates each later one
@@ -129,7 +135,21 @@ func NewPool(config Config) (*Pool, error) {
 		p.Close()
 		return nil, addRemedy(err)
 	}
+	if config.ArtifactReader != nil {
+		p.startArtifactFilesystem()
+	}
 	return p, nil
+}
+
+func (p *Pool) startArtifactFilesystem() {
+	var err error
+	p.artifacts, err = artifactfs.Start(artifactfs.Config{
+		IsPrivileged: p.config.IsPrivileged, WatchedPID: p.supervisor.watchdogProcess.Pid, OnFailure: p.supervisor.killWatchdog,
+		Reader: p.config.ArtifactReader, Logger: cmp.Or(p.config.Logger, slog.Default()),
+	})
+	if err != nil {
+		slog.Warn("instances read their files unverified, and only the scrub finds corruption; use Linux 6.15 with /dev/fuse, or a filesystem with data checksums", "error", err)
+	}
 }
 
 func (p *Pool) detectFeatures() error {
@@ -252,5 +272,10 @@ func (p *Pool) Close() {
 	}
 	p.supervisor.close()
 	p.slots.Wait()
+	var closing sync.WaitGroup // Each waits for its own sentinel.
+	if p.artifacts != nil {
+		closing.Go(p.artifacts.Close)
+	}
 	p.pager.Close()
+	closing.Wait()
 }

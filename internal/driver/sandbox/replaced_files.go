@@ -15,7 +15,7 @@ const ReplacedFilesDirectory = "/etc/cirrus/replaced"
 
 // MountReplacedFiles mounts directory, and applies restore.Target.ReplacePaths. It precedes StartRestore.
 func (s *Sandbox) MountReplacedFiles(ctx context.Context, directory string, paths map[string]string) error {
-	tree, err := s.pool.access.openLayer(s.slot, directory)
+	tree, err := s.openLayer(directory, false)
 	if err != nil {
 		return err
 	}

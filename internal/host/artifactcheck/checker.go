@@ -1,5 +1,6 @@
 // Package artifactcheck compares a host's extracted artifacts with their manifests, and repairs
 // those that differ. It keeps a copy of each manifest, so that only a repair needs a controller.
+// It also verifies each read of an instance, against checksums that it computes from an intact artifact.
 package artifactcheck
 
 import (
@@ -31,6 +32,7 @@ type Config struct {
 	// Artifacts has keys of the form PROJECT.DIGEST.
 	Artifacts         *dircache.Cache
 	ManifestDirectory string
+	ChecksumDirectory string
 	FetchBlob         func(ctx context.Context, project, digest string) ([]byte, error)
 	Metrics           prometheus.Registerer // optional
 }
@@ -42,6 +44,7 @@ type Checker struct {
 	ctx           context.Context
 	flights       singleflight.Group
 	repairCounter prometheus.Counter
+	checksums     *checksumStore
 
 	mutex sync.RWMutex
 	// verified has the key's hash of each artifact that this process extracted or found intact.
@@ -50,7 +53,7 @@ type Checker struct {
 
 // New returns a checker whose background work ends with ctx.
 func New(ctx context.Context, config Config) *Checker {
-	return &Checker{config: config, ctx: ctx, verified: map[uint64]struct{}{}, repairCounter: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
+	return &Checker{config: config, ctx: ctx, checksums: newChecksumStore(config.ChecksumDirectory), verified: map[uint64]struct{}{}, repairCounter: promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "cirrus_host_artifact_repairs_total",
 		Help: "Extracted artifacts that were found corrupt and have been repaired.",
 	})}
@@ -66,10 +69,15 @@ func (c *Checker) setVerified(key string, isVerified bool) {
 	}
 }
 
-// RecordExtraction notes that an artifact was just written from verified blobs, and stores its manifest in the background.
-func (c *Checker) RecordExtraction(key string) {
+// RecordExtraction notes that an artifact was just written to directory from verified blobs. It stores
+// its checksums, and its manifest in the background.
+func (c *Checker) RecordExtraction(key, directory string) error {
+	if err := c.checksums.renewSet(key, directory); err != nil {
+		return fmt.Errorf("compute the checksums of artifact %s: %w", key, err)
+	}
 	c.setVerified(key, true)
 	go func() { _, _ = c.loadManifest(key) }() // The next check repeats a failed download.
+	return nil
 }
 
 // CheckOnce is Check unless this process has verified the artifact, in which case it makes no
@@ -109,11 +117,16 @@ func (c *Checker) verifyOrRepair(key string) error {
 	defer directory.Release()
 	manifest, err := c.loadManifest(key)
 	if err != nil {
-		return fmt.Errorf("%w: %w", errNoManifest, err)
+		return errors.Join(fmt.Errorf("%w: %w", errNoManifest, err), c.addMissingChecksums(key, directory.Path))
 	}
 	defect := artifact.Verify(c.ctx, manifest, directory.Path)
-	c.setVerified(key, defect == nil) // Wakes wait for the repair.
-	if defect == nil || c.ctx.Err() != nil {
+	if defect == nil {
+		err = c.addMissingChecksums(key, directory.Path)
+		c.setVerified(key, err == nil)
+		return err
+	}
+	c.setVerified(key, false) // Wakes wait for the repair.
+	if c.ctx.Err() != nil {
 		return defect
 	}
 	slog.Error("repairing a corrupt artifact", "artifact", key, "cause", defect)
@@ -124,12 +137,23 @@ func (c *Checker) verifyOrRepair(key string) error {
 	if err = artifact.Repair(c.ctx, manifest, fetchBlob, directory.Path); err == nil {
 		err = artifact.Verify(c.ctx, manifest, directory.Path)
 	}
+	if err == nil { // Checksums that were computed without a manifest may be those of the corrupt files.
+		err = c.checksums.renewSet(key, directory.Path)
+	}
 	if err != nil {
 		return fmt.Errorf("%w, and the repair failed: %w", defect, err)
 	}
 	c.repairCounter.Inc()
 	c.setVerified(key, true)
 	return nil
+}
+
+// addMissingChecksums is for an artifact from an earlier release, or one whose checksums are corrupt.
+func (c *Checker) addMissingChecksums(key, directory string) error {
+	if c.checksums.hasSet(key) {
+		return nil
+	}
+	return c.checksums.renewSet(key, directory)
 }
 
 // loadManifest replaces a local copy that is missing or does not match its digest.
@@ -151,24 +175,21 @@ func (c *Checker) loadManifest(key string) (*artifact.Manifest, error) {
 	return artifact.ParseManifest(content)
 }
 
-// listKeys returns the artifacts whose manifest is stored.
-func (c *Checker) listKeys() (keys []string) {
-	entries, _ := os.ReadDir(c.config.ManifestDirectory) // The first manifest creates the directory.
-	for _, entry := range entries {
-		keys = append(keys, entry.Name())
-	}
-	return keys
+// Collect forgets the artifacts that the host no longer has, unless their manifest or checksums
+// were stored after cutoff: such an extraction may not have its final name yet.
+func (c *Checker) Collect(cutoff time.Time) error {
+	return errors.Join(c.collectFiles(c.config.ManifestDirectory, cutoff), c.collectFiles(c.config.ChecksumDirectory, cutoff))
 }
 
-// Collect forgets the artifacts that the host no longer has, unless their manifest was stored
-// after cutoff: such an extraction may not have its final name yet.
-func (c *Checker) Collect(cutoff time.Time) (err error) {
-	for _, key := range c.listKeys() {
-		path := filepath.Join(c.config.ManifestDirectory, key)
+func (c *Checker) collectFiles(parent string, cutoff time.Time) (err error) {
+	entries, _ := os.ReadDir(parent) // The first file creates the directory.
+	for _, entry := range entries {
+		key, path := entry.Name(), filepath.Join(parent, entry.Name())
 		if directory, isFound := c.config.Artifacts.Find(key); isFound {
 			directory.Release()
 		} else if info, statError := os.Stat(path); statError == nil && info.ModTime().Before(cutoff) {
 			c.setVerified(key, false)
+			c.checksums.forgetSet(key)
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

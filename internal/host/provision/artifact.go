@@ -69,7 +69,7 @@ func (p *Provisioner) acquireArtifact(ctx context.Context, request Request) (dir
 			err = syncTree(directory, writtenPaths)
 		}
 		if err == nil {
-			p.config.Checker.RecordExtraction(key)
+			err = p.config.Checker.RecordExtraction(key, directory)
 		}
 		return p.explainDiskFull(err)
 	})

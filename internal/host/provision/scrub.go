@@ -22,7 +22,7 @@ const (
 
 // ArtifactChecker is the part of artifactcheck.Checker that provisioning uses.
 type ArtifactChecker interface {
-	RecordExtraction(key string)
+	RecordExtraction(key, directory string) error
 	Check(ctx context.Context, key string) error
 	CheckOnce(ctx context.Context, key string) error
 	Collect(cutoff time.Time) error
@@ -31,7 +31,7 @@ type ArtifactChecker interface {
 // noChecker replaces a nil Config.Checker.
 type noChecker struct{}
 
-func (noChecker) RecordExtraction(string)                 {}
+func (noChecker) RecordExtraction(string, string) error   { return nil }
 func (noChecker) Check(context.Context, string) error     { return nil }
 func (noChecker) CheckOnce(context.Context, string) error { return nil }
 func (noChecker) Collect(time.Time) error                 { return nil }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
+
+	"cirrus.example/cirrus/internal/driver/fusemount"
 )
 
 const childVariable = "CIRRUS_TEST_CHILD"
@@ -78,4 +80,15 @@ func AddAddress(t *testing.T, device, address string) {
 	if address != "" {
 		require.NoError(t, netlink.AddrAdd(link, &netlink.Addr{IPNet: &net.IPNet{IP: net.ParseIP(address), Mask: net.CIDRMask(24, 32)}}))
 	}
+}
+
+// SkipWithoutArtifactFilesystem skips the test on a machine where instances read their files unverified.
+func SkipWithoutArtifactFilesystem(t testing.TB) {
+	mount, err := fusemount.Start(fusemount.Config{IsPrivileged: os.Geteuid() == 0, WatchedPID: os.Getpid(), IsDetached: true})
+	if err != nil {
+		t.Skipf("the machine cannot mount the artifact file system: %v", err)
+	}
+	mount.AbortConnection()
+	syscall.Close(mount.Device)
+	syscall.Close(mount.Root)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/fusemount"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 )
 
@@ -31,8 +32,7 @@ const (
 type filesystem struct {
 	server          *fuse.Server // negotiates the protocol and sends invalidations, but serves no request
 	logger          *slog.Logger
-	sentinel        *sentinel
-	device, root    int
+	mount           *fusemount.Mount
 	lastNodeID      atomic.Uint64
 	sessions        sync.Map // node ID -> *session
 	delayedMemories sync.Map // a set of *Memory
@@ -41,7 +41,7 @@ type filesystem struct {
 	readers         sync.WaitGroup
 	idleReaderCount atomic.Int32 // those that wait for a request, or are about to
 
-	// storeFile is a duplicate of device, which the server closes when the connection ends.
+	// storeFile is a duplicate of mount.Device, which the server closes when the connection ends.
 	storeFile   *os.File
 	storeDevice syscall.RawConn // of storeFile
 }
@@ -49,10 +49,10 @@ type filesystem struct {
 func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err error) {
 	f = &filesystem{logger: logger}
 	f.lastNodeID.Store(fuse.FUSE_ROOT_ID)
-	if f.sentinel, f.device, f.root, err = mountFilesystem(config); err != nil {
+	if f.mount, err = fusemount.Start(fusemount.Config{IsPrivileged: config.IsPrivileged, WatchedPID: config.WatchedPID}); err != nil {
 		return nil, err
 	}
-	f.server, err = fuse.NewServer(fuse.NewDefaultRawFileSystem(), fmt.Sprintf("/dev/fd/%d", f.device), &fuse.MountOptions{
+	f.server, err = fuse.NewServer(fuse.NewDefaultRawFileSystem(), fmt.Sprintf("/dev/fd/%d", f.mount.Device), &fuse.MountOptions{
 		// With one page of readahead a fault requests exactly its page, and waits for it killably.
 		MaxReadAhead:             pagefile.PageSize,
 		MaxWrite:                 maxReadSize, // also limits reads
@@ -90,7 +90,7 @@ func startFilesystem(config Config, logger *slog.Logger) (f *filesystem, err err
 }
 
 func (f *filesystem) duplicateDevice() error {
-	descriptor, err := unix.FcntlInt(uintptr(f.device), unix.F_DUPFD_CLOEXEC, 0)
+	descriptor, err := unix.FcntlInt(uintptr(f.mount.Device), unix.F_DUPFD_CLOEXEC, 0)
 	if err == nil {
 		f.storeFile = os.NewFile(uintptr(descriptor), "/dev/fuse")
 		f.storeDevice, err = f.storeFile.SyscallConn()
@@ -99,16 +99,16 @@ func (f *filesystem) duplicateDevice() error {
 }
 
 func (f *filesystem) close() {
-	f.sentinel.abortConnection()
+	f.mount.AbortConnection()
 	f.storeFile.Close()
-	unix.Close(f.root)
+	unix.Close(f.mount.Root)
 }
 
 func formatNodeName(nodeID uint64) string { return strconv.FormatUint(nodeID, 10) }
 
 func (f *filesystem) openNode(nodeID uint64) (int, error) {
 	for {
-		if descriptor, err := unix.Openat(f.root, formatNodeName(nodeID), unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
+		if descriptor, err := unix.Openat(f.mount.Root, formatNodeName(nodeID), unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
 			return descriptor, err
 		}
 	}
@@ -143,16 +143,8 @@ func (f *filesystem) removeNode(nodeID uint64) {
 	f.server.EntryNotify(fuse.FUSE_ROOT_ID, formatNodeName(nodeID))
 }
 
-// disableInterrupts tells the kernel that FUSE_INTERRUPT is not implemented, which needs the
-// ID of a request in progress. A thread that waits for a page is then always in state D, so
-// that restore.Target does not take it for idle.
-func (f *filesystem) disableInterrupts(requestID uint64) {
-	const interruptBit = 1
-	f.sendReply(requestID|interruptBit, unix.ENOSYS, nil)
-}
-
 func (f *filesystem) answerLookup(requestID uint64, name string) {
-	f.firstLookup.Do(func() { f.disableInterrupts(requestID) })
+	f.firstLookup.Do(func() { f.mount.DisableInterrupts(requestID) })
 	nodeID, err := strconv.ParseUint(name, 10, 64)
 	if err != nil {
 		f.sendReply(requestID, unix.ENOENT, nil)

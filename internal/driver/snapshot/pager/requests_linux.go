@@ -47,7 +47,7 @@ func (f *filesystem) runReader() {
 		if err := f.readRequest(buffer); err != nil {
 			if !errors.Is(err, unix.ENODEV) && !errors.Is(err, unix.ECONNABORTED) {
 				f.logger.Error("cannot read a FUSE request; aborting the connection", "error", err)
-				f.sentinel.abortConnection()
+				f.mount.AbortConnection()
 			}
 			return
 		}
@@ -73,7 +73,7 @@ func (f *filesystem) tryAddIdleReader() bool {
 func (f *filesystem) readRequest(buffer *messageBuffer) error {
 	for {
 		// ENOENT means that the request was interrupted.
-		if _, err := unix.Read(f.device, buffer[:]); !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
+		if _, err := unix.Read(f.mount.Device, buffer[:]); !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (f *filesystem) answerRequest(buffer *messageBuffer) {
 func (f *filesystem) sendReply(requestID uint64, errno unix.Errno, content []byte) {
 	header := fuse.OutHeader{Status: -int32(errno), Unique: requestID}
 	header.Length = uint32(int(unsafe.Sizeof(header)) + len(content))
-	_, _ = unix.Writev(f.device, [][]byte{viewAsBytes(&header), content}) // fails only if the request was aborted
+	_, _ = unix.Writev(f.mount.Device, [][]byte{viewAsBytes(&header), content}) // fails only if the request was aborted
 }
 
 func viewAsBytes[T any](value *T) []byte {

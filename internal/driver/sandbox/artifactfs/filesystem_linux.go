@@ -1,0 +1,132 @@
+// Package artifactfs presents extracted artifacts through a read-only FUSE file system, so that all that
+// an instance reads of them passes a driver.ArtifactReader. The kernel caches the results, and
+// so the reader sees each read from the disk, but no read from memory.
+package artifactfs
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/fusemount"
+)
+
+// maxBackgroundCount bounds the concurrent readahead requests, each of which can block a thread.
+const maxBackgroundCount = 1024
+
+// Config configures a Filesystem.
+type Config struct {
+	// These are as in fusemount.Config.
+	IsPrivileged bool
+	WatchedPID   int
+	// OnFailure is called when the FUSE connection has ended.
+	OnFailure func()
+	Reader    driver.ArtifactReader
+	Logger    *slog.Logger
+}
+
+// Filesystem has a subdirectory of its root for each artifact. It is safe for concurrent use.
+type Filesystem struct {
+	fuse.RawFileSystem // answers ENOSYS, after which the kernel no longer sends opens and closes
+	config             Config
+	mount              *fusemount.Mount
+	server             *fuse.Server
+	nodes              nodeTable
+	listings           listingCache
+	firstLookup        sync.Once
+
+	mutex sync.Mutex
+	// openings has the calls of OpenArtifact in progress, by the name of their subdirectory.
+	openings map[string]*opening
+}
+
+type opening struct {
+	directory string
+	callCount int
+}
+
+// Start mounts the file system, which needs /dev/fuse and Linux 6.15.
+func Start(config Config) (f *Filesystem, err error) {
+	f = &Filesystem{RawFileSystem: fuse.NewDefaultRawFileSystem(), config: config, nodes: newNodeTable(), openings: map[string]*opening{}}
+	if f.mount, err = fusemount.Start(fusemount.Config{IsPrivileged: config.IsPrivileged, WatchedPID: config.WatchedPID, IsDetached: true}); err != nil {
+		return nil, err
+	}
+	f.server, err = fuse.NewServer(f, fmt.Sprintf("/dev/fd/%d", f.mount.Device), &fuse.MountOptions{
+		IDMappedMount:            true,
+		MaxBackground:            maxBackgroundCount,
+		ExplicitDataCacheControl: true,
+		EnableSymlinkCaching:     true,
+		DisableReadDirPlus:       true,
+		DisableSplice:            true,
+		Logger:                   slog.NewLogLogger(config.Logger.Handler(), slog.LevelDebug),
+	})
+	if err != nil {
+		f.Close()
+		return nil, fmt.Errorf("start the FUSE server: %w", err)
+	}
+	go func() {
+		f.server.Serve()
+		config.OnFailure()
+	}()
+	return f, nil
+}
+
+// Close follows the death of all processes that use the file system.
+func (f *Filesystem) Close() {
+	f.mount.AbortConnection()
+	unix.Close(f.mount.Root)
+}
+
+// FormatSubdirectoryName returns the name in the root of the file system that has the content of directory.
+func FormatSubdirectoryName(directory string) string {
+	digest := sha256.Sum256([]byte(directory))
+	return hex.EncodeToString(digest[:])
+}
+
+// OpenArtifact returns an O_PATH descriptor of the subdirectory that has the content of directory.
+// That content must be the same whenever directory exists.
+func (f *Filesystem) OpenArtifact(directory string) (int, error) {
+	name := FormatSubdirectoryName(directory)
+	f.countOpening(name, directory, 1)
+	defer f.countOpening(name, directory, -1)
+	for {
+		if descriptor, err := unix.Openat(f.mount.Root, name, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
+			return descriptor, err
+		}
+	}
+}
+
+func (f *Filesystem) countOpening(name, directory string, change int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.openings[name] == nil {
+		f.openings[name] = &opening{directory: directory}
+	}
+	f.openings[name].callCount += change
+	if f.openings[name].callCount == 0 {
+		delete(f.openings, name)
+	}
+}
+
+func (f *Filesystem) findOpening(name string) (directory string, isFound bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if found := f.openings[name]; found != nil {
+		return found.directory, true
+	}
+	return "", false
+}
+
+// evictNodes makes the kernel drop, and then forget, the files of directories that no instance has open.
+func (f *Filesystem) evictNodes(directories []string) {
+	for _, directory := range directories {
+		f.server.EntryNotify(fuse.FUSE_ROOT_ID, FormatSubdirectoryName(directory))
+	}
+}

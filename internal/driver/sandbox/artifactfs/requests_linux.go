@@ -1,0 +1,182 @@
+package artifactfs
+
+import (
+	"errors"
+	"io/fs"
+	"math"
+	"path"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// attributeTimeout, in seconds, keeps the kernel from asking for attributes again.
+	attributeTimeout = math.MaxInt32
+	// inodeMask keeps inode numbers exact in JavaScript.
+	inodeMask = 1<<52 - 1
+	// maxListingCount bounds listingCache.
+	maxListingCount = 16
+)
+
+// convertError gives an app EIO for whatever the reader could not verify.
+func (f *Filesystem) convertError(file location, err error) fuse.Status {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fuse.ENOENT
+	}
+	f.config.Logger.Error("an instance cannot read its file", "artifact", file.directory, "name", file.name, "error", err)
+	return fuse.EIO
+}
+
+// computeInode returns a number that is equal on all hosts.
+func computeInode(name string) uint64 { return xxhash.Sum64String(name)&inodeMask | 1<<32 }
+
+func (f *Filesystem) readAttributes(file location, attributes *fuse.Attr) fuse.Status {
+	info, err := f.config.Reader.Lstat(file.directory, file.name)
+	if err != nil {
+		return f.convertError(file, err)
+	}
+	*attributes = *fuse.ToAttr(info)
+	attributes.Ino, attributes.Owner = computeInode(file.name), fuse.Owner{}
+	if !info.IsDir() {
+		attributes.Nlink = 1 // Other links belong to other artifacts.
+	}
+	return fuse.OK
+}
+
+// Lookup implements fuse.RawFileSystem. The kernel caches no missing name here, but each instance's overlay does.
+func (f *Filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	f.firstLookup.Do(func() { f.mount.DisableInterrupts(header.Unique) })
+	var file location
+	if parent := f.nodes.findNode(header.NodeId); parent != nil {
+		file = location{parent.directory, path.Join(parent.name, name)}
+	} else if directory, isFound := f.findOpening(name); isFound {
+		file = location{directory, "."}
+	} else {
+		return fuse.ENOENT
+	}
+	if status := f.readAttributes(file, &out.Attr); !status.Ok() {
+		return status
+	}
+	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size), attributeTimeout, attributeTimeout
+	if directories := f.nodes.selectEvictions(); directories != nil {
+		go f.evictNodes(directories) // It needs a lock that this request holds.
+	}
+	return fuse.OK
+}
+
+// Forget implements fuse.RawFileSystem.
+func (f *Filesystem) Forget(nodeID, lookupCount uint64) { f.nodes.removeLookups(nodeID, lookupCount) }
+
+// GetAttr implements fuse.RawFileSystem.
+func (f *Filesystem) GetAttr(_ <-chan struct{}, input *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.AttrValid = attributeTimeout
+	if file := f.nodes.findNode(input.NodeId); file != nil {
+		return f.readAttributes(file.location, &out.Attr)
+	}
+	out.Attr = fuse.Attr{Ino: fuse.FUSE_ROOT_ID, Mode: unix.S_IFDIR | 0o700, Nlink: 1}
+	return fuse.OK
+}
+
+// StatFs implements fuse.RawFileSystem. An overlay takes only the limit of names from its lower layers.
+func (f *Filesystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	out.NameLen = unix.NAME_MAX
+	return fuse.OK
+}
+
+// Open implements fuse.RawFileSystem.
+func (f *Filesystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status {
+	return fuse.ENOSYS
+}
+
+// Flush implements fuse.RawFileSystem.
+func (f *Filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
+
+// Readlink implements fuse.RawFileSystem.
+func (f *Filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
+	link := f.nodes.findNode(header.NodeId)
+	target, err := f.config.Reader.ReadLink(link.directory, link.name)
+	if err != nil {
+		return nil, f.convertError(link.location, err)
+	}
+	return []byte(target), fuse.OK
+}
+
+// Read implements fuse.RawFileSystem. The kernel takes a short reply for the end of the file.
+func (f *Filesystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	file := f.nodes.findNode(input.NodeId)
+	if file == nil { // The kernel has forgotten it during a readahead.
+		return nil, fuse.EIO
+	}
+	if input.Offset >= file.size {
+		return fuse.ReadResultData(nil), fuse.OK
+	}
+	buffer = buffer[:min(uint64(input.Size), file.size-input.Offset)]
+	if err := f.config.Reader.ReadAt(file.directory, file.name, buffer, int64(input.Offset)); err != nil {
+		return nil, f.convertError(file.location, err)
+	}
+	return fuse.ReadResultData(buffer), fuse.OK
+}
+
+// ReadDir implements fuse.RawFileSystem.
+func (f *Filesystem) ReadDir(_ <-chan struct{}, input *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	directory := f.nodes.findNode(input.NodeId)
+	if directory == nil {
+		return fuse.EACCES
+	}
+	entries := f.listings.takeListing(directory.id)
+	if entries == nil {
+		var err error
+		if entries, err = f.listEntries(directory.location); err != nil {
+			return f.convertError(directory.location, err)
+		}
+	}
+	for _, entry := range entries[min(input.Offset, uint64(len(entries))):] {
+		if !out.AddDirEntry(entry) {
+			break
+		}
+	}
+	if input.Offset < uint64(len(entries)) {
+		f.listings.addListing(directory.id, entries)
+	}
+	return fuse.OK
+}
+
+func (f *Filesystem) listEntries(directory location) ([]fuse.DirEntry, error) {
+	children, err := f.config.Reader.ReadDir(directory.directory, directory.name)
+	entries := make([]fuse.DirEntry, 0, 2+len(children))
+	addEntry := func(name string, mode uint32) {
+		entries = append(entries, fuse.DirEntry{Name: name, Mode: mode, Ino: computeInode(path.Join(directory.name, name)), Off: uint64(len(entries) + 1)})
+	}
+	addEntry(".", unix.S_IFDIR)
+	addEntry("..", unix.S_IFDIR)
+	modes := map[fs.FileMode]uint32{0: unix.S_IFREG, fs.ModeDir: unix.S_IFDIR, fs.ModeSymlink: unix.S_IFLNK}
+	for _, child := range children {
+		addEntry(child.Name(), modes[child.Type()])
+	}
+	return entries, err
+}
+
+// listingCache keeps a directory's entries between the requests of one scan, which reads a page at a time.
+type listingCache struct {
+	mutex   sync.Mutex
+	entries map[uint64][]fuse.DirEntry // by node ID
+}
+
+func (c *listingCache) takeListing(nodeID uint64) []fuse.DirEntry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer delete(c.entries, nodeID)
+	return c.entries[nodeID]
+}
+
+func (c *listingCache) addListing(nodeID uint64, entries []fuse.DirEntry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries == nil || len(c.entries) >= maxListingCount {
+		c.entries = map[uint64][]fuse.DirEntry{}
+	}
+	c.entries[nodeID] = entries
+}
