@@ -6,8 +6,10 @@
 
 **Fix.** For clones and resumed instances, that of [635](635-first-request-overtook-a-timer.md). The first delayed boot now measures when the app last ran, and later boots wait only twice that long. An app that polls keeps the full delay.
 
-**Open:** a plain boot. An app that listens, answers 200 and waits for a timer cannot be told from a ready one without running it for that long, and a container's first request has the same race.
+For a plain boot, the deploy runs an isolated copy for up to 3 s if a sleep trial saw a timer start I/O. Boots wait 1.5 times as long as that I/O took to start, and then for quiescence.
 
-**Test.** `TestFirstRequestFollowsTheWorkOfOverdueTimers`, `TestUnavailableStartStopsDelayingAnAppWithoutTimers`, and `TestBootedInstanceWaitsForALoadingTimer`, which is expected to fail.
+**Open:** later timers, those without visible I/O, and apps that already have a connection. Such an app cannot be told from a ready one without running it for that long, and a container's first request has the same race.
 
-**Cost.** See 635.
+**Test.** `TestFirstRequestFollowsTheWorkOfOverdueTimers`, `TestBootedInstanceWaitsForATimerThatReadsAFile`, `TestUnavailableStartStopsDelayingAnAppWithoutTimers`, and `TestBootedInstanceWaitsForALoadingTimer`, which is expected to fail.
+
+**Cost.** See 635. A deploy with `--start-mode boot` has one more checkpoint and trial. Each boot of an app with such a timer takes up to about 5 s longer, unless it has a readiness path.

@@ -111,8 +111,17 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 		_, _ = app.newClient().requestUntilAvailable(ctx, p.LoadingPath)
 		return nil
 	}
+	quiescenceTimeout := cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout)
+	if p.LoadingDelay > 0 {
+		app.log.writeNotice("the app starts I/O on a timer, so requests wait for " + p.LoadingDelay.Round(time.Millisecond).String() + "; set a readiness path to avoid that")
+		select {
+		case <-ctx.Done():
+		case <-time.After(p.LoadingDelay):
+		}
+		quiescenceTimeout = max(quiescenceTimeout, overdueWorkTimeout)
+	}
 	app.waitForLoadingTimers(ctx)
-	ctx, cancel = context.WithTimeout(ctx, cmp.Or(p.QuiescenceTimeout, minQuiescenceTimeout))
+	ctx, cancel = context.WithTimeout(ctx, quiescenceTimeout)
 	defer cancel()
 	_ = waitUntilQuiescent(ctx, app.sandbox, shortIdleSampleCount)
 	return nil

@@ -34,6 +34,8 @@ type bootPlan struct {
 
 	// LoadingPath, if set, answered 503 for a while during the build.
 	LoadingPath string
+	// LoadingDelay is the time from readiness until a timer of the app has started its first I/O, or zero.
+	LoadingDelay time.Duration
 	// QuiescenceTimeout bounds the wait for work that continues after the app
 	// listens. It is zero if the build took that work for background work.
 	QuiescenceTimeout time.Duration

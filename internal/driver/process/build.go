@@ -36,6 +36,8 @@ type build struct {
 	hazard         error // see reportHazard
 	// bootDuration is the time until the latest boot could have received a request.
 	bootDuration time.Duration
+	// readyTime is when the first boot passed its readiness check.
+	readyTime time.Time
 	// unavailablePath is the result of findUnavailablePath.
 	unavailablePath string
 	// hasBootTraffic means that the first boot used the network.

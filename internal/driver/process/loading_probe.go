@@ -13,9 +13,13 @@ import (
 
 // The user did not ask for the requests of this file, so only isolated instances get them.
 
+func skipPatches(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	return nil, nil
+}
+
 // probeBootedApp sets b.unavailablePath from a copy of app, and reports whether app can still be suspended.
 func (b *build) probeBootedApp(ctx context.Context, app *instance) (canSave bool) {
-	err := b.saveCopy(ctx, app, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) { return nil, nil })
+	err := b.saveCopy(ctx, app, skipPatches)
 	canSave = err == nil || isTransient(err)
 	if err == nil {
 		err = b.probeCheckpoint(ctx)

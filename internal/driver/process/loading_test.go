@@ -4,7 +4,9 @@ package process
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,6 +29,24 @@ while True: listener.accept()[0].close()`
 	}
 	require.Contains(t, outputs[0].String(), "requests wait for 5s")
 	require.NotContains(t, outputs[1].String(), "requests wait for 5s")
+}
+
+func TestBootedInstanceWaitsForATimerThatReadsAFile(t *testing.T) {
+	t.Parallel()
+	const script = `let state = "empty"; setTimeout(() => fs.promises.readFile("data/file").then(() => console.log(state = "loaded")), 2000);
+		http.createServer((_, response) => response.end(state)).listen(8080)`
+	d := startDriver(t, Config{})
+	for _, reason := range []string{"", "stored reason"} {
+		var spec driver.RestoreSpec
+		for isPending := false; !isPending; { // On a stalled machine, the build can miss the timer, or a part of its delay.
+			var output outputTail
+			spec = buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot, BootReason: reason, Log: output.writeChunk})
+			plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
+			require.NoError(t, err)
+			isPending = plan.LoadingDelay > 2*time.Second || !strings.Contains(output.String(), "loaded")
+		}
+		require.Equal(t, "loaded", callApp(t, restoreSnapshot(t, d, spec), "/", ""), reason)
+	}
 }
 
 func TestBootedInstanceWaitsForALoadingTimer(t *testing.T) {

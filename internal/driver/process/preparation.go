@@ -63,7 +63,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 	if err := b.plan.waitUntilReady(ctx, app); err != nil {
 		return err
 	}
-	readyTime := time.Now()
+	b.readyTime = time.Now()
 	if b.plan.LoadingPath != "" {
 		if err := b.waitUntilAvailable(ctx, app); err != nil || ctx.Err() != nil {
 			return err
@@ -83,7 +83,7 @@ func (b *build) waitUntilLoaded(ctx context.Context, app *instance) error {
 		b.plan.IsNeverQuiescent = true
 		return nil
 	}
-	if waitTime := time.Since(readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
+	if waitTime := time.Since(b.readyTime); work == nil && min(waitTime, app.sandbox.ReadEgressActivity().LongestPossiblePoll) < minLongPollDuration {
 		b.plan.QuiescenceTimeout = quiescenceTimeoutFactor*waitTime + quiescenceTimeoutMargin
 	}
 	b.recordUnfinishedWork(work)

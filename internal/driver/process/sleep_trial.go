@@ -52,11 +52,16 @@ func (b *build) checkLongSleep(ctx context.Context, path string) error {
 	return attributeToApp(b.reportHazard(hazard))
 }
 
+// isBootChosen reports whether the user chose the mode driver.StartBoot, which turns automatic suspension off.
+func (b *build) isBootChosen() bool {
+	return b.spec.StartMode == driver.StartBoot && b.spec.BootReason == ""
+}
+
 // checkRunningAppSleep is checkBootedAppSleep for a copy of app. An app with outbound connections
 // is stopped first, because it may hold a lock for which a wake waits. Any other keeps running.
 func (b *build) checkRunningAppSleep(ctx context.Context, app *instance) error {
-	if b.spec.StartMode == driver.StartBoot && b.spec.BootReason == "" {
-		return nil // The user chose this mode, which turns automatic suspension off.
+	if b.isBootChosen() {
+		return nil
 	}
 	saveError := b.saveCopy(ctx, app, b.findPatches)
 	if saveError != nil || app.HasOutboundConnection() {

@@ -58,6 +58,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 		reason = appFailure.Cause
 	}
 	b.plan.Reason = reason.Error()
+	b.measureLoadingDelay(ctx, app)
 	// Without a probe path, a wake sends its first request earlier in the boot than app can show.
 	needsBoot := slices.Contains(b.stopping, app) || !b.plan.hasProbePath()
 	if needsBoot {
