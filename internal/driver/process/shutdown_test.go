@@ -23,20 +23,21 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	d := startDriver(t, Config{})
 	const flushed = "flushed null\n"
 	for name, test := range map[string]struct{ script, expectedOutput string }{
-		"none":                        {"exec node server.js", flushed},
-		"npm":                         {"exec npm start --no-update-notifier", flushed},
-		"shell":                       {"node server.js; true", flushed},
-		"shell that forwards":         {"trap 'kill $!' TERM; node server.js & wait", flushed},
-		"shell with a trap":           {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
-		"shell that forwards late":    {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
-		"shell that polls":            {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
-		"shell that calls the server": {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
-		"two shells that forward":     {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
-		"program that forwards late":  {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
-		"GNU timeout":                 {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
-		"restart loop":                {"while true; do node server.js; done", flushed},
-		"pipeline":                    {"node server.js | cat", flushed},
-		"worker beside the server":    {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+		"none":                            {"exec node server.js", flushed},
+		"npm":                             {"exec npm start --no-update-notifier", flushed},
+		"shell":                           {"node server.js; true", flushed},
+		"shell that forwards":             {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"shell with a trap":               {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"shell that forwards late":        {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
+		"shell that polls":                {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
+		"shell that calls the server":     {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
+		"two shells that forward":         {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
+		"program that forwards late":      {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
+		"busy shell that expects an exit": {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
+		"GNU timeout":                     {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
+		"restart loop":                    {"while true; do node server.js; done", flushed},
+		"pipeline":                        {"node server.js | cat", flushed},
+		"worker beside the server":        {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -69,4 +70,21 @@ func TestForcedKillAndDiscardedFilesAreLogged(t *testing.T) {
 	require.NoError(t, waitForExit(t, restored))
 	require.Contains(t, output.String(), "[cirrus: killing the app, which still runs 100ms after SIGTERM")
 	require.Contains(t, output.String(), `[cirrus: discarded the files that this instance wrote: ["/app/data/file" "/tmp/upload"]]`)
+}
+
+func TestWrapperBelowOneThatUsesItsWholeTimeCanStillForward(t *testing.T) {
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"server.js":  slowShutdownServer,
+		"wrapper.js": `const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))`,
+		"start.sh":   "trap 'kill $!' TERM; sleep 600 & node wrapper.js",
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(20 * time.Second)
+	_ = waitForExit(t, restored) // The shell's status is that of its interrupted command.
+	require.Contains(t, output.String(), "flushed null\n")
 }

@@ -35,7 +35,7 @@ type processTree map[int]appProcess
 // with the main process.
 //
 // The servers are the topmost processes that listen on port, and their ancestors
-// are wrappers such as npm or a shell. Both get SIGTERM first, within half of gracePeriod.
+// are wrappers such as npm or a shell. Both get SIGTERM first; each wrapper can delay the rest by half of what is left of gracePeriod.
 // The other processes, such as workers and sidecars, get it once no server needs them.
 func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan struct{}) {
 	s.SendSignal(syscallvm.ReapAllSignal)
@@ -55,7 +55,7 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 	if _, isServer := servers[image.RootPID]; !isServer {
 		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
 	}
-	(&signalDelivery{initDirectory: initDirectory, port: port, deadline: time.Now().Add(gracePeriod / 2)}).terminateServers(servers, wrappers)
+	(&signalDelivery{initDirectory: initDirectory, port: port, killTime: time.Now().Add(gracePeriod)}).terminateServers(servers, wrappers)
 
 	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
 	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {

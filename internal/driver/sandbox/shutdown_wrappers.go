@@ -26,10 +26,13 @@ type signalDelivery struct {
 	initDirectory string // in the sandbox's procfs
 	port          int
 	stopped       processTree // the processes that are still to be released
+	killTime      time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
 	// A signal that it forwards later is the server's second.
 	deadline time.Time
 }
+
+func (d *signalDelivery) renewDeadline() { d.deadline = time.Now().Add(time.Until(d.killTime) / 2) }
 
 func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 	if len(wrappers) == 0 {
@@ -38,10 +41,12 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 	}
 	d.stopped = maps.Clone(wrappers)
 	maps.Copy(d.stopped, servers)
+	d.renewDeadline()
 	d.stopProcesses()
 	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
 	for _, pid := range slices.SortedFunc(maps.Keys(wrappers), byDepth) {
 		d.releaseProcess(pid)
+		d.renewDeadline()
 		d.waitForWrapper(processTree{pid: wrappers[pid]})
 	}
 	for pid := range servers {
@@ -75,8 +80,15 @@ func (d *signalDelivery) releaseProcess(pid int) {
 var shutdownSignals = []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGQUIT}
 
 func (d *signalDelivery) waitForWrapper(wrapper processTree) {
-	blockedCount := 0
-	d.pollUntil(shutdownPollInterval, func() bool {
+	blockedCount, nextSampleTime := 0, time.Now()
+	d.pollUntil(time.Millisecond, func() bool {
+		if d.areAllSignaled() { // tsx kills a server that does not confirm its signal within 30 ms.
+			return true
+		}
+		if time.Now().Before(nextSampleTime) {
+			return false
+		}
+		nextSampleTime = time.Now().Add(shutdownPollInterval)
 		hasExited, isSleeping := !wrapper.hasThreadOutside("Z", "X"), !wrapper.hasThreadOutside("S", "Z", "X")
 		isForwarded := d.detectForwarding()
 		if !hasExited && !isForwarded && d.countQueuedConnections() > 0 {
@@ -89,6 +101,16 @@ func (d *signalDelivery) waitForWrapper(wrapper processTree) {
 		}
 		return hasExited || blockedCount == blockedWrapperSampleCount
 	})
+}
+
+// areAllSignaled reports whether no stopped process still needs a signal.
+func (d *signalDelivery) areAllSignaled() bool {
+	for _, process := range d.stopped {
+		if !process.hasPendingSignal(shutdownSignals...) {
+			return false
+		}
+	}
+	return true
 }
 
 // detectForwarding reports whether a wrapper has signalled a stopped process. It

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
+
+	"cirrus.example/cirrus/internal/driver"
 )
 
 // answerBeforeReading returns the app's end of an exchange that its client has completed and left.
@@ -76,4 +78,28 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 	finished.endBody("")
 	finished.waitForEnd().requireComplete(t, "")
 	unfinished.waitForEnd().requireComplete(t, "")
+}
+
+func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	f.grant.Endpoint.reuse.SetServerModel(driver.ServerUnknown)
+	goAwayReceived := make(chan struct{})
+	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
+		const indexedStatus204 = 0x89 // RFC 7541, appendix A
+		switch frame := frame.(type) {
+		case *http2.DataFrame:
+			if frame.StreamEnded() {
+				_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedStatus204}, EndStream: true, EndHeaders: true})
+			}
+		case *http2.GoAwayFrame:
+			close(goAwayReceived)
+		}
+	})
+	upload := f.startCall("app", chunkedHead)
+	upload.writeBody(make([]byte, 1000))
+	upload.endBody("")
+	upload.waitForEnd()
+	f.requireOutcome(OutcomeCompleted)
+	require.Eventually(t, func() bool { return isSignaled(goAwayReceived) }, testTimeout, time.Millisecond, "the app got no GOAWAY")
+	require.EqualValues(t, 1, f.server.workers[0].idleCount.Load(), "lingering connections")
 }

@@ -218,8 +218,16 @@ func (c *h2cConn) endUpload() {
 	c.finishExchange()
 }
 
+// mayHaveBufferedBody reports whether the app's handler may still read a request body that its server has received.
+// The end of a gRPC call, and of any response of a Go server, the only kind whose connections are reused, ends the handler's input.
+func (c *h2cConn) mayHaveBufferedBody() bool {
+	return c.hasRequestEnded && c.exchange.requestBodyBytes > 0 && !c.isGRPC && c.pool.endpoint.reuse.ComputeWindow(c.pool.worker.loop.Now()) <= 0
+}
+
 func (c *h2cConn) finishExchange() {
-	if c.isEndReported && c.hasRequestEnded {
+	if c.isEndReported && c.hasRequestEnded || c.mayHaveBufferedBody() {
+		_ = c.framer.WriteGoAway(0, http2.ErrCodeNo, nil) // The server closes when its handler has finished.
+		c.pool.endpoint.reuse.RecordUnreused(c.pool.endpoint.instance)
 		c.startLingering()
 	}
 	isReusable := !c.isClosed && !c.hasGoAway && !c.mayEndConnection && c.streamID < math.MaxInt32 &&

@@ -39,6 +39,7 @@ type h2cStream struct {
 
 	phase             responsePhase
 	isHeadMethod      bool
+	isGRPC            bool
 	hasRequestEnded   bool // the router has sent all of the request
 	isRequestClosed   bool // END_STREAM has been written, or the app has reset the stream
 	discardsBody      bool // the method or the status allows no response body
@@ -67,6 +68,7 @@ func (c *h2cConn) sendHead(head *session.RequestHead) {
 		if kind := http1.ClassifyField(name); isField && (!kind.IsHopByHop() || kind == http1.FieldTE) {
 			c.encodeField(name, value)
 		}
+		c.isGRPC = c.isGRPC || name == "content-type" && strings.HasPrefix(value, "application/grpc")
 		if name == "grpc-timeout" {
 			c.grpcDeadline = computeGRPCDeadline(c.exchange.startTime, value)
 		}
