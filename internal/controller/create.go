@@ -59,12 +59,18 @@ func createFirstController(ctx context.Context, dataDir, name string, fill func(
 		return err
 	}
 	return credentials.CreateDataDirectory(dataDir, func() error {
-		if err := updateStandaloneStore(ctx, dataDir, name, fill); err != nil {
+		var joinTime int64
+		err := updateStandaloneStore(ctx, dataDir, name, func(s *store.Store) error {
+			err := fill(s)
+			joinTime = s.ComputeJoinTime(name) // A backup may have a removal of name that is ahead of this clock.
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		authority, err := pki.LoadAuthority(dataDir)
 		if err == nil {
-			_, err = authority.Provision(dataDir, pki.Peer{Role: pki.RoleController, Name: name})
+			_, err = authority.Provision(dataDir, pki.Peer{Role: pki.RoleController, Name: name, JoinTime: joinTime})
 		}
 		return err
 	})

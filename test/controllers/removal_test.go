@@ -55,6 +55,19 @@ func TestRemovalAndDrainOutliveNameReuseAndRestore(t *testing.T) {
 	require.True(t, site.getNode(drained.name).Draining)
 }
 
+func TestRemovalRevokesASuccessorThatNeverStarted(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.joinNode(pki.RoleRouter, "router-0")
+	first := site.joinNode(pki.RoleRouter, "reused")
+	site.runCommand("node", "remove", first.name)
+	require.NoError(t, first.wait())
+	successor := site.createJoinedMachine(pki.RoleRouter, first.name)
+	site.runCommand("node", "remove", successor.name)
+	require.NoError(t, os.WriteFile(successor.dataDir+".log", nil, 0o600))
+	successor.requireRefusedStart()
+}
+
 func TestRemovedRouterServesNothing(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "8")

@@ -210,7 +210,7 @@ func (h *Hub) sendFirstUpdate(target *subscriber, caller pki.Peer, request *clus
 	if request.ClusterId != update.Cluster.ClusterId {
 		afterRevision = 0
 	}
-	update.Removals = selectNewer(h.removals, afterRevision)
+	update.Removals = slices.Collect(maps.Values(h.removals)) // The table of an upgraded router has none.
 	if caller.Role == pki.RoleHost {
 		update.NodeAddresses = slices.Collect(maps.Values(h.addresses))
 		h.directory.followNodes(target, slices.Concat(request.KnownNodes, h.directory.groups[h.directory.computeGroup(caller.Name)])...)

@@ -145,8 +145,9 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 	if isRemoved, err := s.Announcer.RemoveNode(ctx, request.Name); isRemoved || err != nil {
 		return &cirrusv1.RemoveNodeResponse{}, err
 	}
-	if s.Store.Nodes.Get(request.Name) == nil && s.Store.Removals.Get(request.Name) != nil {
-		return &cirrusv1.RemoveNodeResponse{}, nil // The call is a repetition.
+	if record := s.Store.Nodes.Get(request.Name); (record == nil || record.State == clusterv1.NodeState_NODE_STATE_REMOVED) && s.Store.Removals.Get(request.Name) != nil {
+		// The call is a repetition, or is for a successor that has joined but never registered.
+		return &cirrusv1.RemoveNodeResponse{}, s.Store.ExtendRemoval(ctx, request.Name)
 	}
 	warning := s.describeOutageWithout(request.Name)
 	err := s.Members.RemoveNode(ctx, request.Name)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -46,6 +47,20 @@ func (t *Transaction) RevokeController(name string, memberID uint64) {
 	removal := t.store.newRemoval(name, t.store.Controllers.Get(name).GetJoinTimeUnixMicros())
 	removal.MemberId = memberID
 	t.store.Removals.Put(t, name, removal)
+}
+
+// ExtendRemoval also revokes the certificates that name has had since its removal.
+func (s *Store) ExtendRemoval(ctx context.Context, name string) error {
+	_, err := s.Update(ctx, func(txn *Transaction) error {
+		previous, removal := s.Removals.Get(name), s.newRemoval(name, 0)
+		if previous.GetExpireTimeUnixMillis() != 0 {
+			removal.ExpireTimeUnixMillis = time.Now().Add(RemovalRetention).UnixMilli()
+		}
+		s.Removals.Expect(txn, name, previous.GetStoreRevision())
+		s.Removals.Put(txn, name, removal)
+		return nil
+	})
+	return err
 }
 
 func (s *Store) newRemoval(name string, joinTime int64) *clusterv1.RemovalRecord {
