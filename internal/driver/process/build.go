@@ -273,7 +273,13 @@ func (b *build) findPatches(ctx context.Context, processes []checkpoint.StoppedP
 	if slices.Contains(b.spec.Environment, reseed.DisablingVariable) {
 		return statReaders.Patches, nil
 	}
-	found, err := reseed.FindPatches(ctx, processes)
+	var found reseed.Result
+	if b.reportHazard(nil) == nil {
+		found, err = reseed.FindPatches(ctx, processes)
+	} else { // An app that boots needs no reseeding, and may hold a lock until the end of this search.
+		found.Hazard, err = reseed.FindFixedRateTimer(ctx, processes)
+		found.HasFixedRateTimer = found.Hazard != nil
+	}
 	if err != nil && (isTransient(err) || !b.canFallBackToBoot(ctx, err)) {
 		return nil, err
 	}

@@ -184,19 +184,15 @@ func TestBackgroundInstanceIsIdleOnlyDuringWakes(t *testing.T) {
 	}
 }
 
-func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing.T) {
-	d := startDriver(t, Config{})
-	if d.poolConfig.Cgroups == nil {
-		t.Skip("needs writable cgroups")
-	}
-	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Environment: []string{"IGNORE_SIGTERM=1"}}))
+// newWeightWaiter returns a function that waits until the cgroup of restored has a CPU weight.
+func newWeightWaiter(t *testing.T, restored driver.Instance) func(expectedFactor float64) {
 	pid, err := restored.(*instance).sandbox.ReadInitPID()
 	require.NoError(t, err)
 	memberships, err := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", pid))
 	require.NoError(t, err)
 	groupName := regexp.MustCompile(`cirrus-sandboxes-\w+/(\d+)`).FindStringSubmatch(string(memberships))[1]
 	trees := findCgroupTree(t, pid)
-	waitForWeight := func(expectedFactor float64) {
+	return func(expectedFactor float64) {
 		require.Eventually(t, func() bool {
 			return slices.ContainsFunc(trees, func(tree string) bool {
 				weight, _ := os.ReadFile(filepath.Join(tree, groupName, "cpu.weight"))
@@ -205,6 +201,15 @@ func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing
 			})
 		}, testTimeout, pollInterval)
 	}
+}
+
+func TestCPUWeightReturnsToTheDefaultAfterAWakeAndDuringALongShutdown(t *testing.T) {
+	d := startDriver(t, Config{})
+	if d.poolConfig.Cgroups == nil {
+		t.Skip("needs writable cgroups")
+	}
+	restored := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Environment: []string{"IGNORE_SIGTERM=1"}}))
+	waitForWeight := newWeightWaiter(t, restored)
 	waitForWeight(1)
 	restored.Stop(30 * time.Second)
 	waitForWeight(1.0 / 16)

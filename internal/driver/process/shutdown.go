@@ -28,7 +28,9 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 		i.sandbox.SendSignal(unix.SIGKILL)
 	} else if !i.isStopping {
 		go func() {
-			i.sandbox.LowerCPUWeight(gracePeriod / 10)
+			if !i.HasOutboundConnection() { // A wake may wait for a lock that a connection holds.
+				i.sandbox.LowerCPUWeight(gracePeriod / 10)
+			}
 			i.setBackground(true)
 			time.AfterFunc(gracePeriod/4, func() { i.setBackground(false) })
 			i.sandbox.Terminate(appPort, gracePeriod, i.exited)
