@@ -77,17 +77,27 @@ func (q *Queue) Push(service string, request Request) {
 	q.length++
 }
 
-// popRequest expires only requests of a long queue, because a stall of the loop delays every service.
-func (q *Queue) popRequest() (next Request, isExpired bool) {
+// runTurn starts the oldest request of the next service that it does not return to its router. Returning one in
+// each turn would let a long queue, whose requests hold slots, shrink only as fast as other services' requests start.
+func (q *Queue) runTurn() (hasStarted bool) {
 	queue := popFront(&q.roundRobinQueue)
-	entry := popFront(&queue.entries)
+	for len(queue.entries) > 0 && !hasStarted {
+		entry := popFront(&queue.entries)
+		q.length--
+		// Only requests of a long queue expire, because a stall of the loop delays every service.
+		isExpired := q.loop.Now()-entry.pushTime > limiter.TargetDelay && len(queue.entries) >= MaxStartsPerRound
+		if entry.request.IsPending() && (!isExpired || !entry.request.ReturnToRouter()) {
+			entry.request.Start()
+			hasStarted = true
+		}
+		q.loop.RecordProgress()
+	}
 	if len(queue.entries) > 0 {
 		q.roundRobinQueue = append(q.roundRobinQueue, queue)
 	} else {
 		delete(q.queues, queue.service)
 	}
-	q.length--
-	return entry.request, q.loop.Now()-entry.pushTime > limiter.TargetDelay && len(queue.entries) >= MaxStartsPerRound
+	return hasStarted
 }
 
 func popFront[T any](list *[]T) T {
@@ -101,13 +111,9 @@ func (q *Queue) runRound() {
 	elapsed := q.loop.MeasureIteration()
 	deadline, startCount := elapsed+max(StartBudget, elapsed), 0
 	for q.length > 0 && startCount < MaxStartsPerRound && (startCount < minStartsPerRound || q.loop.MeasureIteration() < deadline) {
-		switch next, isExpired := q.popRequest(); {
-		case !next.IsPending():
-		case !isExpired || !next.ReturnToRouter():
-			next.Start()
+		if q.runTurn() {
 			startCount++
 		}
-		q.loop.RecordProgress()
 	}
 	q.isRoundPosted = q.length > 0 && q.loop.Post(q.runRound)
 }
