@@ -10,14 +10,12 @@ Every recorder was dropped after 10 s of suspicion, even without a replacement.
 
 A silent recorder is dropped only if another node replaces it, or four remain. Four is the smallest set whose read quorum tolerates a loss.
 
-## Left
-
-Fenced hosts leave the set as they did before. So a cluster with fewer than four routers, whose hosts lose power first, can still need `cirrus recover`.
+Hosts that were fenced or dead left the set in the same way, also in 2161006. They now stay under the same rule, unless they were stopped gracefully or the set would have fewer than four even with them.
 
 ## Test
 
-`TestSilentRecordersStayWhileTheSetNeedsThemToTolerateALoss`. `TestCrashedRouterIsReplacedAsRecorder` now has four other nodes.
+`TestSilentRecordersStayWhileTheSetNeedsThemToTolerateALoss`, `TestCrashedHostsStayRecordersWhileTheSetNeedsThemToTolerateALoss`. `TestCrashedRouterIsReplacedAsRecorder` now has four other nodes.
 
 ## Cost
 
-With fewer than four working hosts and routers, a crashed router stays a recorder until it is removed, as in 2161006.
+With fewer than four working hosts and routers, a crashed router stays a recorder until it is removed, as in 2161006. So does a crashed host in a set of four, and while two are down, changes need every controller.

@@ -212,7 +212,7 @@ func (b *Barrier) updateRecorders(ctx context.Context) error {
 // startSetChange stores the set that the node records call for, unless it is the current one.
 func (b *Barrier) startSetChange(ctx context.Context) error {
 	record := b.store.Recorders.Get(store.SingletonKey)
-	selected := replaceSilentRecorders(b.store.Nodes.List(), record.GetCurrent(), b.suspicions.hasExpired)
+	selected := retainCrashedRecorders(b.store.Nodes.List(), record.GetCurrent(), b.suspicions.hasExpired)
 	if slices.EqualFunc(selected, record.GetCurrent(), func(a, b *clusterv1.NodeEndpoint) bool { return proto.Equal(a, b) }) {
 		return nil
 	}

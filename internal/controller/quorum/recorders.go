@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
@@ -121,6 +122,24 @@ func replaceSilentRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.
 		}
 	}
 	return selected
+}
+
+// retainCrashedRecorders is replaceSilentRecorders for which a crashed host is silent too. It keeps
+// none in a set below minTolerantRecorderCount, whose read quorum would need that host.
+func retainCrashedRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEndpoint, hasExpired func(name string) bool) []*clusterv1.NodeEndpoint {
+	candidates, hasCrashed := slices.Clone(nodes), nameSet{}
+	for index, record := range nodes {
+		isDown := record.State == clusterv1.NodeState_NODE_STATE_FENCED || record.State == clusterv1.NodeState_NODE_STATE_DEAD
+		if isDown && !record.Draining { // A graceful stop is a drain.
+			candidates[index], hasCrashed[record.Name] = proto.CloneOf(record), true
+			candidates[index].State = clusterv1.NodeState_NODE_STATE_SUSPECT
+		}
+	}
+	selected := replaceSilentRecorders(candidates, current, func(name string) bool { return hasCrashed[name] || hasExpired(name) })
+	if len(selected) >= minTolerantRecorderCount {
+		return selected
+	}
+	return replaceSilentRecorders(nodes, current, hasExpired)
 }
 
 // suspicionTimes has, by node name, when this controller first saw the node's current suspicion.

@@ -99,3 +99,26 @@ func TestSilentRecordersStayWhileTheSetNeedsThemToTolerateALoss(t *testing.T) {
 		require.Equal(t, selected, replaceSilentRecorders(nodes, selected, hasExpired), name)
 	}
 }
+
+func TestCrashedHostsStayRecordersWhileTheSetNeedsThemToTolerateALoss(t *testing.T) {
+	const fenced, dead = clusterv1.NodeState_NODE_STATE_FENCED, clusterv1.NodeState_NODE_STATE_DEAD
+	for _, scenario := range []struct {
+		hostCount, downCount int
+		state                clusterv1.NodeState
+		isDraining           bool
+		expectedCount        int
+	}{{6, 5, fenced, false, 4}, {6, 5, dead, false, 4}, {6, 1, dead, false, 5}, {6, 5, dead, true, 1}, {3, 1, dead, false, 2}} {
+		var nodes []*clusterv1.NodeRecord
+		for _, name := range []string{"a", "b", "c", "d", "e", "f"}[:scenario.hostCount] {
+			nodes = append(nodes, &clusterv1.NodeRecord{Name: name, Machine: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
+		}
+		current := selectRecorders(nodes, nil)
+		for _, record := range nodes[:scenario.downCount] {
+			record.State, record.Draining = scenario.state, scenario.isDraining
+		}
+		for range 2 {
+			current = retainCrashedRecorders(nodes, current, func(string) bool { return false })
+			require.Len(t, current, scenario.expectedCount, "%+v", scenario)
+		}
+	}
+}
