@@ -4,8 +4,10 @@
 
 **Cause.** A removal request counted as the operator's word that the host was gone, in place of the witnesses. It still did after the host had answered the request.
 
-**Fix.** The first renewal after a request records that the node ran. Its removal then needs the usual evidence, or a repetition of the command. The same holds for routers. The phase alone would not do: a host can also be stopping because of an earlier SIGTERM.
+**Fix.** The first renewal after a request records that the node ran. Its removal then needs the usual evidence, or `cirrus node remove --force`. The same holds for routers. The phase alone would not do: a host can also be stopping because of an earlier SIGTERM.
 
-**Tests.** `TestHostThatDrainsForItsRemovalOutlastsAPartitionOfTheControllers`, `TestRouterThatDrainsForItsRemovalSurvivesAPause`.
+At first any repetition of the command counted as the operator's word. The `recheck` tester doubled the cap again with a script that repeats it until it succeeds.
 
-**Cost.** One more write for each removal. The operator repeats the command for a router that crashes during its drain.
+**Tests.** `TestOnlyAForcedRepetitionDeclaresADrainingNodeGone`, `TestHostThatDrainsForItsRemovalOutlastsAPartitionOfTheControllers`, `TestRouterThatDrainsForItsRemovalSurvivesAPause`.
+
+**Cost.** One more write for each removal. A router that crashes during its drain needs `--force`.

@@ -105,7 +105,7 @@ type Record struct {
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool
-	// RenewedSinceRemovalRequest means that the node ran after the operator's last request
+	// RenewedSinceRemovalRequest means that the node ran after the operator's first or last forced request
 	// for its removal. That request is then no evidence that the node is gone.
 	RenewedSinceRemovalRequest bool
 	// OpenRequestsKnown is set in a Fenced record once every router has

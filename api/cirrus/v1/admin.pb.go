@@ -595,7 +595,8 @@ func (x *DrainNodeResponse) GetWarning() string {
 type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Remove a controller although that leaves too few copies of an artifact.
+	// Remove a controller although that leaves too few copies of an artifact, or
+	// declare a host or router gone that fell silent while it drained for its removal.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

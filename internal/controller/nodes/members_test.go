@@ -204,7 +204,7 @@ func TestRemovalWaitsForTheRunningHostToDeregister(t *testing.T) {
 	c := startTestCluster(t, membership.DefaultTiming(), testShardCount)
 	host := c.startNodes(pki.RoleHost, 2)[0]
 	result := make(chan error, 1)
-	go func() { result <- c.service.RemoveNode(t.Context(), "host-0") }()
+	go func() { result <- c.service.RemoveNode(t.Context(), "host-0", false) }()
 	<-host.RemovalRequested()
 	require.NotEqual(t, membership.Removed, c.getRecord("host-0").State)
 

@@ -48,8 +48,9 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // RemoveNode removes a host or router for good. A running node first drains and
 // exits, so that no stream is cut. A silent host is removed once its survival
 // deadline has passed. If that takes too long,
-// RemoveNode returns an error and the removal continues. Errors have Connect codes.
-func (s *Service) RemoveNode(ctx context.Context, name string) error {
+// RemoveNode returns an error and the removal continues. isGone is the operator's word that
+// a node has stopped although it ran after an earlier request. Errors have Connect codes.
+func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
 	err := s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
 		if store.IsInService(s.store.Nodes.Get(name)) {
 			other := s.FindOtherInService(name)
@@ -58,7 +59,9 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 			}
 			s.store.Nodes.Expect(txn, other.Name, other.StoreRevision) // A concurrent call may remove it.
 		}
-		record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
+		if isGone || !record.RemovalRequested { // A script repeats the request for as long as the node drains.
+			record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
+		}
 		return nil
 	})
 	if err != nil {
@@ -67,7 +70,8 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 	timing := s.config.Timing
 	fenceTimeout := 2 * (timing.SuspectTimeout + timing.FenceDelay())
 	for startTime := time.Now(); ; {
-		state, timeout := wire.DecodeRecord(s.store.Nodes.Get(name)).State, fenceTimeout
+		record := wire.DecodeRecord(s.store.Nodes.Get(name))
+		state, timeout := record.State, fenceTimeout
 		if state == membership.Removed {
 			return nil
 		}
@@ -80,6 +84,8 @@ func (s *Service) RemoveNode(ctx context.Context, name string) error {
 		reason := "the routers have not confirmed that it is silent"
 		if state == membership.Active {
 			reason = "it is waiting for its open streams to end"
+		} else if record.RenewedSinceRemovalRequest {
+			reason = "it fell silent during its drain and may still run (use --force if it is gone)"
 		}
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is not removed yet, because %s; the removal continues in the background", name, reason))
 	}

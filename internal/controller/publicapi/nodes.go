@@ -150,7 +150,7 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 		return &cirrusv1.RemoveNodeResponse{}, s.Store.ExtendRemoval(ctx, request.Name)
 	}
 	warning := s.describeOutageWithout(request.Name)
-	err := s.Members.RemoveNode(ctx, request.Name)
+	err := s.Members.RemoveNode(ctx, request.Name, request.Force)
 	if errors.Is(err, nodes.ErrLastInService) {
 		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", s.describeOutageWithout(request.Name), request.Name)
 	}
