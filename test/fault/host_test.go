@@ -40,12 +40,16 @@ func TestHomeGoesSilent(t *testing.T) {
 			}
 			probes := []workload.Traffic{newPoissonTraffic(workload.KindRequest, "cap1", 30), newPoissonTraffic(workload.KindRequest, "cap3", 30), newPoissonTraffic(workload.KindRequest, "cap4", 60)}
 			time.Sleep(fencingPeriod) // A router that started moments ago cannot report what it has open.
-			pause := cluster.Pause(cluster.Routers[:pausedRouterCount]...)
+			// The checker would take even a pause of no router for a second fault.
+			var pauses []*testbed.Fault
+			for _, router := range cluster.Routers[:pausedRouterCount] {
+				pauses = append(pauses, cluster.Pause(router))
+			}
 			outage := cluster.PowerOff(home)
 			stopProbes := cluster.StartTraffic(workingRouters, probes...)
 			waitForNodeState(t, cluster, home, "dead")
 			time.Sleep(loadPeriod)
-			repairFaults(cluster, outage, pause)
+			repairFaults(cluster, slices.Insert(pauses, 0, outage)...)
 			stopProbes()
 
 			records := cluster.RequirePromises()

@@ -1,5 +1,5 @@
 // Package fault checks the five promises on real processes while machines
-// fail. Durations are logged as "figure:" lines and never asserted.
+// fail. Durations are logged as "figure:" lines. Only those that the guarantees state are asserted.
 package fault
 
 import (

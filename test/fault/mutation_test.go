@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -110,7 +111,10 @@ func TestCheckerCatchesDefect(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t, testbed.Options{BuildExecutable: func() string { return buildWithDefects(t, mutation.defects) }})
+			cluster := startCluster(t, testbed.Options{
+				BuildExecutable: func() string { return buildWithDefects(t, mutation.defects) },
+				IsLong:          slices.Contains(mutation.expectedRules, promise.UnreleasedLease), // Finish then waits twice for ReleaseTimeout.
+			})
 			mutation.runScenario(t, cluster)
 			violationCounts := cluster.Finish().ViolationCounts
 			for _, rule := range mutation.expectedRules {

@@ -11,12 +11,21 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/bench/history"
+	"cirrus.example/cirrus/test/fault/promise"
 	"cirrus.example/cirrus/test/fault/testbed"
 )
 
 func TestFailedRouterLosesItsLeases(t *testing.T) {
 	t.Parallel()
-	for name, inject := range map[string]injector{"kill": (*testbed.Cluster).Kill, "power-off": (*testbed.Cluster).PowerOff, "pause": (*testbed.Cluster).Pause} {
+	for name, test := range map[string]struct {
+		inject injector
+		// maxReleaseDelay repeats promise 4.
+		maxReleaseDelay time.Duration
+	}{
+		"kill":      {(*testbed.Cluster).Kill, 0},
+		"power-off": {(*testbed.Cluster).PowerOff, 7 * time.Second},
+		"pause":     {(*testbed.Cluster).Pause, 21 * time.Second},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const streamCount = 100
@@ -25,9 +34,11 @@ func TestFailedRouterLosesItsLeases(t *testing.T) {
 			stopStreams := cluster.StartTraffic(cluster.Routers[:1], newHeldStreams(group, streamCount, 100_000))
 			waitForLeaseCount(t, cluster, group.FormatService(0), streamCount)
 
-			fault := inject(cluster, cluster.Routers[0])
+			fault := test.inject(cluster, cluster.Routers[0])
 			waitForLeaseCount(t, cluster, group.FormatService(0), 0)
-			t.Logf("figure: leases released after %s", time.Since(fault.Start))
+			releaseDelay := time.Since(fault.Start)
+			t.Logf("figure: leases released after %s", releaseDelay)
+			require.Less(t, releaseDelay, test.maxReleaseDelay+promise.TimeTolerance)
 			stopReplacements := cluster.StartTraffic(cluster.Routers[1:], newHeldStreams(group, streamCount, 100_000))
 			waitForLeaseCount(t, cluster, group.FormatService(0), streamCount)
 			time.Sleep(loadPeriod)

@@ -15,6 +15,10 @@ const (
 	RecoveryTime = 15 * time.Second
 	// deathDelay is how long working controllers take to declare a silent host dead, which frees its slots.
 	deathDelay = 38 * time.Second
+	// fenceDelay is how long the cluster takes to free the slots that a silent host was not using.
+	fenceDelay = 9 * time.Second
+	// TimeTolerance is added to each duration that the guarantees state, for polling and scheduling delays.
+	TimeTolerance = 5 * time.Second
 	// ProxyIdleTimeout is the longest time for which a proxy may keep an idle connection to a router.
 	ProxyIdleTimeout = 5 * time.Second
 )
@@ -26,6 +30,8 @@ type Fault struct {
 	Start       time.Time `json:"start"`
 	// End is when the nodes were connected and ready again. Zero means never.
 	End time.Time `json:"end"`
+	// RepairTime is when the repair began, which precedes End. Zero means Start, or never if End is zero.
+	RepairTime time.Time `json:"repair_time"`
 	// FailedRouters holds client addresses of routers that were dead, paused or cut off from clients.
 	FailedRouters []string `json:"failed_routers"`
 	// FailedHosts holds names of hosts that were dead, paused or cut off from both quorums.

@@ -1,14 +1,19 @@
 package promise
 
 import (
+	"math"
 	"time"
 
 	"cirrus.example/cirrus/bench/history"
 	"cirrus.example/cirrus/test/fault/observe"
 )
 
-// ReleaseTimeout is how long an instance may outlive its idle timeout.
-const ReleaseTimeout = time.Minute
+const (
+	// ReleaseTimeout is how long an instance may outlive its idle timeout.
+	ReleaseTimeout = time.Minute
+	// deliveryTimeout is how long a suspended instance that is resumed for its stop runs before SIGTERM.
+	deliveryTimeout = time.Second
+)
 
 // indexVersionUses returns the periods in which instances of each app version may exist.
 // The process table does not show which of the services that share a version an instance has.
@@ -43,9 +48,37 @@ func (c *checker) indexVersionUses(services []*service) map[string]*periods {
 	return uses
 }
 
-// checkIdleInstances checks promise 5.
+// indexUnrecordedBoots returns the periods in which a host may boot a revision without an operation
+// in the histories: for the first deploys, and to replace the snapshots that a fault has destroyed.
+func (c *checker) indexUnrecordedBoots() *periods {
+	boots, firstStartTime := &periods{}, int64(math.MaxInt64-ReleaseTimeout)
+	for _, record := range c.Records {
+		firstStartTime = min(firstStartTime, record.StartTime)
+	}
+	boots.add(0, firstStartTime+int64(ReleaseTimeout))
+	for _, fault := range c.Faults {
+		endTime := int64(math.MaxInt64)
+		if !fault.End.IsZero() {
+			endTime = fault.End.Add(ReleaseTimeout + c.ClockSkew).UnixNano()
+		}
+		boots.add(fault.Start.Add(-c.ClockSkew).UnixNano(), endTime)
+	}
+	return boots
+}
+
+// checkIdleInstances checks promise 5. An idle service may have a process only for a boot, which gets ReleaseTimeout,
+// or for the stop of a suspended instance. A stop counts from its first sample, since its sandbox can be older.
 func (c *checker) checkIdleInstances(services []*service) {
-	uses := c.indexVersionUses(services)
+	uses, boots := c.indexVersionUses(services), c.indexUnrecordedBoots()
+	var maxStopDuration time.Duration
+	for _, service := range services {
+		maxStopDuration = max(maxStopDuration, deliveryTimeout+service.shutdownTimeout+TimeTolerance)
+	}
+	type processKey struct {
+		machine string
+		pid     int
+	}
+	firstSampleTimes := map[processKey]int64{}
 	lastSamples := map[string]observe.Observation{}
 	for _, sample := range c.Observations {
 		if sample.Kind != observe.Sample {
@@ -56,8 +89,13 @@ func (c *checker) checkIdleInstances(services []*service) {
 		}
 		c.report.Counts[CountProcesses] += len(sample.Processes)
 		for _, process := range sample.Processes {
-			use := uses[process.AppVersion]
-			if age := time.Duration(sample.Time - process.StartTime); age > ReleaseTimeout && (use == nil || use.countOverlaps(sample.Time, sample.Time) == 0) {
+			key, use := processKey{sample.Machine, process.PID}, uses[process.AppVersion]
+			if firstSampleTimes[key] < process.StartTime-int64(time.Second) { // The PID is new, or has been reused.
+				firstSampleTimes[key] = sample.Time
+			}
+			isStopOverdue := time.Duration(sample.Time-firstSampleTimes[key]) > maxStopDuration && boots.countOverlaps(process.StartTime, sample.Time) == 0
+			age := time.Duration(sample.Time - process.StartTime)
+			if (age > ReleaseTimeout || isStopOverdue) && (use == nil || use.countOverlaps(sample.Time, sample.Time) == 0) {
 				c.report.addViolation(UnreleasedInstance, nil, "%s: process %d on %s has app version %q and is %s old",
 					formatTime(sample.Time), process.PID, sample.Machine, process.AppVersion, age.Round(time.Second))
 			}

@@ -34,7 +34,7 @@ type Evidence struct {
 	// Sessions are the connections of instances to the broker.
 	Sessions []observe.Session
 	// RemainingResources describes the sockets, images, FUSE files and orphaned processes that exist
-	// when RemainingLeases is counted. Services that can be suspended have been deleted before that wait.
+	// up to ReleaseTimeout after RemainingLeases is counted. Services that can be suspended have been deleted since.
 	RemainingResources []string
 	// ClockSkew bounds the difference between any two machines' clocks.
 	ClockSkew time.Duration
@@ -42,15 +42,16 @@ type Evidence struct {
 
 // service is the evidence about one service.
 type service struct {
-	name           string
-	maxConcurrency int
-	idleTimeout    time.Duration
-	initialVersion string
-	isInBootMode   bool
-	brokerUse      workload.BrokerUse
-	requests       []*request
-	deploys        []*history.Record
-	changes        []Change
+	name            string
+	maxConcurrency  int
+	idleTimeout     time.Duration
+	shutdownTimeout time.Duration
+	initialVersion  string
+	isInBootMode    bool
+	brokerUse       workload.BrokerUse
+	requests        []*request
+	deploys         []*history.Record
+	changes         []Change
 	// reportsEvents is false for real apps, whose deliveries are not observed.
 	reportsEvents bool
 	// peakOpenCount is a lower bound, which checkCap sets.
@@ -112,13 +113,14 @@ func (c *checker) groupByService() ([]*service, error) {
 	for _, group := range c.Groups {
 		maxConcurrency, capError := strconv.Atoi(cmp.Or(group.Settings["max-concurrency"], "1000"))
 		idleTimeout, timeoutError := time.ParseDuration(cmp.Or(group.Settings["idle-timeout"], "30s"))
-		if err := errors.Join(capError, timeoutError); err != nil {
+		shutdownTimeout, shutdownError := time.ParseDuration(cmp.Or(group.Settings["shutdown-timeout"], "10s"))
+		if err := errors.Join(capError, timeoutError, shutdownError); err != nil {
 			return nil, fmt.Errorf("settings of group %q: %w", group.Name, err)
 		}
 		for index := range group.Count {
 			added := &service{name: group.FormatService(index), maxConcurrency: maxConcurrency, idleTimeout: idleTimeout, initialVersion: group.FormatService(index % group.Images)}
 			added.isInBootMode, added.brokerUse = group.Settings["start-mode"] == "boot", group.Broker
-			added.reportsEvents = !group.RunsRealApps()
+			added.reportsEvents, added.shutdownTimeout = !group.RunsRealApps(), shutdownTimeout
 			services, servicesByName[added.name] = append(services, added), added
 		}
 	}

@@ -112,6 +112,10 @@ func TestEachRule(t *testing.T) {
 			refuseAfter(Fault{FailedHosts: hosts}, 105)(s)
 			s.addEvent(observe.Begin, s.Records[1], 105)
 		}, []Rule{WrongDelivery}},
+		{"delivery after a failed connection", func(s *script) {
+			s.addFault(Fault{FailedRouters: routers})
+			s.addEvent(observe.Begin, s.addOperation(105, 105, history.ConnectFailed), 105)
+		}, []Rule{WrongDelivery}},
 		{"response without delivery", func(s *script) { s.addResponse(5, 6, history.Complete).ID = "other" }, []Rule{WrongDelivery}},
 		{"deployed service not found", func(s *script) { s.addError(5, 404, "service_not_found", "none") }, []Rule{InvalidError}},
 		{"no Retry-After", func(s *script) { s.addError(5, 503, "unavailable", "none").RetryAfter = "" }, []Rule{InvalidError}},

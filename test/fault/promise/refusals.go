@@ -31,6 +31,8 @@ type exposure struct {
 	maxChargedSlots int
 	// routerLeases holds the periods in which requests through failed routers may have kept a slot.
 	routerLeases *periods
+	// hostLeases is nil until checkFailoverTime needs the result of indexHostLeases.
+	hostLeases *periods
 }
 
 // checkRefusals requires a cause that can concern the service for each 503, and for each 429 below the cap.
@@ -48,10 +50,15 @@ func (c *checker) checkRefusals(service *service) {
 		if c.isRecoveryOverdue(o, r) {
 			e = &exposure{routerLeases: e.routerLeases}
 		}
+		openCount := possiblyOpen.countOverlaps(r.StartTime, r.EndTime)
+		var isExplained bool
 		if errorStatuses[r.ErrorCode] == http.StatusTooManyRequests {
-			c.checkCapRefusal(service, r, e, possiblyOpen.countOverlaps(r.StartTime, r.EndTime))
-		} else if !c.isExplainedByOverload(r) && !c.isUnavailabilityExplained(r, e) {
+			isExplained = c.checkCapRefusal(service, r, e, openCount)
+		} else if isExplained = c.isExplainedByOverload(r) || c.isUnavailabilityExplained(r, e); !isExplained {
 			c.report.addViolation(UnexplainedError, r.Record, "%s", r.ErrorCode)
+		}
+		if isExplained {
+			c.checkFailoverTime(service, r, o, e, openCount)
 		}
 	}
 }
@@ -65,7 +72,7 @@ func (c *checker) isUnavailabilityExplained(r *request, e *exposure) bool {
 }
 
 // checkCapRefusal checks the second half of promise 4. openCount is an upper bound.
-func (c *checker) checkCapRefusal(service *service, r *request, e *exposure, openCount int) {
+func (c *checker) checkCapRefusal(service *service, r *request, e *exposure, openCount int) (isExplained bool) {
 	lowestCap, _ := c.computeCapRange(service, r.StartTime, r.EndTime)
 	chargedCount := 0
 	if c.hasFault(r.StartTime, r.EndTime, RecoveryTime, func(f *Fault) bool { return len(f.FailedRouters)+len(f.FailedHosts)+len(f.PartitionedHosts) > 0 }) {
@@ -73,7 +80,9 @@ func (c *checker) checkCapRefusal(service *service, r *request, e *exposure, ope
 	}
 	if openCount+chargedCount < lowestCap {
 		c.report.addViolation(RefusalBelowCap, r.Record, "at most %d open and %d charged to failed nodes with a cap of %d", openCount, chargedCount, lowestCap)
+		return false
 	}
+	return true
 }
 
 // indexPossiblyOpen returns periods outside which admitted requests had no slot, unless their path failed.

@@ -39,6 +39,7 @@ const (
 	BlockingLock       Rule = "3: lock of an idle instance blocked another"
 	OverAdmission      Rule = "4: open requests above the cap"
 	RefusalBelowCap    Rule = "4: refusal below the cap"
+	LateFailover       Rule = "4: refusal after the failover time"
 	UnreleasedInstance Rule = "5: instance of an idle service"
 	UnreleasedLease    Rule = "5: lease without a client"
 	UnreleasedResource Rule = "5: socket, image, mount or process without an owner"

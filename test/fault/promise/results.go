@@ -58,6 +58,8 @@ func (c *checker) checkDelivery(r *request) {
 		c.report.addViolation(Replay, r.Record, "%d deliveries", r.deliveryCount)
 	case r.deliveryCount == 1 && r.isRefused():
 		c.report.addViolation(WrongDelivery, r.Record, "refused, but delivered at %s", formatTime(r.deliveryTime))
+	case r.deliveryCount == 1 && r.Outcome == history.ConnectFailed: // Clients retry such a request.
+		c.report.addViolation(WrongDelivery, r.Record, "not sent or not accepted, but delivered at %s", formatTime(r.deliveryTime))
 	case r.deliveryCount == 0 && r.hasAppResponse() && !c.hasPathFailed(r): // A recorder can fail with its machine.
 		c.report.addViolation(WrongDelivery, r.Record, "answered, but not delivered")
 	}

@@ -74,6 +74,9 @@ func (f *Fault) Repair() {
 	t := f.cluster.t
 	f.End = time.Now()
 	t.Logf("%s repair: %s", f.End.Format(time.StampMilli), f.entries[0].Description)
+	for _, entry := range f.entries {
+		entry.RepairTime = f.End
+	}
 	f.undo()
 	var nodes []clusterfile.Node
 	for _, machine := range f.machines {

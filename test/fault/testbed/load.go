@@ -104,11 +104,11 @@ func (c *Cluster) probeServices() {
 	}
 }
 
-// countLeases returns the services that have leases, and how many. It follows deleteBrokerServices.
+// countLeases returns the services that have leases, and how many.
 func (c *Cluster) countLeases() map[string]int {
 	counts := map[string]int{}
 	for _, group := range c.options.Workload.Groups {
-		for index := 0; index < group.Count && group.Broker == ""; index++ {
+		for index := range group.Count {
 			response, err := c.API.ListLeases(c.t.Context(), &cirrusv1.ListLeasesRequest{Service: group.FormatService(index)})
 			require.NoError(c.t, err)
 			if response.GetTotalCount() > 0 {
@@ -119,25 +119,33 @@ func (c *Cluster) countLeases() map[string]int {
 	return counts
 }
 
+// pollUntil returns when condition holds or timeout has passed, which the checker then reports.
+func pollUntil(timeout time.Duration, condition func() bool) {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !condition(); {
+		time.Sleep(time.Second)
+	}
+}
+
 // Finish ends the load, probes every service, waits until no instance or lease is left
 // or one is overdue, and checks the whole run. Every fault must have been repaired.
 func (c *Cluster) Finish() *promise.Report {
 	c.WaitForRecovery()
 	c.stopLoad()
 	c.probeServices()
-	c.deleteBrokerServices()
 	var maxIdleTimeout time.Duration
 	for _, group := range c.options.Workload.Groups {
 		idleTimeout, err := time.ParseDuration(group.Settings["idle-timeout"])
 		require.NoError(c.t, err)
 		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
 	}
-	for deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout); time.Now().Before(deadline) && (len(c.SampleInstances()) > 0 || len(c.countLeases()) > 0 || len(c.listResources()) > 0); {
-		time.Sleep(time.Second)
-	}
+	// The first wait precedes deleteBrokerServices, which would hide the processes and leases of those services.
+	pollUntil(maxIdleTimeout+promise.ReleaseTimeout, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
+	c.SampleInstances()
+	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
+	c.deleteBrokerServices()
+	pollUntil(promise.ReleaseTimeout, func() bool { return len(c.SampleInstances())+len(c.listResources()) == 0 })
 	c.SampleInstances()
 
-	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
 	evidence.Sessions, evidence.RemainingResources = c.ListSessions(), c.listResources()
 	for _, fault := range c.faults {
 		require.False(c.t, fault.End.IsZero(), "%s has not been repaired", fault.Description)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
@@ -18,9 +17,6 @@ import (
 	"cirrus.example/cirrus/bench/workload"
 	"cirrus.example/cirrus/test/fault/observe"
 )
-
-// suspensionDelay is usually enough for the services with a broker to be suspended.
-const suspensionDelay = time.Second
 
 // pagerFilePattern matches the path of an image in a host's FUSE mount.
 var pagerFilePattern = regexp.MustCompile(`^/dev/\d+( \(deleted\))?$`)
@@ -51,7 +47,6 @@ func (c *Cluster) ListSessions() []observe.Session {
 
 // deleteBrokerServices deletes the services whose suspended instances would otherwise remain.
 func (c *Cluster) deleteBrokerServices() {
-	time.Sleep(suspensionDelay)
 	for _, group := range c.options.Workload.Groups {
 		for index := 0; index < group.Count && group.Broker != ""; index++ {
 			_, err := c.API.DeleteService(c.t.Context(), &cirrusv1.DeleteServiceRequest{Service: group.FormatService(index)})
