@@ -15,6 +15,7 @@ func TestGracefulCloseWaitsForAPausedRouterAndRejectsItsLastRequest(t *testing.T
 	f := newFixture(t, ProtocolHTTP1)
 	f.serveRaw(respondWith(okResponse, false))
 	f.performCall(getHead).requireComplete(t, "ok")
+	f.publishGrant() // also orders the first call's read before the change
 	f.grant.Rejection = session.Rejection{Code: failure.Unavailable, Retry: session.RetryElsewhere}
 	f.publishGrant()
 	closed, last := make(chan struct{}), &call{fixture: f, changed: make(chan struct{}, 1)}

@@ -35,11 +35,15 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 
 // countNotices returns the number of notices that are sent during duration.
 func (f *fixture) countNotices(duration time.Duration) int {
-	synctest.Wait()
-	initialCount := len(f.app.notifiedHomes)
+	countAll := func() int {
+		synctest.Wait()
+		f.app.mutex.Lock()
+		defer f.app.mutex.Unlock()
+		return len(f.app.notifiedHomes)
+	}
+	initialCount := countAll()
 	time.Sleep(duration)
-	synctest.Wait()
-	return len(f.app.notifiedHomes) - initialCount
+	return countAll() - initialCount
 }
 
 func TestInstanceNotifiesTheHome(t *testing.T) {
