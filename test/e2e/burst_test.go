@@ -77,6 +77,13 @@ func TestBurstToDormantServiceIsBounded(t *testing.T) {
 	require.GreaterOrEqual(t, len(servedIDs), maxConcurrency, "a request below the cap was refused")
 	require.NotEmpty(t, processes)
 	require.LessOrEqual(t, len(processes), maxInstanceCount)
+	instanceCounts := map[string]int{}
+	for _, instance := range cluster.GetStatus(t, "burst").GetInstances() {
+		instanceCounts[instance.GetHost()]++
+	}
+	for host, count := range instanceCounts {
+		require.LessOrEqual(t, count, maxConcurrency/instanceConcurrency+1, "instances on %s", host)
+	}
 	requireEachDeliveredOnce(t, cluster, "burst", servedIDs)
 
 	peakTotal := 0.0
