@@ -160,6 +160,7 @@ func FuzzImportTarStaysInsideDirectory(f *testing.F) {
 	f.Add("a", "../b", "a")
 	f.Add("a/b", "c", "../c")
 	f.Add("./a", "b", "c/d/e")
+	f.Add("a", strings.Repeat("\xe4", 2000), "b")
 	f.Fuzz(func(t *testing.T, linkPath, target, filePath string) {
 		var archive bytes.Buffer
 		writer := tar.NewWriter(&archive)

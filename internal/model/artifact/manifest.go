@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 	"time"
+	"unicode/utf8"
 )
 
 const (
@@ -179,6 +180,8 @@ func (e Entry) validate() error {
 		return fmt.Errorf("%s %q has the invalid size %d", e.Type, e.Path, e.Size)
 	case (e.Type == TypeSymlink) != (e.Target != "") || len(e.Target) > maxPathLength || strings.ContainsRune(e.Target, 0):
 		return fmt.Errorf("%s %q has the invalid target %.80q", e.Type, e.Path, e.Target)
+	case !utf8.ValidString(e.Target): // JSON would replace the invalid bytes.
+		return fmt.Errorf("%s %q has the target %.80q, which is not UTF-8", e.Type, e.Path, e.Target)
 	}
 	return nil
 }

@@ -106,3 +106,13 @@ func TestDeepDirectoryIsRefusedBeforeTheUpload(t *testing.T) {
 	require.ErrorContains(t, err, "above the maximum of 3071 bytes")
 	require.ErrorContains(t, importHeader(t, &tar.Header{Name: deepPath, Typeflag: tar.TypeDir}), "4079 bytes in 2040 levels")
 }
+
+func TestLinkTargetThatIsNotUTF8IsRefused(t *testing.T) {
+	const target, expected = "caf\xe9", `symlink "link" has the target "caf\xe9", which is not UTF-8`
+	require.ErrorContains(t, importHeader(t, &tar.Header{Name: "link", Typeflag: tar.TypeSymlink, Linkname: target}), expected)
+
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(target, filepath.Join(directory, "link")))
+	_, err := Scan(t.Context(), directory, nil)
+	require.ErrorContains(t, err, expected)
+}
