@@ -30,5 +30,5 @@ The benchmarks' eviction missed the pages of the FUSE mount, so a wake "from dis
 | Node, all evicted | 8.8 (8.4–9.5) | 8.0 (7.7–8.2) |
 | Python, all evicted | 7.7 (7.1–7.9) | 7.3 (7.3–7.4) |
 
-The first use of each file on a host takes two round trips to the host process, whose CPU time is not charged to the app. In one run at a load average near 300, a first read of 60,000 small files took
+[655](655-costs-of-the-artifact-file-system.md) has further costs. The first use of each file on a host takes two round trips to the host process, whose CPU time is not charged to the app. In one run at a load average near 300, a first read of 60,000 small files took
 38 s against 2.4 s, a second read 1.4 s against 1.3 s, and their deploy 33 s against 29 s. A read file can be in the page cache twice.

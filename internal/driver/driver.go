@@ -174,6 +174,9 @@ type BuildSpec struct {
 	BootTimeout time.Duration
 	// ShutdownTimeout is as in RestoreSpec. It applies to each instance of the build that has the real network.
 	ShutdownTimeout time.Duration
+	// IsAwaited means that requests may wait for the build. If it results in an image, it returns
+	// before its instances have finished their shutdown, and discards their further output.
+	IsAwaited bool
 	// StartMode is StartAuto if empty. With StartClone, state that cannot be saved fails the build.
 	StartMode StartMode
 	// BootReason, if set, is the StartDecision.Reason for the mode StartBoot.
@@ -206,6 +209,8 @@ type RestoreSpec struct {
 	Log               LogSink // optional
 	// OnCreated, if set, is called before the instance uses any CPU. For a boot, that is long before Restore returns.
 	OnCreated func(CPUController)
+	// OnOverdueWork, if set, is called when Restore starts to wait for the work of overdue timers, which a second instance would repeat.
+	OnOverdueWork func()
 	// BootTimeout applies in the mode StartBoot. Zero selects StartDecision.BootTimeout.
 	BootTimeout time.Duration
 	// ShutdownTimeout is the grace period of an app that ran, but whose start failed. Zero selects DefaultGracePeriod.

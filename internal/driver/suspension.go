@@ -9,6 +9,9 @@ import (
 // ErrSuspensionAborted means that the context of Suspend ended first. The instance can go on serving.
 var ErrSuspensionAborted = errors.New("the suspension was aborted")
 
+// ErrOutdated means that system files have changed whose code the app has loaded. The instance can be resumed only after PrepareIdleResume.
+var ErrOutdated = errors.New("the app has loaded system modules that have since been upgraded")
+
 // ErrInconclusiveTrial is a result for OnSleepHazard that applies only to one sleep.
 var ErrInconclusiveTrial = errors.New("the trial of a long sleep had no result")
 
@@ -61,9 +64,9 @@ type Suspended interface {
 	// At most one call ever lets the app run.
 	Resume(ctx context.Context, spec RestoreSpec) (Suspender, error)
 
-	// PrepareStop precedes a Resume whose only purpose is the app's shutdown. With omitsSleep, the
-	// monotonic clocks do not count the time asleep, so that the app's timers replay no ticks.
-	PrepareStop(omitsSleep bool)
+	// PrepareIdleResume precedes a Resume for the app's shutdown or a peer's event. With omitsSleep, the monotonic
+	// clocks count the time asleep only after a further suspension, so that no timer of the app is overdue.
+	PrepareIdleResume(omitsSleep bool)
 
 	// ListConnections returns the remote addresses of the kept connections.
 	ListConnections() []string

@@ -51,11 +51,12 @@ func TestInstanceSeesItsFilesThroughTheArtifactReader(t *testing.T) {
 	directory := copyTestApp(t, "consumer", "cp $"+artifactVariable+"/probe . && echo text > corrupt && seq 100000 > numbers && ln -s numbers link && mkdir many && (cd many && seq 3000 | xargs touch)")
 	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory}))
 	for script, expected := range map[string]string{
-		"cat corrupt 2>&1 || true":                 "Input/output error",
-		"cat missing 2>&1 || true":                 "No such file",
-		"seq 100000 | cmp - link && readlink link": "numbers",
-		"ls -a many | sort -u | wc -l":             "3002",
-		"echo more >> many/1 && cat many/*":        "more",
+		"cat corrupt 2>&1 || true":                               "Input/output error",
+		`python3 -c "import os; print(os.listxattr('numbers'))"`: "[]",
+		"cat missing 2>&1 || true":                               "No such file",
+		"seq 100000 | cmp - link && readlink link":               "numbers",
+		"ls -a many | sort -u | wc -l":                           "3002",
+		"echo more >> many/1 && cat many/*":                      "more",
 	} {
 		require.Contains(t, strings.TrimSpace(callApp(t, app, "/shell", script)), expected, script)
 	}

@@ -61,6 +61,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	upper.Close()
 	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
 	booted.snapshot.manifest.HasTimerIO, booted.snapshot.manifest.IsNeverQuiescent = plan.HasTimerIO, plan.IsNeverQuiescent
+	booted.origin.sources = newSourceBaseline(plan.SourceDirectories)
 	var bootError error
 	go booted.supervise(func() error {
 		if spec.IsBackground {
@@ -118,7 +119,9 @@ func (p *bootPlan) waitUntilServing(ctx context.Context, app *instance) error {
 		case <-ctx.Done():
 		case <-time.After(p.LoadingDelay):
 		}
-		quiescenceTimeout = max(quiescenceTimeout, overdueWorkTimeout)
+		if !p.IsNeverQuiescent {
+			quiescenceTimeout = max(quiescenceTimeout, overdueWorkTimeout)
+		}
 	}
 	app.waitForLoadingTimers(ctx)
 	ctx, cancel = context.WithTimeout(ctx, quiescenceTimeout)

@@ -41,6 +41,8 @@ type bootPlan struct {
 	QuiescenceTimeout time.Duration
 	// These are as in manifest.
 	HasTimerIO, IsNeverQuiescent bool
+	// SourceDirectories is the result of sourceVersions.listDirectories for the first boot.
+	SourceDirectories string
 	// FootprintBytes is the result of measureFootprint.
 	FootprintBytes int64
 	// IsForkingServer is the result of detectForkingServer.

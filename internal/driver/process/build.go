@@ -136,7 +136,14 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer b.waitForStops()
+	isDetached := false
+	defer func() {
+		if isDetached {
+			b.detachStops()
+		} else {
+			b.waitForStops()
+		}
+	}()
 	defer b.stopInstance(app)
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
 	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
@@ -162,6 +169,7 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	if err != nil && b.canFallBackToBoot(ctx, err) {
 		return b.writeBootOutput(ctx, app, err)
 	}
+	isDetached = err == nil && b.spec.IsAwaited && b.unavailablePath == ""
 	return err
 }
 
@@ -176,6 +184,13 @@ func (b *build) stopInstance(app *instance) {
 func (b *build) waitForStops() {
 	for _, app := range b.stopping {
 		<-app.exited
+	}
+}
+
+// detachStops lets the shutdowns outlast the build.
+func (b *build) detachStops() {
+	for _, app := range b.stopping {
+		app.log.replaceSink(func([]byte) {})
 	}
 }
 
@@ -238,10 +253,11 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 			}
 			// A timer may have opened a connection since the app was quiescent.
 			_ = b.reportHazard(findOpenConnection(box))
-			if suspension == nil { // Only such an image becomes the snapshot.
+			if b.plan.Reason == "" { // Later images are only for trials.
 				if sources, err = b.driver.findSystemSources(ctx, processes); err != nil {
 					return nil, err
 				}
+				b.plan.SourceDirectories = sources.listDirectories()
 			}
 			return findPatches(ctx, processes)
 		},

@@ -60,3 +60,17 @@ func TestBuildStopsConnectedInstancesGracefullyAndSendsThemNoProbe(t *testing.T)
 		})
 	}
 }
+
+func TestAwaitedBuildDoesNotWaitForAShutdown(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := completeSpec(t, driver.BuildSpec{Environment: []string{"IGNORE_SIGTERM=1"}, ShutdownTimeout: time.Hour, IsAwaited: true})
+	built := make(chan error, 1)
+	go func() { built <- d.BuildSnapshot(t.Context(), spec) }()
+	select {
+	case err := <-built:
+		require.NoError(t, err)
+	case <-time.After(testTimeout):
+		t.Fatal("the build waits for the shutdown timeout")
+	}
+}

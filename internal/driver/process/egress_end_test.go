@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,7 +151,9 @@ print(length)`
 		app.Stop(testTimeout)
 		require.NoError(t, waitForExit(t, app))
 		if closesDriver {
-			go d.pool.Load().Close()
+			var closing sync.WaitGroup
+			closing.Go(d.pool.Load().Close)
+			t.Cleanup(closing.Wait) // The driver's own Close does not wait for this one.
 		}
 		time.Sleep(2500 * time.Millisecond)
 		var received bytes.Buffer

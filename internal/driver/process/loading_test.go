@@ -49,6 +49,16 @@ func TestBootedInstanceWaitsForATimerThatReadsAFile(t *testing.T) {
 	}
 }
 
+func TestLongWarmUpDelaysNoBoot(t *testing.T) {
+	t.Parallel()
+	const script = `setInterval(() => fs.readFile("data/file", () => {}), 1000);
+		http.createServer((request, response) => setTimeout(() => response.end(), request.url == "/slow" ? 3500 : 0)).listen(8080)`
+	spec := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot, WarmupPaths: []string{"/slow"}})
+	plan, err := readBootPlan(spec.SnapshotPath, spec.EncryptionKey)
+	require.NoError(t, err)
+	require.Zero(t, plan.LoadingDelay)
+}
+
 func TestBootedInstanceWaitsForALoadingTimer(t *testing.T) {
 	t.Parallel()
 	const script = `let state = "empty"; setTimeout(() => state = "loaded", 4000); http.createServer((_, response) => response.end(state)).listen(8080)`

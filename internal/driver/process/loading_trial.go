@@ -28,23 +28,23 @@ func (b *build) measureLoadingDelay(ctx context.Context, app *instance) {
 		return
 	}
 	defer source.Close()
-	if source.manifest.ConnectionCount > 0 {
+	// A timer that is due later, as after a long warm-up, is not a part of the boot.
+	age := time.Unix(0, source.metadata.Realtime).Sub(b.readyTime)
+	remainingTime := loadingTrialDuration - age
+	if source.manifest.ConnectionCount > 0 || remainingTime <= 0 {
 		return
 	}
 	trial := sleepTrial{driver: b.driver, source: source, spec: b.newTrialSpec(b.checkpointPath)}
-	if b.isBootChosen() {
-		result, _ := trial.observeWake(ctx, loadingTrialDuration, loadingTrialDuration)
-		if !result.hasTimerIO {
-			return
-		}
+	if result, _ := trial.observeWake(ctx, remainingTime, remainingTime); !result.hasStartedIO {
+		return
 	}
 	_ = trial.inspectWake(ctx, noSleepOffset, 0, func(isolated *instance) {
-		ctx, cancel := context.WithTimeout(ctx, loadingTrialDuration)
+		ctx, cancel := context.WithTimeout(ctx, remainingTime)
 		defer cancel()
 		startTime := time.Now()
 		if pollUntil(ctx, isolated.hasStartedIO) {
 			// A boot may notice the listener sooner than the build did, so the delay has a margin.
-			b.plan.LoadingDelay = (time.Unix(0, source.metadata.Realtime).Sub(b.readyTime) + time.Since(startTime)) * 3 / 2
+			b.plan.LoadingDelay = min(age+time.Since(startTime), loadingTrialDuration) * 3 / 2
 		}
 	})
 }

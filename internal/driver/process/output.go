@@ -134,3 +134,9 @@ func (l *instanceLog) close() {
 	defer l.mutex.Unlock()
 	l.sink = nil
 }
+
+func (l *instanceLog) replaceSink(sink driver.LogSink) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.sink = sink
+}

@@ -5,6 +5,9 @@ package process
 import (
 	"context"
 	"fmt"
+	"os"
+	"path"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
@@ -41,6 +44,35 @@ func (i *instance) hasStartedIO() (hasStarted bool) {
 	return hasStarted
 }
 
+// mayHaveDelegatedWork reports whether the event loop of an isolated copy may have passed work to a child or a thread
+// pool. Only Node's pool leaves a trace, so any other counts unless the restore already waits for the app's threads.
+func (i *instance) mayHaveDelegatedWork() (mayHave bool) {
+	for pid := range i.sandbox.ListProcesses() {
+		mayHave = mayHave || !slices.Contains(i.snapshot.manifest.PIDs, pid) && pid != 1
+	}
+	hasHeldProcess := i.snapshot.metadata.Summary().Stages.HeldCount > 0
+	visitProcesses(i.sandbox, func(process appProcess) bool {
+		if process.isGoProgram() {
+			return true
+		}
+		const childFaultsField = 11 // counts only children that have been reaped
+		stat, err := procfs.ReadStat(process.pid)
+		mayHave = mayHave || err == nil && stat.Numbers[childFaultsField] > 0
+		executable, _ := os.Readlink(procfs.FormatPath(process.pid, "exe"))
+		threadIDs, _ := procfs.ListNumbers(process.pid, "task") // Both fail if the process has ended.
+		if path.Base(executable) != "node" {
+			mayHave = mayHave || len(threadIDs) > 1 && !hasHeldProcess
+			return !mayHave
+		}
+		for _, threadID := range threadIDs {
+			counters, err := procfs.ReadFields(process.pid, fmt.Sprintf("task/%d/io", threadID))
+			mayHave = mayHave || err == nil && threadID != process.pid && counters.GetInt("syscw") > 0
+		}
+		return !mayHave
+	})
+	return mayHave
+}
+
 // waitForOverdueTimers returns when the timers that expired during the sleep have done their work, or ctx ends.
 // Sandbox.Settled alone misses a thread that waits for a reply or computes for long, and the callbacks of an event loop.
 // Both miss a task that sleeps between its steps, which looks like one that has ended.
@@ -63,11 +95,41 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	if !hasWork && activity.EventCount == eventCount && len(activity.AwaitedDestinations) == 0 && time.Since(startTime) < minUnsettledDuration {
 		return
 	}
+	if i.origin.spec.OnOverdueWork != nil {
+		i.origin.spec.OnOverdueWork()
+	}
+	var shortened <-chan time.Time
+	if i.snapshot.hasUnansweredTimer.Load() {
+		shortened = time.After(minQuiescenceTimeout)
+	}
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		i.observeOverdueWork()
+	}()
+	select {
+	case <-finished:
+	case <-shortened:
+	case <-ctx.Done():
+	}
+}
+
+// observeOverdueWork waits for quiescence, and records whether a server has left the app without a reply, as in a
+// protocol that has none. It outlasts a shortened wait, so that a server that replies again restores the full one.
+func (i *instance) observeOverdueWork() {
 	timeout := overdueWorkTimeout
 	if i.snapshot.manifest.IsNeverQuiescent {
 		timeout = minQuiescenceTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	_ = waitUntilQuiescent(ctx, i.sandbox, shortIdleSampleCount) // Longer work is background work.
+	initialCount := i.sandbox.ReadEgressActivity().EventCount
+	work := waitUntilQuiescent(ctx, i.sandbox, shortIdleSampleCount) // Longer work is background work.
+	activity := i.sandbox.ReadEgressActivity()
+	switch {
+	case work != nil && len(activity.AwaitedDestinations) > 0:
+		i.snapshot.hasUnansweredTimer.Store(true)
+	case work == nil && activity.EventCount != initialCount && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
+		i.snapshot.hasUnansweredTimer.Store(false)
+	}
 }

@@ -3,6 +3,7 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 	}
 	startRemoteDatabase(t, "", "the database received an empty query")
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "renewal", "true")
-	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "node server.js network", "node server.js file"} {
+	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
 		for _, mode := range []driver.StartMode{driver.StartClone, driver.StartBoot} {
 			t.Run(command+" "+string(mode), func(t *testing.T) {
 				app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
@@ -52,6 +53,61 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 			})
 		}
 	}
+}
+
+// buildOverdueApp returns a snapshot of the renewal app whose timer is overdue in each clone.
+func buildOverdueApp(t *testing.T, d *Driver, argument string) driver.RestoreSpec {
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"node", "server.js", argument},
+		Environment: []string{"DATABASE_ADDRESS=" + databaseAddress}, StartMode: driver.StartClone,
+	})
+	spec.Snapshot.(*snapshot).metadata.Realtime -= int64(2 * time.Hour)
+	return spec
+}
+
+func TestWaitForATimerThatGetsNoReply(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	startRemoteDatabase(t, "", "the database received an empty query")
+	d := startDriver(t, Config{})
+	spec, reportCount := buildOverdueApp(t, d, "one-way"), 0
+	spec.OnOverdueWork = func() { reportCount++ }
+	restoreSnapshot(t, d, spec)
+	require.Equal(t, 1, reportCount, "the host must not take the wait for a hung restore")
+	require.True(t, spec.Snapshot.(*snapshot).hasUnansweredTimer.Load(), "later wakes must wait only briefly")
+
+	for range 5 { // A canceled wake must return its running clone, or send it SIGTERM.
+		ctx, cancel := context.WithCancel(t.Context())
+		spec.OnOverdueWork = func() {
+			time.Sleep(minQuiescenceTimeout)
+			cancel()
+		}
+		var output outputTail
+		spec.Log = output.writeChunk
+		if _, err := d.Restore(ctx, spec); err != nil {
+			require.Contains(t, output.String(), "SIGTERM")
+		}
+	}
+}
+
+func TestSleepThatAResumeOmitsCountsAfterTheNextOne(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"python3", "app.py", "compute"}, StartMode: driver.StartBoot, BootReason: "stored reason",
+	})}
+	app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+	suspended := app.suspendInstance().(*suspendedInstance)
+	suspended.snapshot.metadata.Realtime -= int64(2 * time.Hour)
+	suspended.PrepareIdleResume(true)
+	app.resumeInstance(suspended)
+	app.instance.WaitUntilIdle(t.Context())
+	require.Equal(t, "0", callApp(t, app.instance, "/", ""))
+	app.instance.WaitUntilIdle(t.Context())
+	app.resumeInstance(app.suspendInstance())
+	require.Eventually(t, func() bool { return callApp(t, app.instance, "/", "") != "0" }, testTimeout, pollInterval)
 }
 
 func TestJVMIsNotSuspendedAfterARequestStartsAFixedRateTimer(t *testing.T) {

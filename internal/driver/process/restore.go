@@ -24,7 +24,8 @@ type restoreOptions struct {
 	mode            plan.Mode
 	disablesEgress  bool
 	isolatesEgress  bool // see egress.Tenant.IsIsolated
-	isStopping      bool // see driver.Suspended.PrepareStop
+	isIdleResume    bool // see driver.Suspended.PrepareIdleResume
+	omitsSleep      bool // likewise
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
 	withheldOutput  <-chan []byte
@@ -107,14 +108,21 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 	}
 	clone := d.newInstance(box, source, spec, options)
 	box.SetHostnames(source.hostnames)
-	if err := box.StartRestore(source.getImage(spec), options.mode, source.listLayers(spec.ArtifactDirectory), source.lastLoadBytes.Load()); err != nil {
+	clone.origin.sources = source.sources.getBaseline()
+	stored := source.getImage(spec)
+	if options.omitsSleep {
+		clone.origin.omittedSleep = max(0, time.Since(time.Unix(0, stored.Realtime)))
+		stored.Metadata = new(*stored.Metadata) // A canceled trial may still read the original.
+		stored.Realtime -= int64(noSleepOffset)
+	}
+	if err := box.StartRestore(stored, options.mode, source.listLayers(spec.ArtifactDirectory), source.lastLoadBytes.Load()); err != nil {
 		box.Discard()
 		source.layer.removeInstance()
 		return nil, classifyError(err)
 	}
 	clone.address = source.metadata.ListenAddress()
 	go clone.supervise(func() error { return clone.sandbox.WaitRestored(restoreTimeout) })
-	if options.hasNetwork() && !options.isStopping {
+	if options.hasNetwork() && !options.isIdleResume {
 		clone.waitForOverdueTimers(ctx)
 	}
 	// A request in the app's socket could not leave a slow disk, since even a killed process waits for its reads.
@@ -122,6 +130,13 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 		select {
 		case <-condition:
 		case <-ctx.Done():
+			if isClosed(condition) {
+				continue
+			}
+			if options.hasNetwork() && isClosed(clone.restored) { // Its timers may have taken a job.
+				clone.Stop(clone.getShutdownTimeout())
+				<-clone.exited
+			}
 			clone.Stop(0)
 			return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, context.Cause(ctx))
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox"
@@ -25,6 +26,9 @@ type instanceOrigin struct {
 	isSuspended atomic.Bool
 	// usesReplacedFiles is the result of mountReplacedFiles.
 	usesReplacedFiles bool
+	sources           sourceBaseline
+	// omittedSleep is the time that the monotonic clocks have not yet counted.
+	omittedSleep time.Duration
 }
 
 // suspendedInstance implements driver.Suspended.
@@ -33,7 +37,9 @@ type suspendedInstance struct {
 	snapshot       snapshot
 	images         imageChain
 	connections    *egress.KeptConnections
-	isStopping     bool
+	isIdleResume   bool
+	omitsSleep     bool
+	sources        sourceBaseline
 	cancelTrial    func()
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
@@ -61,6 +67,9 @@ func (s *suspendedInstance) takeKey() (key driver.EncryptionKey, isTaken bool) {
 
 // Resume implements driver.Suspended.
 func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.Suspender, error) {
+	if !s.isIdleResume && s.sources.hasChanged() {
+		return nil, driver.ErrOutdated
+	}
 	releaseMemory, err := s.driver.capacity.reserveMemory(s.snapshot.manifest.FootprintBytes)
 	if err != nil {
 		return nil, err
@@ -105,6 +114,7 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 		return nil, err
 	}
 	resumed.origin.images, resumed.origin.usesReplacedFiles = s.images, usesReplacedFiles
+	resumed.origin.sources = s.sources
 	go func() {
 		<-resumed.exited
 		s.releaseFiles()
@@ -117,7 +127,7 @@ func (s *suspendedInstance) restoreInSandbox(ctx context.Context, box *sandbox.S
 		box.Discard()
 		return nil, err
 	}
-	options := restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput, isStopping: s.isStopping}
+	options := restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput, isIdleResume: s.isIdleResume, omitsSleep: s.omitsSleep}
 	resumed, err := s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, options)
 	if err != nil {
 		return nil, err
@@ -137,12 +147,9 @@ func (s *suspendedInstance) returnKey(key driver.EncryptionKey) {
 	s.key, s.isConsumed = key, false
 }
 
-// PrepareStop implements driver.Suspended. With omitsSleep, the sleep trial must have ended.
-func (s *suspendedInstance) PrepareStop(omitsSleep bool) {
-	s.isStopping = true
-	if omitsSleep {
-		s.snapshot.metadata.Realtime -= int64(noSleepOffset)
-	}
+// PrepareIdleResume implements driver.Suspended.
+func (s *suspendedInstance) PrepareIdleResume(omitsSleep bool) {
+	s.isIdleResume, s.omitsSleep = true, omitsSleep
 }
 
 func (s *suspendedInstance) releaseFiles() {

@@ -12,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // privateSystemDirectory is an empty directory that instances can read, after enterPrivateSystem.
@@ -82,4 +83,49 @@ func TestUpgradeOfALoadedSystemModuleInvalidatesTheSnapshot(t *testing.T) {
 	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
 	_, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
 	require.ErrorIs(t, err, driver.ErrCorruptSnapshot)
+}
+
+func TestUpgradeOfALoadedSystemModuleEndsASuspendedInstance(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	require.NoError(t, os.WriteFile(privateSystemDirectory+"/shop.py", []byte("import http.server as s; s.test(s.SimpleHTTPRequestHandler, port=8080)"), 0o644))
+	d := startDriver(t, Config{})
+	app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
+		Command: []string{"python3", "-c", "import shop"}, Environment: []string{"PYTHONPATH=" + privateSystemDirectory}, StartMode: driver.StartBoot, BootReason: "stored reason",
+	})}
+	app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+	app.resumeInstance(app.suspendInstance())
+	app.instance.WaitUntilIdle(t.Context())
+	suspended := app.suspendInstance()
+	require.NoError(t, os.WriteFile(privateSystemDirectory+"/new", []byte("version = 2"), 0o644))
+	require.NoError(t, os.Rename(privateSystemDirectory+"/new", privateSystemDirectory+"/shop.py"))
+
+	_, err := suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrOutdated)
+	suspended.PrepareIdleResume(false)
+	app.resumeInstance(suspended)
+	_, err = app.trySuspend(t.Context())
+	require.ErrorIs(t, err, driver.ErrOutdated)
+}
+
+func TestSuspendedInstanceSurvivesAnUpgradeOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	const path = privateSystemDirectory + "/probe"
+	d := startDriver(t, Config{})
+	require.NoError(t, exec.Command("install", os.Getenv(artifactVariable)+"/probe", path).Run())
+	app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{Command: []string{path}, StartMode: driver.StartBoot})}
+	app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
+	suspended := app.suspendInstance()
+	defer suspended.Discard()
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.MkdirAll(d.retained.directory, 0o700))
+	require.NoError(t, syscall.Mount("full", d.retained.directory, "tmpfs", 0, "size=4k"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(d.retained.directory, syscall.MNT_DETACH)) })
+	_, err := suspended.Resume(t.Context(), app.spec)
+	knownbug.Expect(t, "a suspended instance cannot resume after an upgrade of its system files if the disk is full", err)
 }

@@ -148,8 +148,10 @@ type wakeObservation struct {
 	hazard      error
 	cpuTime     time.Duration
 	switchCount int
-	// hasTimerIO means that an overdue timer started I/O, which a first request could overtake.
+	// hasTimerIO means that an overdue timer may have started I/O or work in the background, which a first request could overtake.
 	hasTimerIO bool
+	// hasStartedIO is the result of instance.hasStartedIO.
+	hasStartedIO bool
 }
 
 // isWorseThan compares the amounts of work if the app is busy even without a sleep, as with a timer of 1 ms.
@@ -197,7 +199,8 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
 	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
 		result.hazard = trial.findWakeHazard(ctx)
-		result.hasTimerIO = trial.hasStartedIO()
+		result.hasStartedIO = trial.hasStartedIO()
+		result.hasTimerIO = result.hasStartedIO || trial.mayHaveDelegatedWork()
 		if result.hazard == nil && trial.HasOutboundConnection() {
 			// A tick that waits for a reply delays the next ones until its connection fails. The app may exit for that failure.
 			trial.sandbox.DisableEgress()

@@ -115,13 +115,13 @@ func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
 		afterSleep, baseline wakeObservation
 		isWorse              bool
 	}{
-		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false}, wakeObservation{nil, small, 2000, false}, true},
-		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
-		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, false},
-		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, false},
-		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
-		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false}, wakeObservation{errReplaysTicks, large, 2000, false}, false},
-		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false}, wakeObservation{errReplaysTicks, small, 2000, false}, true},
+		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false, false}, wakeObservation{nil, small, 2000, false, false}, true},
+		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
+		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, false},
+		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, false},
+		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
+		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false, false}, wakeObservation{errReplaysTicks, large, 2000, false, false}, false},
+		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
 	} {
 		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
 	}

@@ -68,6 +68,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	if err := writeBootPlan(b.spec.OutputPath, b.spec.EncryptionKey, &b.plan); err != nil {
 		return err
 	}
+	app.origin.sources = newSourceBaseline(b.plan.SourceDirectories)
 	spec := b.newTrialSpec(b.spec.OutputPath)
 	if needsBoot {
 		if app, err = b.bootWithOptionalAgent(ctx, spec, b.plan.waitUntilServing); err != nil {

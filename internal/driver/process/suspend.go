@@ -40,6 +40,9 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 	if i.origin.usesReplacedFiles {
 		return nil, errUsesReplacedFiles
 	}
+	if i.origin.sources.hasChanged() {
+		return nil, driver.ErrOutdated
+	}
 	waiting, cancel := context.WithTimeout(ctx, suspensionIdleTimeout)
 	defer cancel()
 	err := errors.New("the app is still working after its last request")
@@ -74,9 +77,7 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 func (i *instance) Reassign(spec driver.RestoreSpec) {
 	reportCreated(i.sandbox, spec)
 	i.setBackground(false)
-	i.log.mutex.Lock()
-	defer i.log.mutex.Unlock()
-	i.log.sink = spec.Log
+	i.log.replaceSink(spec.Log)
 }
 
 // HasOutboundConnection implements driver.Suspender.
@@ -236,6 +237,9 @@ func (s *suspension) commitImage() error {
 	}
 	s.instance.origin.isSuspended.Store(true)
 	result.snapshot.secrets, result.withheldOutput = s.instance.snapshot.secrets, s.instance.output.withheld
+	result.sources = s.instance.origin.sources
+	result.snapshot.hasUnansweredTimer.Store(s.instance.snapshot.hasUnansweredTimer.Load())
+	written.Realtime -= int64(s.instance.origin.omittedSleep)
 	result.snapshot.hostnames = s.instance.sandbox.Hostnames()
 	result.snapshot.lastLoadBytes.Store(s.instance.snapshot.lastLoadBytes.Load())
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()

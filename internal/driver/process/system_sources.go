@@ -78,16 +78,49 @@ func newSourceWatch(versions sourceVersions) (*sourceWatch, error) {
 	if len(versions) == 0 {
 		return nil, nil
 	}
-	directories := map[string]bool{}
-	for name := range versions {
-		directories[path.Dir(name)] = true
-	}
-	watch := &sourceWatch{directories: unique.Make(strings.Join(slices.Sorted(maps.Keys(directories)), "\x00"))}
+	watch := &sourceWatch{directories: unique.Make(versions.listDirectories())}
 	return watch, watch.verifyFiles(versions)
 }
 
-func (w *sourceWatch) readVersion() (version uint64) {
-	for directory := range strings.SplitSeq(w.directories.Value(), "\x00") {
+// listDirectories returns the sorted directories of the files, separated by NUL.
+func (v sourceVersions) listDirectories() string {
+	directories := map[string]bool{}
+	for name := range v {
+		directories[path.Dir(name)] = true
+	}
+	return strings.Join(slices.Sorted(maps.Keys(directories)), "\x00")
+}
+
+// sourceBaseline is the state of the directories from which an instance has loaded system sources. The zero value has none.
+type sourceBaseline struct {
+	directories string
+	version     uint64
+}
+
+func newSourceBaseline(directories string) sourceBaseline {
+	if directories == "" {
+		return sourceBaseline{}
+	}
+	directories = unique.Make(directories).Value()
+	return sourceBaseline{directories, readDirectoryVersion(directories)}
+}
+
+func (b sourceBaseline) hasChanged() bool {
+	return b.directories != "" && readDirectoryVersion(b.directories) != b.version
+}
+
+// getBaseline follows checkSources.
+func (w *sourceWatch) getBaseline() sourceBaseline {
+	if w == nil {
+		return sourceBaseline{}
+	}
+	return sourceBaseline{w.directories.Value(), w.version.Load()}
+}
+
+func (w *sourceWatch) readVersion() uint64 { return readDirectoryVersion(w.directories.Value()) }
+
+func readDirectoryVersion(directories string) (version uint64) {
+	for directory := range strings.SplitSeq(directories, "\x00") {
 		var status unix.Stat_t
 		_ = unix.Stat(directory, &status) // A missing directory has a version too.
 		version += fileversion.Compute(&status)

@@ -47,10 +47,10 @@ func (s checksumSet) contains(name string, position int64, value []byte) bool {
 	return index < count && getChecksum(index) == checksum
 }
 
-// encodeAttributes omits times, which Verify ignores too, and the size of a directory, which a repair can change.
+// encodeAttributes omits times, which Verify ignores too, and the size and permissions of a directory, which no instance sees.
 func encodeAttributes(info fs.FileInfo) []byte {
 	if info.IsDir() {
-		return fmt.Append(nil, uint32(info.Mode()))
+		return fmt.Append(nil, uint32(fs.ModeDir|0o755))
 	}
 	return fmt.Append(nil, uint32(info.Mode()), info.Size())
 }

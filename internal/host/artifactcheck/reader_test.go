@@ -71,6 +71,9 @@ func newFixture(t *testing.T) *fixture {
 
 // readArtifact returns the first error, and fails the test for a wrong result.
 func (f *fixture) readArtifact(t *testing.T, c *Checker) error {
+	if _, err := c.Lstat(f.directory, "."); err != nil {
+		return err
+	}
 	info, err := c.Lstat(f.directory, "file")
 	if err != nil {
 		return err
@@ -106,10 +109,11 @@ func TestReadRepairsOrFails(t *testing.T) {
 		"swapped blocks": {func(path string) error {
 			return os.WriteFile(path+"/file", bytes.Join([][]byte{fileContent[blockSize : 2*blockSize], fileContent[:blockSize], fileContent[2*blockSize:]}, nil), 0)
 		}, true},
-		"truncation":   {func(path string) error { return os.Truncate(path+"/file", blockSize) }, true},
-		"missing file": {func(path string) error { return os.Remove(path + "/file") }, true},
-		"extra file":   {func(path string) error { return os.WriteFile(path+"/extra", nil, 0o644) }, false},
-		"link target":  {func(path string) error { return errors.Join(os.Remove(path+"/link"), os.Symlink("fila", path+"/link")) }, false},
+		"truncation":       {func(path string) error { return os.Truncate(path+"/file", blockSize) }, true},
+		"missing file":     {func(path string) error { return os.Remove(path + "/file") }, true},
+		"mode of the root": {func(path string) error { return os.Chmod(path, 0o775) }, false},
+		"extra file":       {func(path string) error { return os.WriteFile(path+"/extra", nil, 0o644) }, false},
+		"link target":      {func(path string) error { return errors.Join(os.Remove(path+"/link"), os.Symlink("fila", path+"/link")) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -46,10 +46,13 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 	i.output = s.config.Logs.NewWriter(i.serviceIdentity, i.revision, i.name, logs.NewRedactor(i.files.Snapshot.Snapshot.ListSecrets()))
 	project, _ := naming.SplitKey(i.serviceKey)
 	i.suspension = s.config.Suspensions.Track(i.describeIdentity(), settings.SuspendMode)
-	if i.suspension.MayResume() {
+	reportResume := func() {
 		now := s.lockCore()
 		s.core.ReportResume(i.id)
 		s.unlockCore(now)
+	}
+	if i.suspension.MayResume() {
+		reportResume()
 	}
 	i.process, err = i.suspension.Start(ctx, driver.RestoreSpec{
 		Project:           project,
@@ -63,6 +66,7 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		BootTimeout:       settings.BootTimeout,
 		ShutdownTimeout:   i.shutdownTimeout,
 		OnCreated:         i.sampler.beginRestore(),
+		OnOverdueWork:     reportResume,
 	})
 	if err != nil {
 		i.suspension.End(nil)

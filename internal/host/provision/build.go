@@ -70,6 +70,7 @@ func (p *Provisioner) buildSnapshot(request Request) (err error) {
 			UsesH2C:           spec.UsesH2C,
 			BootTimeout:       spec.BootTimeout.AsDuration(),
 			ShutdownTimeout:   request.ShutdownTimeout,
+			IsAwaited:         request.Spec == nil,
 			StartMode:         driver.StartMode(spec.StartMode),
 			BootReason:        spec.BootReason,
 			Log:               output.WriteChunk,

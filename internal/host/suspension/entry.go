@@ -56,7 +56,7 @@ type entry struct {
 }
 
 func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
-	spec.OnCreated = nil
+	spec.OnCreated, spec.OnOverdueWork = nil, nil
 	e := &entry{Identity: identity, spec: spec, idleTime: time.Now(), maxDeliveryCount: maxDeliveriesPerSleep, saved: make(chan struct{}), stopped: make(chan struct{})}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e

@@ -22,13 +22,13 @@ func (m *Manager) handleSleepHazard(e *entry, hazard error) {
 	if m.isSuspensionForced(e.ServiceKey, e.Revision) {
 		return
 	}
-	m.stopIfPresent(e, sleepHazardError(e.formatError(hazard)))
+	m.stopIfPresent(e, pausedTimersError(e.formatError(hazard)))
 	if !errors.Is(hazard, driver.ErrInconclusiveTrial) {
 		m.recordRefusal(e.Identity, e.formatError(hazard), sleepHazardBackoff)
 	}
 }
 
-// sleepHazardError is a cause of a stop before which the app must not catch up with its timers.
-type sleepHazardError string
+// pausedTimersError is a cause of a stop before which the app must not catch up with its timers.
+type pausedTimersError string
 
-func (e sleepHazardError) Error() string { return string(e) }
+func (e pausedTimersError) Error() string { return string(e) }

@@ -83,9 +83,14 @@ func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Susp
 	return a.startProcess("resume"), nil
 }
 
-func (*fakeApp) ListConnections() []string     { return nil }
-func (a *fakeApp) PrepareStop(omitsSleep bool) { a.omitsSleep = omitsSleep }
-func (*fakeApp) Discard()                      {}
+func (*fakeApp) ListConnections() []string { return nil }
+func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.omitsSleep = omitsSleep
+}
+
+func (*fakeApp) Discard() {}
 
 func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
 	time.Sleep(100 * time.Millisecond)

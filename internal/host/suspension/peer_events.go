@@ -3,7 +3,6 @@ package suspension
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -19,6 +18,7 @@ func isHTTPServer(address string) bool {
 }
 
 // handlePeerEvent lets the instance handle an early event of an HTTP server and sleep on. Any other event stops it.
+// No timer may be overdue then: an event loop would run it first, and it could write to the closed connection.
 func (m *Manager) handlePeerEvent(e *entry, address string) {
 	<-e.saved // The entry of a build enters the table after its peers are watched.
 	m.updateService(e.ServiceKey, func(row *service) {
@@ -28,7 +28,7 @@ func (m *Manager) handlePeerEvent(e *entry, address string) {
 		// Each connection closes once, so an app with more events reconnects or receives messages.
 		allowedCount := min(e.maxDeliveryCount, e.cost.ConnectionCount)
 		if !isHTTPServer(address) || allowedCount == 0 || e.commitTimer != nil || time.Since(e.idleTime) > maxDeliveryDelay {
-			m.stopEntryLocked(row, fmt.Errorf("%s sent data or closed its connection", address))
+			m.stopEntryLocked(row, pausedTimersError(address+" sent data or closed its connection"))
 			return
 		}
 		next := m.newEntry(e.Identity, e.spec)
@@ -49,6 +49,7 @@ func (m *Manager) resumeInStopSlot(ctx context.Context, e *entry) driver.Suspend
 
 // deliverEvent resumes e without requests, and saves it as next. A wake can take the running instance over from next.
 func (m *Manager) deliverEvent(e, next *entry) {
+	e.suspended.PrepareIdleResume(true)
 	process := m.resumeInStopSlot(next.ctx, e)
 	if process == nil {
 		m.abandonEntry(next)

@@ -18,6 +18,19 @@ func (f *fixture) sendPeerEvent(address string) {
 	onPeerEvent(address)
 }
 
+func TestPeerEventLeavesNoTimerOverdue(t *testing.T) {
+	for _, address := range []string{httpServerAddress, "192.0.2.1:5432"} {
+		runTest(t, address, func(f *fixture) {
+			require.True(f, endIdleInstance(f.startInstance()))
+			f.sendPeerEvent(address)
+			time.Sleep(time.Second)
+			f.app.mutex.Lock()
+			defer f.app.mutex.Unlock()
+			require.True(f, f.app.omitsSleep)
+		})
+	}
+}
+
 func TestPeerEvent(t *testing.T) {
 	start, delivery, stop := []string{"start", "suspend"}, []string{"resume", "deliver", "suspend"}, []string{"resume", "deliver", "stop within 1s"}
 	deliveryAndStop := []string{"resume", "deliver", "deliver", "stop within 1s"}

@@ -163,8 +163,8 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 		<-e.saved
 		if e.running != nil || e.suspended != nil {
 			m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("stopping suspended instance %s: %v", e.Name, cause))
-			if _, isHazard := errors.AsType[sleepHazardError](cause); e.suspended != nil {
-				e.suspended.PrepareStop(isHazard)
+			if _, omitsSleep := errors.AsType[pausedTimersError](cause); e.suspended != nil {
+				e.suspended.PrepareIdleResume(omitsSleep)
 			}
 			m.stopInstance(e)
 			m.releaseEntry(e)

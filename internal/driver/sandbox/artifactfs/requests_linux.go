@@ -40,27 +40,36 @@ func (f *Filesystem) readAttributes(file location, attributes *fuse.Attr) fuse.S
 	}
 	*attributes = *fuse.ToAttr(info)
 	attributes.Ino, attributes.Owner = computeInode(file.name), fuse.Owner{}
-	if !info.IsDir() {
+	if info.IsDir() {
+		attributes.Mode = unix.S_IFDIR | 0o755
+	} else {
 		attributes.Nlink = 1 // Other links belong to other artifacts.
 	}
 	return fuse.OK
 }
 
-// Lookup implements fuse.RawFileSystem. The kernel caches no missing name here, but each instance's overlay does.
+// Lookup implements fuse.RawFileSystem.
 func (f *Filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	f.firstLookup.Do(func() { f.mount.DisableInterrupts(header.Unique) })
 	var file location
-	if parent := f.nodes.findNode(header.NodeId); parent != nil {
+	parent := f.nodes.findNode(header.NodeId)
+	if parent != nil {
 		file = location{parent.directory, path.Join(parent.name, name)}
 	} else if directory, isFound := f.findOpening(name); isFound {
 		file = location{directory, "."}
 	} else {
 		return fuse.ENOENT
 	}
-	if status := f.readAttributes(file, &out.Attr); !status.Ok() {
+	status := f.readAttributes(file, &out.Attr)
+	if status == fuse.ENOENT && parent != nil {
+		parent.waitForTokens(1)
+		*out = fuse.EntryOut{EntryValid: attributeTimeout} // The kernel caches the absence for further instances.
+		return fuse.OK
+	}
+	if !status.Ok() {
 		return status
 	}
-	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size), attributeTimeout, attributeTimeout
+	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size, parent), attributeTimeout, attributeTimeout
 	if directories := f.nodes.selectEvictions(); directories != nil {
 		go f.evictNodes(directories) // It needs a lock that this request holds.
 	}
@@ -94,6 +103,11 @@ func (f *Filesystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Sta
 // Flush implements fuse.RawFileSystem.
 func (f *Filesystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
+// ListXAttr implements fuse.RawFileSystem. Deployed files have no extended attributes.
+func (f *Filesystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, fuse.Status) {
+	return 0, fuse.OK
+}
+
 // Readlink implements fuse.RawFileSystem.
 func (f *Filesystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	link := f.nodes.findNode(header.NodeId)
@@ -112,6 +126,9 @@ func (f *Filesystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) 
 	}
 	if input.Offset >= file.size {
 		return fuse.ReadResultData(nil), fuse.OK
+	}
+	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only O_DIRECT sets it.
+		file.waitForTokens(1 + int(input.Size)/bytesPerToken)
 	}
 	buffer = buffer[:min(uint64(input.Size), file.size-input.Offset)]
 	if err := f.config.Reader.ReadAt(file.directory, file.name, buffer, int64(input.Offset)); err != nil {

@@ -54,8 +54,8 @@ func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
 	}
 }
 
-// ReportResume reports that a Restoring instance continues a suspended one. No second
-// one starts beside it if it is slow, because that would lack its state and wait for its locks.
+// ReportResume reports that a Restoring instance continues a suspended one, or runs overdue timers. No second
+// one starts beside it if it is slow, because that would lack its state, wait for its locks or repeat its work.
 func (g *Gate) ReportResume(id InstanceID) {
 	if instance := g.instances[id]; instance != nil {
 		instance.isResume = true

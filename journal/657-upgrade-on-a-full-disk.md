@@ -1,0 +1,9 @@
+# 657: An upgrade and a full disk lose a suspended instance
+
+**Found by** the `sleepers` tester. An acknowledged event was never written.
+
+**Cause.** The old version of a library ([631](631-library-upgrade-lost-suspended-instances.md)) is copied to the data directory only at the resume.
+
+**Open.** No fix was attempted, for lack of time. The copy could go to the sandbox's own memory instead.
+
+**Test.** `TestSuspendedInstanceSurvivesAnUpgradeOnAFullDisk`, which is expected to fail.
