@@ -14,3 +14,17 @@ Each comparison ran 2161006 and the new code alternately, three times each, on a
 | HAProxy, beside the new code | 193, 197, 185 | 0.99, 1.04, 0.96 | 4.7, 4.7, 4.2 |
 
 The likely cause is [540](540-unread-body-swaps-responses.md): the workload has 256 client connections, and a pool keeps 128 app connections, so many requests dial. No profile confirmed that.
+
+## Wakes
+
+`bench/with-database cirrus-bench real-mix bench/workloads/real-mix.json --services 48 --earlier-wakes 6 --duration 60s`, with 179 single wakes per run. The overhead is in ms.
+
+| | p50 | p99 | Host's CPUs busy |
+| --- | --- | --- | --- |
+| 2161006 | 21.3, 21.6, 22.9 | 109, 164, 128 | 50, 53, 54% |
+| 3511250 | 29.8, 28.6, 26.0 | 184, 173, 119 | 65, 62, 59% |
+
+Apps with a database pay most: Next.js went from 36, 43 and 41 ms to 89, 80 and 80, and Go from 13, 12 and 13 to 31, 22 and 22. A cloned Go app went from 8, 9 and 10 to 17, 15 and 15.
+
+An earlier comparison on another VM had the wait for overdue timers ([635](635-first-request-overtook-a-timer.md)) but not yet the verified reads ([645](645-corrupt-app-file-served.md)) or the entropy rules. It gave a p50 of 22.2, 24.1 and 22.5 against 21.1, 20.5 and 20.0.
+Next.js with a database was at 76, 75 and 72 already, and the cloned Go app still at 8. No run isolates one change, and the fixes after 3511250 were not timed.

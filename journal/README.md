@@ -260,6 +260,35 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 503 [TLS key updates grew a connection's output without a bound](503-key-updates-exhaust-router.md)
 - 504 [Pipelined requests grew the retained input without a bound](504-pipelining-grows-input.md)
 - 505 [A client was trusted after `PROXY UNKNOWN`](505-proxy-unknown-trusts-client.md)
+- 506 [Unread HTTP/2 responses exhausted the router's memory](506-unread-http2-responses.md)
+- 507 [A project's RSA key stalled the router for all projects](507-large-rsa-key-stalls-router.md)
+- 508 [An early response never ended for an HTTP/1.0 client](508-early-response-hangs-http10.md)
+- 509 [HTTP/2 requests were refused after a long boot or queue wait](509-http2-siblings-refused.md)
+- 510 [An HTTP/2 request got 429 before its queue timeout](510-http2-429-before-queue-timeout.md)
+- 511 [A request sent to an already silent host did not fail over](511-request-stuck-on-silent-host.md)
+- 512 [A late half-close allowed a pause of only 50 ms](512-half-close-cut-after-50ms.md)
+- 513 [Waiting HTTP/2 bodies were outside the request buffer](513-waiting-http2-bodies-uncounted.md)
+- 514 [A crash during an ACME renewal broke the domain for good](514-acme-renewal-crash.md)
+- 515 [Without a controller, a router lacked most ACME certificates](515-acme-without-controller.md)
+- 516 [Each router had its own ACME back-off](516-acme-backoff-per-router.md)
+- 517 [A slow ACME server held client connections for minutes](517-slow-acme-server-holds-connections.md)
+- 518 [Large certificates made a feed message of 64 MB](518-feed-message-of-large-certificates.md)
+- 519 [Page loads were misjudged without `Referer` or without TLS](519-page-load-detection.md)
+- 520 [A woken app sent the time of its snapshot as `Date`](520-stale-date.md)
+- 521 [Open: a stale router presents a previous owner's certificate](521-stale-certificate.md)
+- 522 [A deploy cut the end of a grpc-js stream](522-goaway-cuts-grpc-js.md)
+- 523 [The idle timeout canceled a stream that was being read](523-slow-http2-reader-canceled.md)
+- 524 [A deploy cut the streams of Java's HttpClient](524-goaway-cuts-java-httpclient.md)
+- 525 [A late HTTP/2 head cut every stream of its connection](525-late-head-cuts-streams.md)
+- 526 [A held request got 502 although no instance had it](526-held-request-fails-over.md)
+- 527 [A page could not read the refusal of a gRPC-Web call](527-grpc-web-refusal-without-cors.md)
+- 528 [A service worker's import got 307 after a deploy](528-service-worker-import-redirected.md)
+- 529 [Handshakes failed in the second after a certificate's expiry](529-certificate-served-at-expiry.md)
+- 530 [A busy Java client kept a draining router running](530-java-client-blocks-drain.md)
+- 531 [A waking service refused gRPC calls below its cap](531-grpc-burst-refused.md)
+- 532 [A deploy or a drain failed requests of httpx and undici](532-goaway-fails-httpx-and-undici.md)
+- 533 [HTTP/2 clients on slow links got 503 from an idle app](533-slow-links-refused.md)
+- 534 [Suspected router bugs that needed no fix or got none](534-router-suspicions-without-a-fix.md)
 
 ## Bugs: forwarding and admission
 
@@ -285,6 +314,53 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 559 [A lower cap during a zone's failure stopped the service](559-lower-cap-stops-service.md)
 - 560 [A deadline shorter than the boot gave `wake_timeout`](560-deadline-shorter-than-boot.md)
 - 561 [The exit status of every instance is logged](561-exit-status-of-every-stop.md)
+- 562 [A burst of large wakes ended in `wake_timeout`](562-burst-of-wakes-saturates-disk.md)
+- 563 [Refusals took up to 30 s in an overload](563-late-refusals-in-overload.md)
+
+## Bugs: checkpoints and reseeding
+
+- 580 [Clones of a minified Node app returned the same identifier](580-minified-pools-repeated-identifiers.md)
+- 581 [Clones of a Next.js app returned the same nanoid](581-next-js-repeated-nanoid.md)
+- 582 [Clones repeated Bouncy Castle's SecureRandom and SQLite 3.39's random bytes](582-bouncy-castle-and-old-sqlite.md)
+- 583 [Clones repeated generators of Java, Python, C++ and Go that the reseeder missed](583-unrecognized-generators.md)
+- 584 [ThreadLocalRandom on a virtual thread repeated in every clone](584-virtual-thread-random.md)
+- 585 [math/rand.Read returned the same first bytes in every clone](585-go-rand-read.md)
+- 586 [An indirect subclass of random.Random repeated in every clone](586-python-random-subclass.md)
+- 587 [A restored JVM said that its own process was dead](587-jvm-took-itself-for-dead.md)
+- 588 [Clones repeated the identifiers of libraries that draw entropy when they load](588-libraries-that-draw-entropy-at-load.md)
+- 589 [Clones repeated Go's runtime.cheaprand](589-go-cheaprand.md)
+- 595 [A restore split a named semaphore in two](595-named-semaphore.md)
+- 596 [A resumed .NET app aborted at its first collection](596-membarrier.md)
+- 597 [Growing a buffer killed a restored app at 57% of its limit](597-mremap-doubled-memory.md)
+- 598 [After a resume, `dlopen` returned another library](598-dlopen-returned-another-library.md)
+- 599 [A daemon was restored into the server's process group](599-exited-group-leader.md)
+- 600 [Five small differences of a clone](600-small-differences-of-a-clone.md)
+- 601 [An upgraded jar made every wake answer 500](601-open-system-file-replaced.md)
+- 602 [A listener on the port of a kept connection lost the instance](602-resume-address-in-use.md)
+- 603 [`mremap` dropped `MADV_WIPEONFORK` in a clone](603-advice-lost-in-mremap.md)
+- 604 [Children got the same process IDs after every resume](604-process-ids-repeated.md)
+- 605 [A snapshot's pages do not count against the memory limit (open)](605-snapshot-pages-outside-the-limit.md)
+- 606 [A resumed instance's `/proc/self/exe` was the restore stub](606-executable-was-the-stub.md)
+- 607 [A directory scan skipped and repeated entries after a resume](607-directory-scan.md)
+- 608 [Time asleep did not count for `sleep`](608-remaining-time-of-a-sleep.md)
+- 609 [A Go app that read CPU clocks crashed (partly open)](609-go-cpu-clock-crash.md)
+- 610 [An app near its task limit was lost in its resume](610-resume-at-the-task-limit.md)
+- 611 [The checkpoint accepted descriptors that no restore could recreate](611-descriptors-that-could-not-be-restored.md)
+- 612 [A checkpoint of many descriptors took quadratic time](612-quadratic-checkpoint.md)
+- 613 [A canceled wake killed a running app without SIGTERM](613-canceled-wake.md)
+- 614 [A checkpoint's descriptors were outside every quota](614-checkpoint-descriptors.md)
+- 615 [Further settings were neither saved nor refused](615-unsaved-settings.md)
+- 616 [An IPv6 flow label was visible to the next project](616-flow-labels.md)
+- 617 [A killed helper process was not restarted](617-killed-helpers.md)
+- 618 [Without root, older kernels never aborted the FUSE connection](618-refused-forced-unmount.md)
+- 619 [Calls that the guard serves can fail with `EINTR` (open)](619-guarded-calls-and-signals.md)
+- 790 [Nothing tied `sandboxVersion` to the restore program](790-version-of-the-restore-program.md)
+- 791 [A repeated resume could run an app twice](791-repeated-resume.md)
+- 792 [A process survived its own exit (partly open)](792-interrupted-exit.md)
+- 793 [An `exec` from a second thread reset every close-delimited response](793-exec-from-a-second-thread.md)
+- 794 [The timeout of one request's command reset other responses](794-timeout-of-another-command.md)
+- 795 [A failed job with two threads reset every open response (partly open)](795-failed-job-with-threads.md)
+- 796 [SIGTERM of a worker left a truncated response that looked complete (partly open)](796-sigterm-of-a-worker.md)
 
 ## Bugs: builds and suspension
 
@@ -302,6 +378,30 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 631 [An upgrade of a system library lost every suspended instance](631-library-upgrade-lost-suspended-instances.md)
 - 632 [Output was cut before it was redacted](632-output-cut-before-redaction.md)
 - 633 [A secret of many lines made redaction use a whole core](633-redaction-used-a-core.md)
+- 634 [A resumed instance replayed the missed ticks of a timer](634-resumed-instance-replayed-ticks.md)
+- 635 [The first request of a wake overtook an overdue timer](635-first-request-overtook-a-timer.md)
+- 636 [Load-shedding middleware refused requests after each wake](636-load-shedding-after-a-wake.md)
+- 637 [A lack of capacity during a resume lost the instance](637-resume-lost-for-lack-of-capacity.md)
+- 638 [A request preceded a loading timer, and one 503 slowed all boots](638-request-before-a-loading-timer.md)
+- 639 [After an upgrade of a system package, clones mixed old and new code](639-clones-mixed-old-and-new-modules.md)
+- 640 [The scrub never repaired the boot files of an awake service](640-scrub-skipped-boot-files-in-use.md)
+- 641 [A rollback to a stored revision failed on a full disk](641-rollback-failed-on-a-full-disk.md)
+- 642 [A host with a full disk did not start](642-host-did-not-start-on-a-full-disk.md)
+- 643 [A wake ran beside a consumer that was shutting down](643-wake-beside-a-stopping-consumer.md)
+- 644 [An idle service ran long after 60 s to handle a peer's event](644-idle-service-ran-for-a-peer.md)
+- 645 [A host served a corrupt app file until the scrub repaired it](645-corrupt-app-file-served.md)
+- 646 [An instance without requests held its lock for 15 s on a starved host](646-a-build-held-its-lock-for-a-search.md)
+- 647 [The platform's `PYTHONPATH` hid a start script's default](647-pythonpath-hid-a-default.md)
+- 648 [The first request overtook a timer that used a thread pool or a child](648-request-overtook-a-thread-pool.md)
+- 649 [One wake ran an overdue job in two clones](649-one-wake-ran-a-job-twice.md)
+- 650 [An overdue timer wrote to a connection that its server had closed](650-timer-used-a-closed-connection.md)
+- 651 [Each wake waited 3 s for a server that never replies](651-wakes-waited-for-no-reply.md)
+- 652 [A suspended instance mixed old and new system modules](652-suspended-instance-mixed-modules.md)
+- 653 [A canceled wake killed a clone in its overdue job](653-canceled-wake-killed-a-job.md)
+- 654 [A rebuild waited for the shutdown of its original](654-rebuild-waited-for-a-shutdown.md)
+- 655 [Regressions of the artifact file system](655-costs-of-the-artifact-file-system.md)
+- 656 [Each boot waited as long as the deploy's warm-up](656-loading-delay-included-the-warm-up.md)
+- 657 [An upgrade and a full disk lose a suspended instance](657-upgrade-on-a-full-disk.md)
 
 ## Bugs: outbound connections and shutdown
 
@@ -321,6 +421,14 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 673 [A host ignored SIGINT while it drained for its removal](673-sigint-during-a-removal.md)
 - 674 [All instances had one host name](674-one-host-name.md)
 - 675 [A pause of the host used up an app's shutdown timeout](675-pause-during-a-shutdown.md)
+- 676 [Idle connections of departed clients blocked an h2c app](676-idle-connections-blocked-an-h2c-app.md)
+- 677 [A staggered power loss left one recorder](677-recorders-shrank-in-a-power-loss.md)
+- 678 [An h2c upload that got 202 lost what its server had buffered](678-h2c-upload-buffered-by-its-server.md)
+- 679 [A server below a shell with a background job got SIGTERM twice](679-second-sigterm-below-a-trap.md)
+- 680 [`tsx` killed its server before the shutdown](680-tsx-killed-a-stopped-server.md)
+- 681 [An answered HTTP/2 upload kept its slot beyond a minute](681-answered-upload-that-the-client-has-not-finished.md)
+- 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
+- 691 [The figures of the second release](691-figures-of-the-second-release.md)
 
 ## Bugs: membership and recovery
 
@@ -360,6 +468,27 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 741 [One deploy committed twice](741-one-deploy-committed-twice.md)
 - 742 [A revoked token's deploy was committed](742-revoked-token-finished-its-deploy.md)
 - 743 [A revoked token completed a request that it had opened earlier](743-revoked-token-sent-its-body-later.md)
+- 744 [A deploy served the boot of an interrupted one](744-deploy-served-an-abandoned-boot.md)
+- 745 [A repeated change of traffic returned another result](745-repeated-traffic-change-gave-another-result.md)
+- 746 [A repeated first deploy was told that its service had been deleted](746-repeated-deploy-reported-a-deletion.md)
+- 747 [A rollback revived a secret that the first release had removed](747-rollback-revived-a-removed-secret.md)
+- 748 [The names of removed secrets filled the size limit](748-removed-secrets-filled-the-size-limit.md)
+- 749 [Other code inherited forced cloning](749-other-code-inherited-forced-cloning.md)
+- 750 [A new project read a deleted project's wakes](750-new-project-read-deleted-wakes.md)
+- 751 [A full store refused a change of traffic](751-full-store-refused-traffic-change.md)
+- 752 [An updated boot timeout had no effect](752-updated-boot-timeout-had-no-effect.md)
+- 753 [The log omitted the hosts that a service had left](753-logs-omitted-former-hosts.md)
+- 754 [Removed domains stayed on every router](754-removed-domains-stayed-on-routers.md)
+- 755 [Concurrent deploys exceeded the storage quota](755-concurrent-deploys-exceeded-the-storage-quota.md)
+- 756 [Adding a domain again dropped its certificate](756-domain-add-dropped-the-certificate.md)
+- 757 [Status and the console stated false things](757-status-and-console-stated-false-things.md)
+- 758 [Links to files that an instance lacks were deployed](758-links-to-missing-files.md)
+- 759 [A pause cut the streams of a router that was draining for its removal](759-removal-cut-the-streams-of-a-paused-router.md)
+- 760 [A controller's removal of itself left a revoked leader](760-self-removal-left-a-revoked-leader.md)
+- 761 [A backup omitted files that were intact in the bucket](761-backup-took-a-missing-bucket-for-a-loss.md)
+- 762 [A second loss overwrote the only backup of the lost files](762-second-loss-overwrote-the-backup.md)
+- 763 [A host that drained for its removal was declared gone](763-draining-host-was-declared-gone.md)
+- 764 [A missing router was left out of a fenced host's slot count](764-missing-router-was-left-out-of-the-slot-count.md)
 - 765 [A file that was replaced during a deploy was deployed truncated](765-file-replaced-during-a-deploy.md)
 - 766 [A damaged archive was deployed](766-gzip-checksum.md)
 - 767 [A 5 KB manifest made a controller allocate 4 GB](767-manifest-allocation.md)
@@ -377,3 +506,18 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 779 [Deleting a project lowered the cluster's usage](779-usage-of-deleted-projects.md)
 - 780 [An app's log could still control the terminal](780-terminal-controls-in-logs.md)
 - 781 [A tiny quota became unlimited](781-quota-rounded-to-unlimited.md)
+- 782 [Three old disks undid a deploy unnoticed](782-three-old-disks-undid-a-deploy.md)
+- 783 [The cap doubled while refusing nodes were moved](783-cap-doubled-while-refusing-nodes-moved.md)
+- 784 [A restore removed the successor of a draining host](784-restore-removed-a-successor.md)
+- 785 [A node that joined during an upgrade was revoked](785-join-during-an-upgrade-was-revoked.md)
+- 786 [A router behind a rejecting firewall counted as stopped](786-rejecting-firewall-looked-like-a-stopped-router.md)
+- 787 [A refused removal made the cluster forget a former router](787-refused-removal-forgot-a-router.md)
+- 788 [Deleted services grew outside every quota (bounded, not freed)](788-deleted-services-grew-outside-the-quota.md)
+- 789 [Three gaps in revocations](789-gaps-in-revocations.md)
+
+## Bugs: found after the first fixes
+
+- 800 [The checker asserted no failover time](800-checker-failover-times.md)
+- 801 [Tests that were deleted or weakened before the second release](801-weakened-tests.md)
+- 802 [CI ran no race detector](802-race-detector.md)
+- 803 [A link's target that was not UTF-8 changed in the upload](803-link-target-not-utf8.md)

@@ -266,7 +266,7 @@ type Node struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// "controller", "router" or "host".
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
-	// "active", "unhealthy", "suspect", "fenced" or "dead"; for a controller, "active", "unhealthy", "learner" or "unreachable".
+	// "active", "unhealthy", "suspect", "fenced", "dead" or, after a restore, "missing"; for a controller, "active", "unhealthy", "learner" or "unreachable".
 	State             string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	Draining          bool   `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	Machine           string `protobuf:"bytes,5,opt,name=machine,proto3" json:"machine,omitempty"`

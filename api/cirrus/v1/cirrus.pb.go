@@ -333,7 +333,7 @@ type Settings struct {
 	// Empty: the app is ready when it listens on $PORT.
 	ReadinessPath *string `protobuf:"bytes,7,opt,name=readiness_path,json=readinessPath,proto3,oneof" json:"readiness_path,omitempty"`
 	Warmup        *Warmup `protobuf:"bytes,8,opt,name=warmup,proto3" json:"warmup,omitempty"`
-	// Receives POST after each restore. Empty: no hook.
+	// Receives POST in each new instance, and not after a suspension. Empty: no hook.
 	AfterRestorePath *string `protobuf:"bytes,9,opt,name=after_restore_path,json=afterRestorePath,proto3,oneof" json:"after_restore_path,omitempty"`
 	// "http1" or "h2c".
 	Protocol    *string              `protobuf:"bytes,10,opt,name=protocol,proto3,oneof" json:"protocol,omitempty"`
@@ -349,7 +349,7 @@ type Settings struct {
 	// and so the same values generated during boot.
 	ShareSnapshot *bool `protobuf:"varint,21,opt,name=share_snapshot,json=shareSnapshot,proto3,oneof" json:"share_snapshot,omitempty"`
 	// Whether the last idle instance is saved and later resumed: "always", "never", or
-	// "auto", which does so if start_mode is "auto" and that shortens the next wake.
+	// "auto", which does so if start_mode is "auto" and that shortens the next wake or avoids a costly exit.
 	Suspend       *string `protobuf:"bytes,22,opt,name=suspend,proto3,oneof" json:"suspend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -616,7 +616,7 @@ type DeployRequest struct {
 	NoTraffic bool `protobuf:"varint,9,opt,name=no_traffic,json=noTraffic,proto3" json:"no_traffic,omitempty"`
 	// Optional. Requests with the same key take effect once.
 	IdempotencyKey string `protobuf:"bytes,10,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	// Boot the app again even if nothing has changed.
+	// Boot the app again even if nothing has changed and share_snapshot is set.
 	Restart bool `protobuf:"varint,20,opt,name=restart,proto3" json:"restart,omitempty"`
 	// What a configuration file contributes to this request. If set, a variable or secret that
 	// the earlier revision had from the file, and that this request does not set, is removed.
