@@ -70,6 +70,7 @@ type Pool struct {
 	scarceDescriptor int
 	context          context.Context // cancelled, under mutex, by Close
 	cancel           context.CancelFunc
+	closeOnce        sync.Once
 	slots            sync.WaitGroup // counts each slot from before its creation until its destruction
 	drainingCount    atomic.Int64   // released sandboxes for which waitUntilDrained has not returned
 
@@ -245,16 +246,14 @@ func (p *Pool) SetSurvivalDeadline(bootTime time.Duration) error {
 func (p *Pool) HasFailed() bool { return p.supervisor.hasExited() }
 
 // Close kills every sandbox, and returns once their owners have released them.
-// It first lets the relays of exited apps finish. A second call does nothing.
-func (p *Pool) Close() {
+// It first lets the relays of exited apps finish. A second call only waits for the first.
+func (p *Pool) Close() { p.closeOnce.Do(p.close) }
+
+func (p *Pool) close() {
 	for deadline := time.Now().Add(uploadDrainTimeout); p.drainingCount.Load() > 0 && !p.HasFailed() && time.Now().Before(deadline); {
 		time.Sleep(shutdownPollInterval)
 	}
 	p.mutex.Lock()
-	if p.context.Err() != nil {
-		p.mutex.Unlock()
-		return
-	}
 	p.cancel()
 	for _, entry := range p.idle {
 		go p.destroySandbox(entry.sandbox)
