@@ -38,11 +38,14 @@ func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 }
 
 // takeConnection returns the latest connection of clientConnectionID if it is safe to reuse, or else a new one.
+// A new one replaces an idle one, whose client may have left, because an app may close connections above a limit.
+// So the pool has at most one connection more than it has had concurrent requests.
 func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
 	now := p.worker.loop.Now()
 	if len(p.connections) > 0 {
 		p.endpoint.reuse.RecordSurvival(now - p.connections[0].idleSince)
 	}
+	replacedIndex := 1 // The oldest connection stays even if it is unusable, because its age widens the reuse window.
 	for index, idle := range slices.Backward(p.connections) {
 		if idle.clientConnectionID != clientConnectionID {
 			continue
@@ -51,12 +54,13 @@ func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
 			p.removeAt(index)
 			return idle, nil
 		}
-		// The oldest connection stays even if it is unusable, because its age widens the reuse window.
 		if index > 0 {
-			p.removeAt(index)
-			idle.close()
+			replacedIndex = index
 		}
 		break
+	}
+	if replacedIndex < len(p.connections) {
+		p.closeAt(replacedIndex)
 	}
 	if p.endpoint.mayLimitConnections.Load() {
 		p.closeOldest()
@@ -109,10 +113,14 @@ func (p *idlePool) removeAt(index int) {
 	p.worker.idleCount.Add(-1)
 }
 
+func (p *idlePool) closeAt(index int) {
+	p.connections[index].close()
+	p.removeAt(index)
+}
+
 func (p *idlePool) closeOldest() {
 	if len(p.connections) > 0 {
-		p.connections[0].close()
-		p.removeAt(0)
+		p.closeAt(0)
 	}
 }
 

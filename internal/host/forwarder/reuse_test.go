@@ -42,7 +42,7 @@ func (f *fixture) servePeerAddress() {
 
 func TestClientsShareNoAppConnection(t *testing.T) {
 	runForEachProtocol(t, func(t *testing.T, f *fixture) {
-		const clientCount = 3
+		const clientCount = 2
 		f.servePeerAddress()
 		owners := map[string]uint64{}
 		for index := range uint64(4 * clientCount) {
@@ -68,13 +68,14 @@ func TestRequestsOfAPoolingProxyShareNoAppConnection(t *testing.T) {
 }
 
 func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
-	f := newFixture(t, ProtocolHTTP1)
-	f.servePeerAddress()
-	for range 2 * maxPoolSize {
-		f.clientConnectionID++
-		f.performCall(getHead)
-	}
-	require.EqualValues(t, maxPoolSize, f.grant.Endpoint.openCount.Load())
+	runForEachProtocol(t, func(t *testing.T, f *fixture) {
+		f.servePeerAddress()
+		for range 2 * maxPoolSize {
+			f.clientConnectionID++
+			f.performCall(getHead)
+		}
+		require.EqualValues(t, 2, f.grant.Endpoint.openCount.Load(), "one more than the concurrent requests")
+	})
 }
 
 func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
