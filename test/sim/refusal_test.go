@@ -90,3 +90,19 @@ func TestRequestThatHasCausedARefusalIsNotDiverted(t *testing.T) {
 	s.waitUntil(time.Minute, func() bool { return first.isFinished })
 	require.Equal(t, failure.None, first.code)
 }
+
+func TestRefusalsArePromptWhileInstancesAreAddedSlowly(t *testing.T) {
+	s := startScript(t, settings{maxConcurrency: 8, instanceConcurrency: 1, idleTimeout: time.Second})
+	s.openStreams(1, s.home)
+	for _, h := range s.hosts {
+		h.downloadDelay = 2800 * time.Millisecond
+		defer func() { h.downloadDelay = 0 }()
+	}
+	for range 7 {
+		s.routers[0].startRequest(&request{service: s.service, duration: time.Hour})
+	}
+	s.runFor(1500 * time.Millisecond)
+	refused := s.sendRequest()
+	require.Equal(t, failure.ConcurrencyLimit, refused.code)
+	require.Less(t, refused.resultLatency, 200*time.Millisecond)
+}

@@ -18,7 +18,8 @@ import (
 //
 // Every slot must also be in use. Otherwise waiters would prove saturation to each
 // other, and all be refused while a stalled host has their slots. And its request must
-// have been delivered, because until then that request can be refused in turn.
+// have been delivered, because until then that request can be refused in turn. A request
+// in a lasting backlog behind delivered ones counts too: see gate.DemandSample.
 
 const (
 	roundInterval = limiter.ControlInterval

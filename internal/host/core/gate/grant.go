@@ -9,6 +9,9 @@ import (
 // StalledSlotTimeout replaces Config.SlotTimeout while Grant.IsStalled.
 const StalledSlotTimeout = limiter.MaxBurstDelay
 
+// minBacklogDuration is how long requests must have waited for the instances of a pool to count as its backlog.
+const minBacklogDuration = time.Second
+
 // Grant is this host's share of a service's cap.
 type Grant struct {
 	// Slots is the bound on open requests. A request gets a slot only below it.
@@ -68,7 +71,7 @@ type DemandSample struct {
 	// MinimumDemand is the lowest number of requests that held or awaited a slot. If the intervals
 	// of several hosts overlap, the sum of their values is a lower bound on the demand at one instant.
 	MinimumDemand int32 `json:"minimum_demand,omitempty"`
-	// DeliveredCount counts the requests that are open in an instance, or have just ended.
+	// DeliveredCount counts the requests that are open in an instance, have just ended, or are in a backlog.
 	DeliveredCount int32 `json:"delivered,omitempty"`
 }
 
@@ -153,6 +156,17 @@ func (s *Service) countDelivered() (deliveredCount int) {
 	return deliveredCount
 }
 
+// countBacklog counts the requests that wait behind delivered ones of the same revision. Unlike a wake, which may
+// fail, a backlog lasts as long as the instances are too few, and the requests above the cap would time out behind it.
+func (s *Service) countBacklog(now time.Duration) (waiterCount int) {
+	for _, pool := range s.activity.pools {
+		if pool.deliveredCount > 0 && now-pool.waitingSince >= minBacklogDuration {
+			waiterCount += pool.waiters.length
+		}
+	}
+	return waiterCount
+}
+
 // isKnownSaturated reports whether a refusal needs no proof from the home.
 func (s *Service) isKnownSaturated() bool {
 	return s.grant.IsWholeCap && s.countDelivered() >= s.grant.Slots
@@ -170,6 +184,7 @@ func (g *Gate) SampleDemand(service *Service, now time.Duration) DemandSample {
 	if now-sampling.startedAt > limiter.TargetDelay { // Those that have ended may precede the waiters of other hosts.
 		result.DeliveredCount = sampling.DeliveredCount
 	}
+	result.DeliveredCount += int32(service.countBacklog(now))
 	sampling.startedAt = now
 	sampling.previousSequenceNumber, sampling.latestSequenceNumber = sampling.latestSequenceNumber, g.lastSequenceNumber
 	return result

@@ -17,6 +17,8 @@ type pool struct {
 	instances []*instance
 	// waiters is empty while findFreeInstance has a result.
 	waiters leaseList
+	// waitingSince is when waiters was last empty.
+	waitingSince time.Duration
 	// openCount counts the requests that hold a slot, and deliveredCount those of them that an instance has received.
 	openCount, deliveredCount int
 	// balancedCount is the number of instances that the pool's CPU use calls for.

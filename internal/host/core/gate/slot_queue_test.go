@@ -39,6 +39,21 @@ func TestRequestAboveTheCapWaitsForTheWholeBoot(t *testing.T) {
 	f.requireRejections(1, failure.ConcurrencyLimit)
 }
 
+func TestLastingBacklogCountsAsDelivered(t *testing.T) {
+	f := newFixture(t, 8, 1)
+	f.queueRequests(9)
+	f.advanceClock(2 * minBacklogDuration)
+	require.Zero(t, f.SampleDemand(f.service, f.now).DeliveredCount, "the first wake may fail")
+
+	f = newFixture(t, 8, 1)
+	f.acquireLease(Request{})
+	f.queueRequests(8)
+	f.advanceClock(minBacklogDuration - 1)
+	require.EqualValues(t, 1, f.SampleDemand(f.service, f.now).DeliveredCount)
+	f.advanceClock(1)
+	require.EqualValues(t, 8, f.SampleDemand(f.service, f.now).DeliveredCount)
+}
+
 func TestBootDoesNotCountAgainstTheDeadline(t *testing.T) {
 	f := newFixture(t, 1, 1)
 	f.service.Record.Revisions[0].Deadline = 2 * time.Second

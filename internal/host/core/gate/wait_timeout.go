@@ -49,6 +49,9 @@ func (g *Gate) reportWaitTimeout(lease *lease) {
 
 // waitForInstance gives lease a timer of its own, because a pool's waiters are not in the order of their arrival at routers.
 func (g *Gate) waitForInstance(lease *lease) {
+	if lease.pool.waiters.length == 0 {
+		lease.pool.waitingSince = lease.admittedAt
+	}
 	lease.pool.waiters.pushBack(lease)
 	lease.wakeTimer.Fire = func(now time.Duration) {
 		if deadline := lease.arrivedAt + g.computeWaitTimeout(lease); now < deadline { // ReportBoot has extended it.
