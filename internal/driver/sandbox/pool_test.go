@@ -77,6 +77,18 @@ func TestPoolGrowsWithDemandAndShrinksToReserve(t *testing.T) {
 	require.Zero(t, pool.CountIdle())
 }
 
+func TestProcessThatReusesTheSlotParentsPIDIsNotAwaited(t *testing.T) {
+	sandbox := acquireSandbox(t, startPool(t))
+	defer sandbox.Discard()
+	slotParent, err := sandbox.slot.openSlotParent()
+	require.NoError(t, err)
+	require.NoError(t, unix.Close(int(slotParent)))
+
+	reused := &slot{slotParentPID: 1, slotParentStartTime: sandbox.slot.slotParentStartTime}
+	_, err = reused.openSlotParent()
+	require.ErrorIs(t, err, os.ErrProcessDone)
+}
+
 func TestSurplusOfSteadyTrafficIsKept(t *testing.T) {
 	config := buildConfig(t)
 	config.SurplusTimeout = time.Hour

@@ -36,12 +36,14 @@ const (
 // slot's namespaces, cgroup and seccomp filter, so a fork inherits them all.
 type slot struct {
 	slotParent    *syscallvm.Channel
-	slotParentPID int              // in the host's namespace; a pidfd would cost a descriptor
-	group         *cgroup.Group    // nil if the host cannot use cgroups
-	endpoint      *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
-	isUsed        bool             // a sandbox has been created in it; only the first may boot an app
-	guard         *guard.Guard
-	oomKillCount  int64 // before the current sandbox
+	slotParentPID int // in the host's namespace; a pidfd would cost a descriptor
+	// slotParentStartTime tells the slot parent from a process that has its pid after its death.
+	slotParentStartTime int
+	group               *cgroup.Group    // nil if the host cannot use cgroups
+	endpoint            *egress.Endpoint // nil if the kernel cannot proxy outbound traffic
+	isUsed              bool             // a sandbox has been created in it; only the first may boot an app
+	guard               *guard.Guard
+	oomKillCount        int64 // before the current sandbox
 
 	isEgressDisabled bool
 }
@@ -219,15 +221,34 @@ func (s *slot) countOOMKills() int64 {
 	return s.group.CountOOMKills()
 }
 
+// readSlotParentStartTime returns zero if no process has slotParentPID.
+func (s *slot) readSlotParentStartTime() int {
+	stat, err := readTaskStat(s.formatProcPath(""))
+	if err != nil {
+		return 0
+	}
+	return stat.getInteger(startTimeField)
+}
+
+// openSlotParent fails if the slot parent is gone. The survival timer can have killed it long ago.
+func (s *slot) openSlotParent() (pidfd, error) {
+	descriptor, err := unix.PidfdOpen(s.slotParentPID, 0)
+	if err == nil && s.readSlotParentStartTime() != s.slotParentStartTime {
+		unix.Close(descriptor)
+		return noProcess, os.ErrProcessDone
+	}
+	return pidfd(descriptor), err
+}
+
 // destroy frees a slot that has no sandbox. Sockets that the host still holds
 // keep the network namespace, and their unread data, until they are closed.
 func (s *slot) destroy() error {
 	// The slot parent exits when its channel closes, and must be gone before its cgroup.
-	slotParent, err := unix.PidfdOpen(s.slotParentPID, 0)
+	slotParent, err := s.openSlotParent()
 	s.slotParent.Close()
 	if err == nil {
-		pidfd(slotParent).waitForExit(slotParentExitTimeout)
-		unix.Close(slotParent)
+		slotParent.waitForExit(slotParentExitTimeout)
+		unix.Close(int(slotParent))
 	}
 	if s.guard != nil {
 		s.guard.Close()

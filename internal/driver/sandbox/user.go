@@ -40,7 +40,9 @@ func (s *slot) createOuterUserNamespace(ctx context.Context, config *Config) err
 		return explainFirstReply(err)
 	}
 	defer closeDescriptors(descriptors)
-	if s.slotParentPID, err = pidfd(descriptors[0]).readPID(); err != nil || !config.IsPrivileged {
+	s.slotParentPID, err = pidfd(descriptors[0]).readPID()
+	s.slotParentStartTime = s.readSlotParentStartTime()
+	if err != nil || !config.IsPrivileged {
 		return err
 	}
 	for _, name := range idMapFiles {
