@@ -19,6 +19,23 @@ require("http").createServer((request, response) => response.end("served")).list
 process.once("SIGTERM", () => setTimeout(() => { console.log("flushed", child.signalCode); process.exit(); }, 300));
 `
 
+// groupInit forwards every signal to its child's process group, as dumb-init does.
+const groupInit = `
+import os, signal, subprocess, sys
+child = subprocess.Popen(sys.argv[1:], start_new_session=True)
+signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+while child.poll() is None:
+    number = signal.sigwaitinfo(signal.valid_signals()).si_signo
+    if number != signal.SIGCHLD:
+        os.killpg(child.pid, number)
+`
+
+// forwardingWrapper runs the server, and forwards SIGTERM after 100 ms of work.
+const forwardingWrapper = `
+const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"});
+process.on("SIGTERM", () => { for (const end = Date.now() + 100; Date.now() < end;); child.kill(); });
+`
+
 func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	d := startDriver(t, Config{})
 	const flushed = "flushed null\n"
@@ -35,6 +52,8 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"program that forwards late":      {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
 		"busy shell that expects an exit": {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
 		"GNU timeout":                     {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
+		"shell that signals its group":    {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
+		"init that signals a group":       {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
 		"restart loop":                    {"while true; do node server.js; done", flushed},
 		"pipeline":                        {"node server.js | cat", flushed},
 		"worker beside the server":        {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
@@ -43,6 +62,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 			t.Parallel()
 			directory := writeArtifact(t, "npm", map[string]string{
 				"server.js": slowShutdownServer, "start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
+				"init.py": groupInit, "wrapper.js": forwardingWrapper,
 			})
 			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})

@@ -26,7 +26,9 @@ type signalDelivery struct {
 	initDirectory string // in the sandbox's procfs
 	port          int
 	stopped       processTree // the processes that are still to be released
-	killTime      time.Time
+	// signaled has those of them on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
+	signaled map[int]bool
+	killTime time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
 	// A signal that it forwards later is the server's second.
 	deadline time.Time
@@ -39,15 +41,24 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 		servers.sendSignal(unix.SIGTERM)
 		return
 	}
-	d.stopped = maps.Clone(wrappers)
+	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
+	wrapperPIDs := slices.SortedFunc(maps.Keys(wrappers), byDepth)
+	d.stopped, d.signaled = maps.Clone(wrappers), map[int]bool{}
 	maps.Copy(d.stopped, servers)
+	// An init such as dumb-init would forward its SIGCONT, and so continue all other processes at once.
+	inits := processTree{}
+	if first := wrapperPIDs[0]; readSystemCall(wrappers[first].directory) == unix.SYS_RT_SIGTIMEDWAIT {
+		inits[first] = wrappers[first]
+		delete(d.stopped, first)
+	}
 	d.renewDeadline()
 	d.stopProcesses()
-	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
-	for _, pid := range slices.SortedFunc(maps.Keys(wrappers), byDepth) {
+	inits.sendSignal(unix.SIGTERM)
+	for _, pid := range wrapperPIDs {
+		wereAllSignaled := len(d.stopped) > 0 && d.areAllSignaled()
 		d.releaseProcess(pid)
 		d.renewDeadline()
-		d.waitForWrapper(processTree{pid: wrappers[pid]})
+		d.waitForWrapper(processTree{pid: wrappers[pid]}, wereAllSignaled)
 	}
 	for pid := range servers {
 		d.releaseProcess(pid)
@@ -67,11 +78,11 @@ func (d *signalDelivery) stopProcesses() {
 
 func (d *signalDelivery) releaseProcess(pid int) {
 	if process, isStopped := d.stopped[pid]; isStopped {
-		delete(d.stopped, pid)
 		released := processTree{pid: process}
-		if !process.hasPendingSignal(shutdownSignals...) {
+		if !d.isSignaled(pid) {
 			released.sendSignal(unix.SIGTERM)
 		}
+		delete(d.stopped, pid)
 		released.sendSignal(unix.SIGCONT)
 	}
 }
@@ -79,10 +90,12 @@ func (d *signalDelivery) releaseProcess(pid int) {
 // shutdownSignals are those with which wrappers end a server. pm2 sends SIGINT, and nginx -s quit SIGQUIT.
 var shutdownSignals = []unix.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGQUIT}
 
-func (d *signalDelivery) waitForWrapper(wrapper processTree) {
+// waitForWrapper takes wereAllSignaled from before the release of wrapper. After a signal
+// to the process group, a pending signal does not show that wrapper has sent its own copy.
+func (d *signalDelivery) waitForWrapper(wrapper processTree, wereAllSignaled bool) {
 	blockedCount, nextSampleTime := 0, time.Now()
 	d.pollUntil(time.Millisecond, func() bool {
-		if d.areAllSignaled() { // tsx kills a server that does not confirm its signal within 30 ms.
+		if !wereAllSignaled && d.areAllSignaled() { // tsx kills a server that does not confirm its signal within 30 ms.
 			return true
 		}
 		if time.Now().Before(nextSampleTime) {
@@ -105,12 +118,17 @@ func (d *signalDelivery) waitForWrapper(wrapper processTree) {
 
 // areAllSignaled reports whether no stopped process still needs a signal.
 func (d *signalDelivery) areAllSignaled() bool {
-	for _, process := range d.stopped {
-		if !process.hasPendingSignal(shutdownSignals...) {
+	for pid := range d.stopped {
+		if !d.isSignaled(pid) {
 			return false
 		}
 	}
 	return true
+}
+
+func (d *signalDelivery) isSignaled(pid int) bool {
+	d.signaled[pid] = d.signaled[pid] || d.stopped[pid].hasPendingSignal(shutdownSignals...)
+	return d.signaled[pid]
 }
 
 // detectForwarding reports whether a wrapper has signalled a stopped process. It
@@ -121,7 +139,7 @@ func (d *signalDelivery) detectForwarding() (isForwarded bool) {
 		if isContinued {
 			delete(d.stopped, pid)
 		}
-		isForwarded = isForwarded || isContinued || process.hasPendingSignal(shutdownSignals...)
+		isForwarded = isForwarded || isContinued || d.isSignaled(pid)
 	}
 	return isForwarded || len(d.stopped) == 0
 }
@@ -149,9 +167,7 @@ func (d *signalDelivery) countQueuedConnections() (count uint64) {
 func (t processTree) isWaitingFor(stopped processTree) bool {
 	for _, process := range t {
 		for _, directory := range process.listEntries("/task/*") {
-			call, _ := os.ReadFile(directory + "/syscall") // an unreadable call is no wait
-			name, _, _ := strings.Cut(string(call), " ")
-			number, _ := strconv.Atoi(name)
+			number := readSystemCall(directory)
 			children, err := os.ReadFile(directory + "/children")
 			if err != nil || !slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, number) {
 				return false
@@ -164,6 +180,17 @@ func (t processTree) isWaitingFor(stopped processTree) bool {
 		}
 	}
 	return true
+}
+
+// readSystemCall returns the number of the call in which the task is blocked, or -1.
+func readSystemCall(taskDirectory string) int {
+	call, _ := os.ReadFile(taskDirectory + "/syscall") // an unreadable call is no wait
+	name, _, _ := strings.Cut(string(call), " ")
+	number, err := strconv.Atoi(name)
+	if err != nil {
+		return -1
+	}
+	return number
 }
 
 func (p appProcess) hasStoppedThread() bool {
