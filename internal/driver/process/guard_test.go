@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/sockdiag"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
@@ -90,6 +91,42 @@ os.read(reader, 1)`
 		}
 	}()
 	return callApp(t, app, "/", waitForWorker), hasFallback
+}
+
+// crashWatchedInstance watches each connection, as the forwarder does.
+type crashWatchedInstance struct {
+	driver.Instance
+	t *testing.T
+}
+
+func (i crashWatchedInstance) Connect() (int, error) {
+	descriptor, err := i.Instance.Connect()
+	if err == nil {
+		i.t.Cleanup(i.WatchForCrash(sockdiag.ReadLocalAddress(descriptor)).Close)
+	}
+	return descriptor, err
+}
+
+func TestFailingExitDoesNotWaitForAThreadInVfork(t *testing.T) {
+	t.Parallel()
+	// The worker has the request's connection. Its spawned child blocks before exec, in the open of a FIFO.
+	const code = `
+import ctypes, os, threading, time
+os.mkfifo("/tmp/fifo")
+if (worker := os.fork()) == 0:
+    libc, actions = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+    libc.posix_spawn_file_actions_init(actions)
+    libc.posix_spawn_file_actions_addopen(actions, 0, b"/tmp/fifo", os.O_RDONLY, 0)
+    arguments = (ctypes.c_char_p * 2)(b"true", None)
+    thread = threading.Thread(target=libc.posix_spawn, args=[None, b"/bin/true", actions, None, arguments, None])
+    thread.start()
+    while not open(f"/proc/self/task/{thread.native_id}/children").read(): time.sleep(0.01)
+    os._exit(3)
+print(os.waitstatus_to_exitcode(os.waitpid(worker, 0)[1]))
+os.close(os.open("/tmp/fifo", os.O_RDWR))`
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot))
+	require.Equal(t, "3", callApp(t, crashWatchedInstance{app, t}, "/", code))
 }
 
 func TestInterruptedExitEndsEveryThread(t *testing.T) {

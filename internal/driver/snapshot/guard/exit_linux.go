@@ -14,7 +14,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// threadStopTimeout kills an exiting process with a thread that cannot stop, such as one in vfork whose child waits for the guard.
+// threadStopTimeout kills an exiting process with a thread that cannot stop.
 const threadStopTimeout = 10 * time.Second
 
 // FailureObserver is called for a process that is about to exit with a non-zero status, while it still
@@ -67,7 +67,7 @@ func (c *blockedCall) stopOtherThreads() ([]*tracee.Thread, error) {
 	}
 	defer time.AfterFunc(threadStopTimeout, func() { _ = unix.Kill(ids.hostPID, unix.SIGKILL) }).Stop() // fails only after the exit
 	caller := &tracee.Thread{ID: int(c.threadID)}
-	stopped, err := tracee.StopProcess(ids.hostPID, []*tracee.Thread{caller})
+	stopped, err := tracee.StopExitingProcess(ids.hostPID, []*tracee.Thread{caller})
 	return slices.DeleteFunc(stopped, func(thread *tracee.Thread) bool { return thread == caller }), err
 }
 

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -18,6 +20,8 @@ import (
 
 // instructionSize is the length of the syscall instruction.
 const instructionSize = 2
+
+var errInVfork = errors.New("the thread waits for the child of its vfork")
 
 // Thread is a traced thread. Once it has exited, methods return an error for
 // which procfs.IsGone is true.
@@ -33,8 +37,10 @@ type Thread struct {
 	// The exit of a leader is reported only after its other traced threads are
 	// reaped, so a blocking wait for it could deadlock.
 	mustPoll bool
-	modified bool
-	reaped   bool
+	// skipsVfork makes a polling wait return errInVfork.
+	skipsVfork bool
+	modified   bool
+	reaped     bool
 }
 
 // Attach starts to trace a thread and asks it to stop. WaitForStop must follow.
@@ -83,6 +89,8 @@ func (t *Thread) waitForEvent() (unix.WaitStatus, error) {
 			return status, nil
 		case err != nil || id == t.ID:
 			t.reaped = true
+		case t.skipsVfork && delay >= time.Millisecond && isInVfork(t.ID):
+			return 0, errInVfork
 		case delay < time.Millisecond || !hasExited(t.ID): // reading the state costs more than a typical wait
 			interval := unix.NsecToTimespec(int64(delay))
 			_ = unix.Nanosleep(&interval, nil) // time.Sleep rounds up to a millisecond
@@ -95,6 +103,14 @@ func (t *Thread) waitForEvent() (unix.WaitStatus, error) {
 func hasExited(id int) bool {
 	stat, err := procfs.ReadStat(id)
 	return procfs.IsGone(err) || err == nil && stat.HasExited()
+}
+
+// isInVfork reports whether the thread is blocked in a call that can create a process with CLONE_VFORK.
+func isInVfork(id int) bool {
+	call, _ := procfs.ReadText(id, "syscall") // fails after the exit
+	name, _, _ := strings.Cut(call, " ")
+	number, err := strconv.Atoi(name)
+	return err == nil && slices.Contains([]int{unix.SYS_VFORK, unix.SYS_CLONE, unix.SYS_CLONE3}, number)
 }
 
 // Request issues a ptrace request that package unix has no function for.
@@ -201,6 +217,16 @@ func (t *Thread) Reap() {
 // already stopped ones, and returns all of them with the leader first. Even
 // after an error, the caller must detach or reap them, in reverse order.
 func StopProcess(pid int, stopped []*Thread) ([]*Thread, error) {
+	return stopThreads(pid, stopped, false)
+}
+
+// StopExitingProcess is StopProcess for threads that are only reaped afterwards. It does not wait for
+// one in vfork, whose child may wait for the caller. Such a thread stops before it executes an instruction.
+func StopExitingProcess(pid int, stopped []*Thread) ([]*Thread, error) {
+	return stopThreads(pid, stopped, true)
+}
+
+func stopThreads(pid int, stopped []*Thread, skipsVfork bool) ([]*Thread, error) {
 	seen := map[int]bool{}
 	for _, thread := range stopped {
 		seen[thread.ID], thread.mustPoll = true, thread.ID == pid
@@ -223,7 +249,7 @@ func StopProcess(pid int, stopped []*Thread) ([]*Thread, error) {
 			} else if err != nil {
 				return stopped, err
 			}
-			thread.mustPoll = id == pid
+			thread.mustPoll, thread.skipsVfork = id == pid || skipsVfork, skipsVfork
 			err = thread.WaitForStop()
 			switch {
 			case thread.reaped:
@@ -233,7 +259,7 @@ func StopProcess(pid int, stopped []*Thread) ([]*Thread, error) {
 			default:
 				stopped = append(stopped, thread)
 			}
-			if err != nil {
+			if err != nil && !errors.Is(err, errInVfork) {
 				return stopped, err
 			}
 		}
