@@ -102,4 +102,8 @@ func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
 	f.requireOutcome(OutcomeCompleted)
 	require.Eventually(t, func() bool { return isSignaled(goAwayReceived) }, testTimeout, time.Millisecond, "the app got no GOAWAY")
 	require.EqualValues(t, 1, f.server.workers[0].idleCount.Load(), "lingering connections")
+
+	f.grant.Endpoint.Close()
+	isClosed := func() bool { return f.server.workers[0].idleCount.Load() == 0 }
+	require.Eventually(t, isClosed, answeredUploadTimeout/2, time.Millisecond, "the connection outlasts the instance's shutdown")
 }

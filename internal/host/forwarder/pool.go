@@ -22,6 +22,7 @@ type idlePool struct {
 	worker      *worker
 	endpoint    *Endpoint
 	connections []*appConn
+	lingering   map[*lingeringConn]struct{}
 	timer       reactor.Timer
 	isClosed    bool
 }
@@ -29,7 +30,7 @@ type idlePool struct {
 func (w *worker) getPool(endpoint *Endpoint) *idlePool {
 	pool := w.pools[endpoint]
 	if pool == nil {
-		pool = &idlePool{worker: w, endpoint: endpoint}
+		pool = &idlePool{worker: w, endpoint: endpoint, lingering: map[*lingeringConn]struct{}{}}
 		if pool.isClosed = !endpoint.addPool(pool); !pool.isClosed {
 			w.pools[endpoint] = pool
 		}
@@ -140,6 +141,9 @@ func (p *idlePool) close() {
 		p.closeOldest()
 	}
 	p.isClosed = true
+	for lingering := range p.lingering {
+		lingering.startTimer()
+	}
 	p.worker.loop.StopTimer(&p.timer)
 	delete(p.worker.pools, p.endpoint)
 }

@@ -3,6 +3,7 @@ package forwarder
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
@@ -12,6 +13,9 @@ const (
 	// refusedUploadTimeout applies after an error status, even while the client still sends.
 	// An HTTP/1 client's next request waits for the end of the upload.
 	refusedUploadTimeout = 2 * time.Second
+	// stoppingLingerTimeout replaces answeredUploadTimeout for a lingeringConn once its instance stops, because a
+	// server's shutdown may wait for the connection. It leaves half of the default shutdown timeout to the app.
+	stoppingLingerTimeout = driver.DefaultGracePeriod / 2
 
 	// No event reports that the app has read from its socket.
 	minUploadPollInterval = time.Millisecond
@@ -55,25 +59,36 @@ func (u *answeredUpload) OnTimer() {
 // discards the body that it has buffered for its handler when the connection closes.
 type lingeringConn struct {
 	reactor.NopHandler
-	worker *worker
-	conn   *reactor.Conn
-	timer  reactor.Timer
+	pool      *idlePool
+	conn      *reactor.Conn
+	startTime time.Duration
+	timer     reactor.Timer
 }
 
 // startLingering leaves at least half of maxIdleConnections to the pools.
 func (c *appConn) startLingering() {
 	if worker := c.pool.worker; worker.idleCount.Load() < maxIdleConnections/2 && !c.conn.IsClosed() {
-		lingering := &lingeringConn{worker: worker, conn: c.detachSocket()}
+		lingering := &lingeringConn{pool: c.pool, conn: c.detachSocket(), startTime: worker.loop.Now()}
 		lingering.conn.SetHandler(lingering)
 		worker.idleCount.Add(1)
-		worker.loop.StartTimer(&lingering.timer, answeredUploadTimeout, reactor.TimerFunc(lingering.OnEOF))
+		c.pool.lingering[lingering] = struct{}{}
+		lingering.startTimer()
 	}
+}
+
+func (l *lingeringConn) startTimer() {
+	loop, timeout := l.pool.worker.loop, answeredUploadTimeout
+	if l.pool.isClosed {
+		timeout = stoppingLingerTimeout
+	}
+	loop.StartTimer(&l.timer, max(0, l.startTime+timeout-loop.Now()), reactor.TimerFunc(l.OnEOF))
 }
 
 func (l *lingeringConn) OnError(error) { l.OnEOF() }
 
 func (l *lingeringConn) OnEOF() {
-	l.worker.idleCount.Add(-1)
-	l.worker.loop.StopTimer(&l.timer)
+	delete(l.pool.lingering, l)
+	l.pool.worker.idleCount.Add(-1)
+	l.pool.worker.loop.StopTimer(&l.timer)
 	l.conn.Close()
 }
