@@ -2,10 +2,12 @@
 
 Found by the `recheck` tester, as a regression of [678](678-h2c-upload-buffered-by-its-server.md). A Node handler refused an upload and left it unread. At the idle stop, `server.close` waited for that connection until SIGKILL.
 
-**Cause.** The connection lingered for a minute, which exceeds the default idle and shutdown timeouts together.
+**Cause.** The connection lingered for a minute, which exceeds the default idle and shutdown timeouts together. After the host's GOAWAY, Node also stops reading its socket.
 
-**Fix.** Once the instance stops, it closes 5 s after its response. Closing it at once would cut a handler that still reads under a short idle timeout.
+**Failed attempt.** Closing the connection at the stop was not enough: Node's socket stayed in `CLOSE_WAIT`. That close remains, 5 s after the response, for servers that ignore GOAWAY.
 
-**Left.** An app whose idle and shutdown timeouts add up to less than 5 s can still be killed while it waits.
+**Fix.** After a status of 400 or more, the host sends no GOAWAY and closes after 2 s.
 
-**Test.** `TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered`.
+**Open.** The same handler with status 200 still never gets the callback of `server.close`. Without GOAWAY, every answered upload would keep a connection for a minute, and a busy app would exhaust the host's 2,048 and lose buffered bodies again.
+
+**Test.** `TestH2CAppShutsDownAfterItAbandonsAnUpload`, `TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered`.

@@ -226,9 +226,15 @@ func (c *h2cConn) mayHaveBufferedBody() bool {
 
 func (c *h2cConn) finishExchange() {
 	if c.isEndReported && c.hasRequestEnded || c.mayHaveBufferedBody() {
-		_ = c.framer.WriteGoAway(0, http2.ErrCodeNo, nil) // The server closes when its handler has finished.
+		timeout := refusedUploadTimeout
+		// After GOAWAY, the server closes when its handler has finished. Node then no longer
+		// sees the host's close, so a handler that abandons the body would block its shutdown.
+		if !c.exchange.hasErrorStatus {
+			timeout = answeredUploadTimeout
+			_ = c.framer.WriteGoAway(0, http2.ErrCodeNo, nil)
+		}
 		c.pool.endpoint.reuse.RecordUnreused(c.pool.endpoint.instance)
-		c.startLingering()
+		c.startLingering(timeout)
 	}
 	isReusable := !c.isClosed && !c.hasGoAway && !c.mayEndConnection && c.streamID < math.MaxInt32 &&
 		!c.conn.HasPendingInput() && c.unconsumedBytes == 0

@@ -13,7 +13,7 @@ const (
 	// refusedUploadTimeout applies after an error status, even while the client still sends.
 	// An HTTP/1 client's next request waits for the end of the upload.
 	refusedUploadTimeout = 2 * time.Second
-	// stoppingLingerTimeout replaces answeredUploadTimeout for a lingeringConn once its instance stops, because a
+	// stoppingLingerTimeout bounds the timeout of a lingeringConn once its instance stops, because a
 	// server's shutdown may wait for the connection. It leaves half of the default shutdown timeout to the app.
 	stoppingLingerTimeout = driver.DefaultGracePeriod / 2
 
@@ -59,16 +59,16 @@ func (u *answeredUpload) OnTimer() {
 // discards the body that it has buffered for its handler when the connection closes.
 type lingeringConn struct {
 	reactor.NopHandler
-	pool      *idlePool
-	conn      *reactor.Conn
-	startTime time.Duration
-	timer     reactor.Timer
+	pool               *idlePool
+	conn               *reactor.Conn
+	startTime, timeout time.Duration
+	timer              reactor.Timer
 }
 
 // startLingering leaves at least half of maxIdleConnections to the pools.
-func (c *appConn) startLingering() {
+func (c *appConn) startLingering(timeout time.Duration) {
 	if worker := c.pool.worker; worker.idleCount.Load() < maxIdleConnections/2 && !c.conn.IsClosed() {
-		lingering := &lingeringConn{pool: c.pool, conn: c.detachSocket(), startTime: worker.loop.Now()}
+		lingering := &lingeringConn{pool: c.pool, conn: c.detachSocket(), startTime: worker.loop.Now(), timeout: timeout}
 		lingering.conn.SetHandler(lingering)
 		worker.idleCount.Add(1)
 		c.pool.lingering[lingering] = struct{}{}
@@ -77,9 +77,9 @@ func (c *appConn) startLingering() {
 }
 
 func (l *lingeringConn) startTimer() {
-	loop, timeout := l.pool.worker.loop, answeredUploadTimeout
+	loop, timeout := l.pool.worker.loop, l.timeout
 	if l.pool.isClosed {
-		timeout = stoppingLingerTimeout
+		timeout = min(timeout, stoppingLingerTimeout)
 	}
 	loop.StartTimer(&l.timer, max(0, l.startTime+timeout-loop.Now()), reactor.TimerFunc(l.OnEOF))
 }
