@@ -40,7 +40,7 @@ type instance struct {
 	// isLoading is limiter.Sample.IsLoading, which has been set in every sample since loadingSince.
 	isLoading    bool
 	loadingSince time.Duration
-	// delayedAt is the latest sample that found the wake starved while the wake limit was lowered.
+	// delayedAt is the latest sample that found the restore or the load of the working set starved while the wake limit was lowered.
 	delayedAt time.Duration
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool

@@ -35,7 +35,9 @@ func (g *Gate) recordWakeSample(sampled *instance, sample limiter.Sample, interv
 	case !sampled.isLoading && interval.Duration > 0:
 		g.adjustWakeLimit(sampled, sampled.limiter.IsBusy() && interval.UsedCores < minWakeCPUShare*min(1, sample.CoreLimit))
 	}
-	if sampled.isWakeStarved && g.withheldWakeSlots > 0 {
+	// The app's own code can run for any length of time, and would keep its slot while warm instances use the CPUs.
+	isRestoringSnapshot := sampled.state == Restoring && sampled.pool.bootTimeout == 0 && !sampled.isResume
+	if sampled.isWakeStarved && g.withheldWakeSlots > 0 && (isRestoringSnapshot || sampled.isLoading) {
 		sampled.delayedAt = now
 	}
 }
@@ -67,7 +69,18 @@ func (g *Gate) countWakeSlots() (occupiedCount, starvedCount int) {
 
 func (g *Gate) hasFreeWakeSlot() bool {
 	occupiedCount, _ := g.countWakeSlots()
-	return occupiedCount < g.getWakeLimit() && g.countPossibleLoads() < max(maxParallelLoads, g.config.CPUCount/2)
+	limit := min(g.getWakeLimit()+g.countSlowBoots(), g.config.MaxParallelRestores)
+	return occupiedCount < limit && g.countPossibleLoads() < max(maxParallelLoads, g.config.CPUCount/2)
+}
+
+// countSlowBoots counts the boots that occupy a slot beyond Config.SlowRestoreTimeout. They use the withheld slots, so that a few cannot block all wakes.
+func (g *Gate) countSlowBoots() (bootCount int) {
+	for _, instance := range g.wakingInstances {
+		if instance.state == Restoring && instance.isSlow && instance.occupiesWakeSlot() {
+			bootCount++
+		}
+	}
+	return bootCount
 }
 
 // countPossibleLoads counts the restores that load their working set or have had no time to show that they do not.

@@ -52,3 +52,34 @@ func TestLoadsFromAFastDiskDoNotLowerTheWakeLimit(t *testing.T) {
 	require.Empty(t, m.refused)
 	require.Less(t, computeQuantile(m.served, 1), 200*time.Millisecond)
 }
+
+// Threads outside the wakes leave each of them less than minWakeCPUShare.
+func TestSlowAppsOnABusyHostDoNotBlockOtherWakes(t *testing.T) {
+	slowCost := cost{cpuTime: 1200 * time.Millisecond}
+	for _, slowPhase := range []string{"first request", "boot", "resume"} {
+		t.Run(slowPhase, func(t *testing.T) {
+			m := newCPUModel(t, 4, 100)
+			m.foreignThreadCount = 44
+			shortCost := m.restoreCost
+			if slowPhase == "first request" {
+				m.requestCost = slowCost
+			} else {
+				m.restoreCost, m.isBoot = slowCost, slowPhase == "boot"
+			}
+			for range 12 {
+				m.sendRequest(true)
+			}
+			for end := m.now + 4*time.Second; m.now < end; m.runStep() {
+				if slowPhase == "resume" {
+					for id := range m.running {
+						m.ReportResume(id)
+					}
+				}
+			}
+			m.project, m.restoreCost, m.requestCost, m.isBoot = "other", shortCost, shortCost, false
+			m.sendPoisson(1, time.Second, true)
+			require.Empty(t, m.refused)
+			require.NotEmpty(t, m.served)
+		})
+	}
+}
