@@ -14,6 +14,13 @@ import (
 // identifiers, which no search can find. Calls of the functions of math/rand leave no trace, and are missed.
 func findGoEntropyUse(space *memory.Space) {
 	const readFunction, readFunctionBeforeGo124 = "crypto/internal/sysrand.Read", "crypto/rand.(*reader).Read"
+	// BoringCrypto and the OpenSSL backends of other Go distributions bypass readFunction, which stays linked.
+	for _, backendPackage := range []string{"/boring", "/openssl", "/openssl/v2"} {
+		if hasConstant(space, space.Executable, backendPackage+".randReader.Read\x00") {
+			space.ReportHazard("its use of crypto/rand is unknown; build it without BoringCrypto or OpenSSL")
+			return
+		}
+	}
 	var flags []uint64
 	if hasGoFunction(space, readFunction) {
 		flags = listFirstUseFlags(space)

@@ -20,6 +20,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		CGO_ENABLED=0 go build -ldflags=-s -o pcg-server gosource/main.go gosource/pcg.go
 		CGO_ENABLED=0 go build -o reader-server gosource/main.go gosource/reader.go
 		CGO_ENABLED=0 go build -buildmode=pie -ldflags=-s -o stripped-server gosource/main.go
+		CGO_ENABLED=1 GOEXPERIMENT=boringcrypto go build -ldflags=-s -o boring-server gosource/main.go
 		g++ -shared -fPIC -o native.so native.cc; g++ -shared -fPIC -DREENTRANT -o reentrant.so native.cc
 		(cd extension; cargo build --offline --quiet; mv target/debug/libextension.so ../extension.node; rm -r target)
 		mkdir markupsafe; cp native.so markupsafe/_speedups.so; gcc -shared -fPIC -o libsqlite3.so.0 old_sqlite.c
@@ -76,6 +77,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Go used ChaCha8":             {"./reader-server reader $(./reader-server offset)", "a ChaCha8 generator", ""},
 		"Go prefix":                   {"./server prefix", "used crypto/rand", ""},
 		"Go prefix in a stripped PIE": {"./stripped-server prefix", "used crypto/rand", ""},
+		"Go prefix with BoringCrypto": {"./boring-server prefix", "BoringCrypto", ""},
 		"Go first use in a request":   {"./stripped-server crypto", "", ""},
 		"Go rand.Read":                {"./server read", "", ""},
 		"Go source":                   {"./server source", "a source of math/rand", ""},
@@ -106,6 +108,12 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Java other provider":      {"java Server provider", "Server$CounterProvider", ""},
 		"Java prefix":              {"java Server prefix", "used SecureRandom", ""},
 		"Java DRBG prefix":         {"java Server drbg", "used SecureRandom", ""},
+		"Java generateSeed":        {"java Server generateSeed", "used SecureRandom", ""},
+		"Java getSeed":             {"java Server getSeed", "used SecureRandom", ""},
+		"Java DRBG seed":           {"java Server DRBG", "used SecureRandom", ""},
+		"Java SHA1PRNG seed":       {"java Server SHA1PRNG", "used SecureRandom", ""},
+		"Java blocking seed":       {"java Server NativePRNGBlocking", "used SecureRandom", ""},
+		"Java seed with -Xint":     {"java -Xint Server generateSeed", "-Xint", ""},
 		"Java unused SecureRandom": {"java Server secure", "", ""},
 		"Java fixed-rate Timer":    {"java Server timer", "missed ticks", ""},
 	} {

@@ -58,10 +58,15 @@ func (h *heap) reportLiveHazards() {
 
 // findEntropyUse reports that a SecureRandom has produced bytes. They may be a pool, a seed or a prefix of identifiers,
 // which no search can find. NativePRNG creates one of mixers for its first bytes, and the other algorithms load a seeder.
+// Their generateSeed loads SeedGenerator, while that of NativePRNG changes no object.
 func (h *heap) findEntropyUse(mixers []uint64) {
 	hasSeeder := h.classes[providerPackage+"SecureRandom$SeederHolder"] != 0 || h.classes[providerPackage+"AbstractDrbg$SeederHolder"] != 0
-	if hasSeeder || slices.Max(mixers) != 0 {
+	nativeSource := h.classes[providerPackage+"NativePRNG$RandomIO"]
+	hasGeneratedSeed := h.classes[providerPackage+"SeedGenerator"] != 0 || h.hasMethodCounters(nativeSource, "implGenerateSeed")
+	if hasSeeder || hasGeneratedSeed || slices.Max(mixers) != 0 {
 		h.ReportHazard("the app used SecureRandom or UUID.randomUUID before the snapshot")
+	} else if nativeSource != 0 && !h.hasMethodCounters(nativeSource, "<init>") {
+		h.ReportHazard("its use of SecureRandom is unknown; run it without -Xint")
 	}
 }
 

@@ -26,6 +26,10 @@ public class Server {
         protected byte[] engineGenerateSeed(int size) { return ByteBuffer.allocate(size).putLong(counter++).array(); }
     }
 
+    static Supplier<Object> createCounter(byte[] seed) {
+        return new AtomicLong(ByteBuffer.wrap(seed).getLong())::incrementAndGet;
+    }
+
     static Supplier<Object> createGenerator(String variant) throws Exception {
         switch (variant) {
             case "unseeded":
@@ -56,6 +60,12 @@ public class Server {
                 return UUID.randomUUID()::toString;
             case "drbg":
                 return new AtomicLong(SecureRandom.getInstance("DRBG").nextLong())::incrementAndGet;
+            case "generateSeed":
+                return createCounter(new SecureRandom().generateSeed(8));
+            case "getSeed":
+                return createCounter(SecureRandom.getSeed(8));
+            case "DRBG", "SHA1PRNG", "NativePRNGBlocking":
+                return createCounter(SecureRandom.getInstance(variant).generateSeed(8));
             case "secure":
                 return new SecureRandom()::nextLong;
             case "timer":
