@@ -18,4 +18,4 @@ Hosts that were fenced or dead left the set in the same way, also in 2161006. Th
 
 ## Cost
 
-With fewer than four working hosts and routers, a crashed router stays a recorder until it is removed, as in 2161006. So does a crashed host in a set of four, and while two are down, changes need every controller.
+With fewer than four working hosts and routers, a crashed router stays a recorder until it is removed, as in 2161006. So does a crashed host in a set of four, and while two are down, changes need every controller. 846 limits that for dead hosts.

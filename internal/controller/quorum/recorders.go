@@ -125,11 +125,13 @@ func replaceSilentRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.
 }
 
 // retainCrashedRecorders is replaceSilentRecorders for which a crashed host is silent too. It keeps
-// none in a set below minTolerantRecorderCount, whose read quorum would need that host.
+// none in a set below minTolerantRecorderCount, whose read quorum would need that host. A dead host may
+// never return, and raises the write quorum, so it stays only while a single recorder would be left.
 func retainCrashedRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.NodeEndpoint, hasExpired func(name string) bool) []*clusterv1.NodeEndpoint {
+	withoutCrashed := replaceSilentRecorders(nodes, current, hasExpired)
 	candidates, hasCrashed := slices.Clone(nodes), nameSet{}
 	for index, record := range nodes {
-		isDown := record.State == clusterv1.NodeState_NODE_STATE_FENCED || record.State == clusterv1.NodeState_NODE_STATE_DEAD
+		isDown := record.State == clusterv1.NodeState_NODE_STATE_FENCED || (record.State == clusterv1.NodeState_NODE_STATE_DEAD && len(withoutCrashed) == 1)
 		if isDown && !record.Draining { // A graceful stop is a drain.
 			candidates[index], hasCrashed[record.Name] = proto.CloneOf(record), true
 			candidates[index].State = clusterv1.NodeState_NODE_STATE_SUSPECT
@@ -139,7 +141,7 @@ func retainCrashedRecorders(nodes []*clusterv1.NodeRecord, current []*clusterv1.
 	if len(selected) >= minTolerantRecorderCount {
 		return selected
 	}
-	return replaceSilentRecorders(nodes, current, hasExpired)
+	return withoutCrashed
 }
 
 // suspicionTimes has, by node name, when this controller first saw the node's current suspicion.

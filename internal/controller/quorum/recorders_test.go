@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
 	"cirrus.example/cirrus/internal/cluster/progress"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestReadAndWriteQuorumsOverlap(t *testing.T) {
@@ -107,7 +109,10 @@ func TestCrashedHostsStayRecordersWhileTheSetNeedsThemToTolerateALoss(t *testing
 		state                clusterv1.NodeState
 		isDraining           bool
 		expectedCount        int
-	}{{6, 5, fenced, false, 4}, {6, 5, dead, false, 4}, {6, 1, dead, false, 5}, {6, 5, dead, true, 1}, {3, 1, dead, false, 2}} {
+	}{
+		{6, 5, fenced, false, 4}, {6, 5, dead, false, 4}, {6, 1, dead, false, 5}, {6, 5, dead, true, 1}, {3, 1, dead, false, 2},
+		{4, 1, fenced, false, 4}, {4, 1, dead, false, 3}, {4, 2, dead, false, 2},
+	} {
 		var nodes []*clusterv1.NodeRecord
 		for _, name := range []string{"a", "b", "c", "d", "e", "f"}[:scenario.hostCount] {
 			nodes = append(nodes, &clusterv1.NodeRecord{Name: name, Machine: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
@@ -121,4 +126,21 @@ func TestCrashedHostsStayRecordersWhileTheSetNeedsThemToTolerateALoss(t *testing
 			require.Len(t, current, scenario.expectedCount, "%+v", scenario)
 		}
 	}
+}
+
+// Two of four hosts lose power and are declared dead. The others follow, and one of them is destroyed.
+func TestReadQuorumSurvivesASlowPowerLossThatDestroysOneMachine(t *testing.T) {
+	var nodes []*clusterv1.NodeRecord
+	for _, name := range []string{"a", "b", "c", "d"} {
+		nodes = append(nodes, &clusterv1.NodeRecord{Name: name, Machine: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE})
+	}
+	current := selectRecorders(nodes, nil)
+	require.Len(t, current, 4)
+	nodes[0].State, nodes[1].State = clusterv1.NodeState_NODE_STATE_DEAD, clusterv1.NodeState_NODE_STATE_DEAD
+	record := &clusterv1.RecorderRecord{Current: retainCrashedRecorders(nodes, current, func(string) bool { return false })}
+	var violation error
+	if !hasQuorum(record, nameSet{"a": true, "b": true, "c": true}, computeReadQuorum) {
+		violation = fmt.Errorf("recorders %v have no read quorum without d", nameSet{}.listMissing(record.Current))
+	}
+	knownbug.Expect(t, "dead hosts leave too few recorders for a restart", violation)
 }
