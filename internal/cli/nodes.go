@@ -60,7 +60,7 @@ func newNodeCommand() *cobra.Command {
 		call.printWarning(result.GetWarning())
 		return call.printLine(result, "removed %s", call.arguments[0])
 	})
-	remove.Flags().BoolVar(&force, "force", false, "remove a controller although that leaves too few copies of an artifact, or declare a node gone that fell silent during its drain")
+	remove.Flags().BoolVar(&force, "force", false, "remove a controller although that leaves too few copies of an artifact, or declare a silent node gone (caps can be exceeded if it still runs)")
 	drain.ValidArgsFunction, remove.ValidArgsFunction = completeArguments(listNodeNames), completeArguments(listNodeNames)
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)
 }

@@ -211,7 +211,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 	switch host.State {
 	case Active:
 		silence := now.Sub(host.silentSince)
-		if isIsolated && !host.isDeclaredGone() && !host.hasWaitingSuccessor {
+		if isIsolated && !host.DeclaredGone && !host.hasWaitingSuccessor {
 			silence = host.inspectedAt.Sub(maxTime(host.silentSince, host.witnessHeardAt))
 		}
 		if silence >= d.timing.SuspectTimeout {
@@ -242,7 +242,7 @@ func (d *Detector) computeHostState(host *trackedNode, isIsolated bool, now time
 // isRemovalDue takes the operator's word in place of the witnesses that do not answer. It still
 // waits for the survival deadline, because the instances of a paused host run until then.
 func (d *Detector) isRemovalDue(host *trackedNode, now time.Time) bool {
-	return host.isDeclaredGone() && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay()
+	return host.DeclaredGone && now.Sub(maxTime(host.evidence.since, host.witnessHeardAt)) >= d.timing.DeathDelay()
 }
 
 func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State {
@@ -251,7 +251,7 @@ func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State 
 		return Suspect
 	case router.State == Suspect && router.Phase == Stopping && now.Sub(router.silentSince) < d.timing.DeathDelay():
 		// A removal would close the sessions of a router that is only paused in its drain.
-	case router.State == Suspect && router.isDeclaredGone(), router.State == Dead && router.RemovalRequested:
+	case router.State == Suspect && router.DeclaredGone, router.State == Dead && router.RemovalRequested:
 		return Removed
 	}
 	return router.State

@@ -16,7 +16,13 @@ func (c *testCluster) waitForReports(host *testProcess, timeout time.Duration) m
 
 func (c *testCluster) requestRemoval(process *testProcess) {
 	record := c.records[process.Name]
-	record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
+	record.RequestRemoval(false)
+	c.writeRecord(record)
+}
+
+func (c *testCluster) forceRemoval(process *testProcess) {
+	record := c.records[process.Name]
+	record.RequestRemoval(true)
 	c.writeRecord(record)
 }
 
@@ -159,7 +165,7 @@ func TestRemovalWaitsWhileWitnessesHearTheHost(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	host := c.hosts[0]
 	c.blockLinks(host.Name, controllerName)
-	c.requestRemoval(host)
+	c.forceRemoval(host)
 	c.runFor(time.Minute)
 	require.Equal(t, Fenced, c.records[host.Name].State)
 
@@ -186,13 +192,40 @@ func TestOperatorRemovesHostWhenAllWitnessesAreLost(t *testing.T) {
 	c.runFor(2 * time.Minute)
 	require.Equal(t, Suspect, c.records[host.Name].State)
 	c.requestRemoval(host)
+	c.runFor(2 * time.Minute)
+	require.Equal(t, Suspect, c.records[host.Name].State)
+	c.forceRemoval(host)
 	c.waitForState(host, Removed, 40*time.Second)
+}
+
+func TestRemovalDuringAPartitionOfTheControllersWaitsForWitnesses(t *testing.T) {
+	for _, state := range []State{Active, Suspect} {
+		c := newTestCluster(t, 1, 3, 3)
+		host := c.hosts[0]
+		for _, process := range slices.Concat(c.routers, c.hosts[:1]) {
+			c.blockLinks(controllerName, process.Name)
+		}
+		if state == Suspect {
+			c.waitForState(host, Suspect, 30*time.Second)
+		}
+		for _, process := range c.hosts {
+			c.blockLinks(controllerName, process.Name)
+		}
+		c.runFor(5 * time.Second)
+		c.requestRemoval(host)
+		c.runFor(2 * time.Minute)
+		require.Equal(t, state, c.records[host.Name].State)
+		clear(c.blockedLinks)
+		c.requireAdmission(10*time.Second, host)
+		c.killProcess(host)
+		c.waitForState(host, Removed, 45*time.Second)
+	}
 }
 
 func TestHostThatDrainsForItsRemovalOutlastsAPartitionOfTheControllers(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 3)
 	host := c.hosts[0]
-	c.requestRemoval(host)
+	c.forceRemoval(host) // The next renewal refutes it.
 	c.runFor(3 * time.Second)
 	for _, process := range slices.Concat(c.hosts, c.routers) {
 		c.blockLinks(controllerName, process.Name)
@@ -209,7 +242,7 @@ func TestOperatorRemovesTheOnlyHostWhenAllWitnessesAreLost(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	c.killProcess(c.hosts[0])
 	c.killProcess(c.routers[0])
-	c.requestRemoval(c.hosts[0])
+	c.forceRemoval(c.hosts[0])
 	c.waitForState(c.hosts[0], Removed, 45*time.Second)
 }
 

@@ -105,9 +105,9 @@ type Record struct {
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool
 	RemovalRequested bool
-	// RenewedSinceRemovalRequest means that the node ran after the operator's first or last forced request
-	// for its removal. That request is then no evidence that the node is gone.
-	RenewedSinceRemovalRequest bool
+	// DeclaredGone lets the operator's word replace evidence that the node has stopped.
+	// It implies RemovalRequested, and the node's next renewal clears it.
+	DeclaredGone bool
 	// OpenRequestsKnown is set in a Fenced record once every router has
 	// reported. OpenRequests then bounds the host's open requests by service
 	// key, and all other slots that were granted to the host are free.
@@ -125,8 +125,12 @@ func (r Record) AssignRevision(revision int64) Record {
 	return r
 }
 
-// isDeclaredGone reports whether the operator's word may replace evidence that the node has stopped.
-func (r Record) isDeclaredGone() bool { return r.RemovalRequested && !r.RenewedSinceRemovalRequest }
+// RequestRemoval applies an operator's request. A silent host may still run, so only isForced declares it gone.
+// No witness observes a router, so the first request does that too. A script repeats it while the router drains.
+func (r *Record) RequestRemoval(isForced bool) {
+	r.DeclaredGone = r.DeclaredGone || isForced || (r.Role == RoleRouter && !r.RemovalRequested)
+	r.RemovalRequested = true
+}
 
 // IsDraining reports whether the node should hand over its duties and get no new ones.
 func (r Record) IsDraining() bool {

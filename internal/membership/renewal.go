@@ -65,9 +65,9 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
 	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots,
-		record.isDeclaredGone():
+		record.DeclaredGone:
 		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
-		record.LacksSnapshots, record.RenewedSinceRemovalRequest = request.LacksSnapshots, record.RemovalRequested
+		record.LacksSnapshots, record.DeclaredGone = request.LacksSnapshots, false
 		return reply, new(record.withState(Active))
 	}
 	reply = RenewReply{

@@ -78,7 +78,7 @@ func TestRouterThatDrainsForItsRemovalSurvivesAPause(t *testing.T) {
 	c.runFor(2 * time.Minute)
 	require.Equal(t, Suspect, c.records[router.Name].State)
 	c.killProcess(router)
-	c.requestRemoval(router)
+	c.forceRemoval(router)
 	c.waitForState(router, Removed, 4*time.Second)
 }
 

@@ -25,7 +25,7 @@ func TestRemovalOfSilentHostKeepsTheCap(t *testing.T) {
 			}
 			s.runFor(s.drawDuration(12 * time.Second))
 			record := *s.store.current.findNode(s.home.name)
-			record.RemovalRequested = true
+			record.RequestRemoval(seed%2 == 0)
 			s.store.swapNode(record)
 			s.waitForState(s.home, membership.Removed)
 			s.checkHost(s.home)
@@ -34,6 +34,35 @@ func TestRemovalOfSilentHostKeepsTheCap(t *testing.T) {
 			s.runFor(time.Minute)
 			s.home.crash()
 			s.home.isDecommissioned = true
+		})
+	}
+}
+
+// The host reaches its witnesses throughout, and no controller can ask them.
+func TestRemovalDuringAPartitionOfTheControllersKeepsTheCapAndTheStream(t *testing.T) {
+	for index := range max(1, *scheduleCount/50) {
+		seed := *firstSeed + index
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := startScriptWithOptions(t, newSettings(1), func(o *options) { o.seed, o.routerCount = seed, 1+int(seed%3) })
+			streams := s.openStreams(1, s.home)
+			require.Len(t, streams, 1)
+			unblock := blockPaths(s.listMachines(true, false, false), s.listMachines(false, true, true), false)
+			s.runFor(time.Second + s.drawDuration(20*time.Second))
+			record := *s.store.current.findNode(s.home.name)
+			record.RequestRemoval(false)
+			s.store.swapNode(record)
+			s.runFor(time.Minute)
+			require.NotEqual(t, membership.Removed, s.store.current.findNode(s.home.name).State)
+
+			unblock()
+			s.runFor(10 * time.Second)
+			require.Empty(t, s.openStreams(1))
+			s.requireOpen(streams)
+
+			s.home.crash()
+			s.home.isDecommissioned = true
+			s.waitForState(s.home, membership.Removed)
 		})
 	}
 }

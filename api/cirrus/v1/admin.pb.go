@@ -596,7 +596,7 @@ type RemoveNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Remove a controller although that leaves too few copies of an artifact, or
-	// declare a host or router gone that fell silent while it drained for its removal.
+	// declare a silent host or router gone. If such a host still runs, caps can be exceeded.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -315,23 +315,23 @@ type NodeRecord struct {
 	// Set in the tombstone of a REMOVED node, which no other record refers to. It is deleted at this time.
 	ExpireTimeUnixMillis int64 `protobuf:"varint,16,opt,name=expire_time_unix_millis,json=expireTimeUnixMillis,proto3" json:"expire_time_unix_millis,omitempty"`
 	// The remaining fields are described in internal/membership.Record.
-	DiskId                     string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
-	ProcessId                  uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	Phase                      NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
-	SuspectRevision            int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
-	Restarted                  bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
-	DrainRequested             bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
-	RemovalRequested           bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
-	RenewedSinceRemovalRequest bool      `protobuf:"varint,51,opt,name=renewed_since_removal_request,json=renewedSinceRemovalRequest,proto3" json:"renewed_since_removal_request,omitempty"`
-	PredecessorMayRun          bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
-	DrainsForProblem           bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
-	LacksSnapshots             bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
-	LockId                     string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
-	SourceIp                   string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
-	Weight                     uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
-	JoinTimeUnixMicros         int64     `protobuf:"varint,50,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	DiskId             string    `protobuf:"bytes,20,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	ProcessId          uint64    `protobuf:"fixed64,21,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Phase              NodePhase `protobuf:"varint,22,opt,name=phase,proto3,enum=cirrus.cluster.v1.NodePhase" json:"phase,omitempty"`
+	SuspectRevision    int64     `protobuf:"varint,23,opt,name=suspect_revision,json=suspectRevision,proto3" json:"suspect_revision,omitempty"`
+	Restarted          bool      `protobuf:"varint,24,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	DrainRequested     bool      `protobuf:"varint,25,opt,name=drain_requested,json=drainRequested,proto3" json:"drain_requested,omitempty"`
+	RemovalRequested   bool      `protobuf:"varint,26,opt,name=removal_requested,json=removalRequested,proto3" json:"removal_requested,omitempty"`
+	DeclaredGone       bool      `protobuf:"varint,52,opt,name=declared_gone,json=declaredGone,proto3" json:"declared_gone,omitempty"`
+	PredecessorMayRun  bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	DrainsForProblem   bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
+	LacksSnapshots     bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
+	LockId             string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
+	SourceIp           string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
+	Weight             uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
+	JoinTimeUnixMicros int64     `protobuf:"varint,50,opt,name=join_time_unix_micros,json=joinTimeUnixMicros,proto3" json:"join_time_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -532,9 +532,9 @@ func (x *NodeRecord) GetRemovalRequested() bool {
 	return false
 }
 
-func (x *NodeRecord) GetRenewedSinceRemovalRequest() bool {
+func (x *NodeRecord) GetDeclaredGone() bool {
 	if x != nil {
-		return x.RenewedSinceRemovalRequest
+		return x.DeclaredGone
 	}
 	return false
 }
@@ -1063,7 +1063,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13initial_shard_count\x18\x06 \x01(\rR\x11initialShardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\xb5\n" +
+	" \x01(\tR\x10rollbackEvidence\"\x97\n" +
 	"\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
@@ -1093,8 +1093,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x10suspect_revision\x18\x17 \x01(\x03R\x0fsuspectRevision\x12\x1c\n" +
 	"\trestarted\x18\x18 \x01(\bR\trestarted\x12'\n" +
 	"\x0fdrain_requested\x18\x19 \x01(\bR\x0edrainRequested\x12+\n" +
-	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12A\n" +
-	"\x1drenewed_since_removal_request\x183 \x01(\bR\x1arenewedSinceRemovalRequest\x12.\n" +
+	"\x11removal_requested\x18\x1a \x01(\bR\x10removalRequested\x12#\n" +
+	"\rdeclared_gone\x184 \x01(\bR\fdeclaredGone\x12.\n" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12,\n" +
 	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12'\n" +
 	"\x0flacks_snapshots\x18- \x01(\bR\x0elacksSnapshots\x12\x17\n" +

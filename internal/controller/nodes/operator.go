@@ -40,7 +40,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is shutting down for its removal, which cannot be cancelled; join it again afterwards", name))
 		}
 		record.DrainRequested = draining
-		record.RemovalRequested = record.RemovalRequested && draining
+		record.RemovalRequested, record.DeclaredGone = record.RemovalRequested && draining, record.DeclaredGone && draining
 		return nil
 	})
 }
@@ -49,7 +49,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // exits, so that no stream is cut. A silent host is removed once its survival
 // deadline has passed. If that takes too long,
 // RemoveNode returns an error and the removal continues. isGone is the operator's word that
-// a node has stopped although it ran after an earlier request. Errors have Connect codes.
+// the node has stopped, for Record.RequestRemoval. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
 	err := s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
 		if store.IsInService(s.store.Nodes.Get(name)) {
@@ -59,9 +59,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 			}
 			s.store.Nodes.Expect(txn, other.Name, other.StoreRevision) // A concurrent call may remove it.
 		}
-		if isGone || !record.RemovalRequested { // A script repeats the request for as long as the node drains.
-			record.RemovalRequested, record.RenewedSinceRemovalRequest = true, false
-		}
+		record.RequestRemoval(isGone)
 		return nil
 	})
 	if err != nil {
@@ -83,9 +81,9 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 		}
 		reason := "the routers have not confirmed that it is silent"
 		if state == membership.Active {
-			reason = "it is waiting for its open streams to end"
-		} else if record.RenewedSinceRemovalRequest {
-			reason = "it fell silent during its drain and may still run (use --force if it is gone)"
+			reason = "it is waiting for its open streams to end, or no witness confirms that it is silent"
+		} else if !record.DeclaredGone {
+			reason = "it is silent but may still run (use --force if it is gone)"
 		}
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is not removed yet, because %s; the removal continues in the background", name, reason))
 	}
@@ -104,8 +102,7 @@ func (s *Service) updateNode(ctx context.Context, name string, update func(*stor
 		record := previous
 		err := update(txn, &record)
 		// Rewriting a Suspect record restarts the wait before the host is fenced.
-		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested ||
-			record.RenewedSinceRemovalRequest != previous.RenewedSinceRemovalRequest {
+		if record.DrainRequested != previous.DrainRequested || record.RemovalRequested != previous.RemovalRequested || record.DeclaredGone != previous.DeclaredGone {
 			s.nodes.putRecord(txn, record)
 		}
 		return err

@@ -34,17 +34,25 @@ func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
 	require.Equal(t, connect.CodeFailedPrecondition, connect.CodeOf(c.service.DrainNode(t.Context(), removed, false)))
 }
 
-func TestOnlyAForcedRepetitionDeclaresADrainingNodeGone(t *testing.T) {
+func TestOnlyAForcedRequestDeclaresAHostOrADrainingRouterGone(t *testing.T) {
 	t.Parallel()
-	for _, isGone := range []bool{false, true} {
+	const host, router = clusterv1.NodeRole_NODE_ROLE_HOST, clusterv1.NodeRole_NODE_ROLE_ROUTER
+	for _, scenario := range []struct {
+		role                                 clusterv1.NodeRole
+		isRepetition, isForced, expectedGone bool
+	}{
+		{host, false, false, false}, {host, true, false, false}, {host, false, true, true}, {host, true, true, true},
+		{router, false, false, true}, {router, true, false, false}, {router, true, true, true},
+	} {
 		s := storetest.Open(t)
-		storetest.Put(t, s, s.Nodes, "host", &clusterv1.NodeRecord{
-			Name: "host", Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_SUSPECT, RemovalRequested: true, RenewedSinceRemovalRequest: true,
+		storetest.Put(t, s, s.Nodes, "node", &clusterv1.NodeRecord{
+			Name: "node", Role: scenario.role, State: clusterv1.NodeState_NODE_STATE_SUSPECT, Phase: clusterv1.NodePhase(membership.Running), RemovalRequested: scenario.isRepetition,
 		})
 		service := New(s, Config{})
 		service.config.Timing = membership.Timing{} // No detector runs, so the call need not wait.
-		err := service.RemoveNode(t.Context(), "host", isGone)
-		require.ErrorContains(t, err, "is not removed yet")
-		require.Equal(t, !isGone, s.Nodes.Get("host").RenewedSinceRemovalRequest)
+		require.ErrorContains(t, service.RemoveNode(t.Context(), "node", scenario.isForced), "is not removed yet")
+		require.Equal(t, scenario.expectedGone, s.Nodes.Get("node").DeclaredGone, "%+v", scenario)
+		require.NoError(t, service.DrainNode(t.Context(), "node", false))
+		require.False(t, s.Nodes.Get("node").DeclaredGone, "a cancelled removal must not stay declared")
 	}
 }

@@ -40,8 +40,7 @@ func EncodeRecord(record membership.Record) *clusterv1.NodeRecord {
 		PredecessorMayRun:  record.PredecessorMayRun,
 		DrainRequested:     record.DrainRequested,
 		RemovalRequested:   record.RemovalRequested,
-
-		RenewedSinceRemovalRequest: record.RenewedSinceRemovalRequest,
+		DeclaredGone:       record.DeclaredGone,
 	}
 }
 
@@ -80,9 +79,7 @@ func DecodeRecord(message *clusterv1.NodeRecord) membership.Record {
 		PredecessorMayRun: message.PredecessorMayRun,
 		DrainRequested:    message.DrainRequested,
 		RemovalRequested:  message.RemovalRequested,
-
-		RenewedSinceRemovalRequest: message.RenewedSinceRemovalRequest,
-
+		DeclaredGone:      message.DeclaredGone,
 		OpenRequestsKnown: message.OpenSlotsKnown,
 		OpenRequests:      message.OpenSlots,
 	}
