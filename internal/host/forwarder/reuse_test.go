@@ -75,6 +75,7 @@ func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 			f.performCall(getHead)
 		}
 		require.EqualValues(t, 2, f.grant.Endpoint.openCount.Load(), "one more than the concurrent requests")
+		require.EqualValues(t, 2*maxPoolSize, f.instance.connectCount.Load(), "a full pool must not give a client another's connection")
 	})
 }
 
