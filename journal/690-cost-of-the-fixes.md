@@ -15,6 +15,17 @@ Each comparison ran 2161006 and the new code alternately, three times each, on a
 
 The likely cause is [540](540-unread-body-swaps-responses.md): the workload has 256 client connections, and a pool keeps 128 app connections, so many requests dial. No profile confirmed that.
 
+[821](821-app-that-closes-connections-above-its-limit.md) then made each new connection replace an idle one. The same command at c299ad7, on another VM whose first pair of runs lost CPU time to its host:
+
+| | CPU per request, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 2161006 | 83, 70, 67 | 1.91, 1.51, 1.59 | 12.6, 7.3, 7.0 |
+| New | 168, 139, 136 | 1.97, 1.32, 1.26 | 21.1, 43.7, 66.0 |
+| nginx, beside the new code | 169, 164, 155 | 1.28, 0.98, 0.94 | 6.1, 5.2, 4.4 |
+| HAProxy, beside the new code | 201, 196, 193 | 1.11, 1.06, 1.03 | 5.8, 5.2, 4.8 |
+
+So a warm request costs twice as much as before. The cause of the higher p99 was not investigated.
+
 ## Wakes
 
 `bench/with-database cirrus-bench real-mix bench/workloads/real-mix.json --services 48 --earlier-wakes 6 --duration 60s`, with 179 single wakes per run. The overhead is in ms.

@@ -521,3 +521,17 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 801 [Tests that were deleted or weakened before the second release](801-weakened-tests.md)
 - 802 [CI ran no race detector](802-race-detector.md)
 - 803 [A link's target that was not UTF-8 changed in the upload](803-link-target-not-utf8.md)
+- 820 [Requests above the cap waited up to the router's deadline](820-excess-requests-waited-behind-a-backlog.md)
+- 821 [Idle connections of departed clients filled an app's connection limit](821-app-that-closes-connections-above-its-limit.md)
+- 822 [Two tests failed once each under load](822-two-tests-that-failed-under-load.md)
+- 823 [A host that returned from `dead` started nothing for 10 s](823-host-waited-for-a-reused-pid.md)
+- 824 [A server got two SIGTERMs below a wrapper that signals its group](824-second-sigterm-below-a-group-signal.md)
+- 825 [Python 2 did not load the app's `sitecustomize`](825-python-2-lost-its-sitecustomize.md)
+- 826 [A failing exit hung for 10 s beside a failed `exec`](826-failing-exit-waited-for-vfork.md)
+- 827 [A lingering h2c connection blocked the app's shutdown](827-lingering-connection-blocked-a-shutdown.md)
+- 828 [Suspicions about admission and forwarding that led to no change](828-suspicions-about-admission-and-forwarding.md)
+- 840 [Slow first requests on a busy host blocked all wakes](840-slow-apps-block-all-wakes.md)
+- 841 [Clones of a Go app with BoringCrypto repeated identifiers](841-boringcrypto-clones-repeat-identifiers.md)
+- 842 [Clones repeated a value from Java's `generateSeed`](842-java-generate-seed-is-missed.md)
+- 845 [A first removal during a partition of the controllers doubled the cap](845-removal-in-a-partition-doubled-the-cap.md)
+- 846 [A dead host that stayed a recorder blocked deploys](846-dead-recorder-blocked-deploys.md)
