@@ -68,6 +68,9 @@ type Suspended interface {
 	// clocks count the time asleep only after a further suspension, so that no timer of the app is overdue.
 	PrepareIdleResume(omitsSleep bool)
 
+	// HasPeerData reports whether the peer of any kept connection has sent more than its close.
+	HasPeerData() bool
+
 	// ListConnections returns the remote addresses of the kept connections.
 	ListConnections() []string
 

@@ -147,6 +147,9 @@ func (s *suspendedInstance) returnKey(key driver.EncryptionKey) {
 	s.key, s.isConsumed = key, false
 }
 
+// HasPeerData implements driver.Suspended.
+func (s *suspendedInstance) HasPeerData() bool { return s.connections.HasPeerData() }
+
 // PrepareIdleResume implements driver.Suspended.
 func (s *suspendedInstance) PrepareIdleResume(omitsSleep bool) {
 	s.isIdleResume, s.omitsSleep = true, omitsSleep

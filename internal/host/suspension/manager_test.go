@@ -30,7 +30,7 @@ type fakeApp struct {
 	start                     driver.StartDecision
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
-	omitsSleep                bool
+	omitsSleep, hasPeerData   bool
 	bootDuration              time.Duration
 
 	mutex                sync.Mutex
@@ -84,6 +84,7 @@ func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Susp
 }
 
 func (*fakeApp) ListConnections() []string { return nil }
+func (a *fakeApp) HasPeerData() bool       { return a.hasPeerData }
 func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

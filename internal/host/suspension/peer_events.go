@@ -18,7 +18,8 @@ func isHTTPServer(address string) bool {
 }
 
 // handlePeerEvent lets the instance handle an early event of an HTTP server and sleep on. Any other event stops it.
-// No timer may be overdue then: an event loop would run it first, and it could write to the closed connection.
+// After a close no timer may be overdue: an event loop would run it first, and it could write to the closed connection.
+// Data may be a job, which needs clocks that count the sleep.
 func (m *Manager) handlePeerEvent(e *entry, address string) {
 	<-e.saved // The entry of a build enters the table after its peers are watched.
 	m.updateService(e.ServiceKey, func(row *service) {
@@ -28,7 +29,11 @@ func (m *Manager) handlePeerEvent(e *entry, address string) {
 		// Each connection closes once, so an app with more events reconnects or receives messages.
 		allowedCount := min(e.maxDeliveryCount, e.cost.ConnectionCount)
 		if !isHTTPServer(address) || allowedCount == 0 || e.commitTimer != nil || time.Since(e.idleTime) > maxDeliveryDelay {
-			m.stopEntryLocked(row, pausedTimersError(address+" sent data or closed its connection"))
+			cause := errors.New(address + " sent data or closed its connection")
+			if e.suspended != nil && !e.suspended.HasPeerData() {
+				cause = pausedTimersError(cause.Error())
+			}
+			m.stopEntryLocked(row, cause)
 			return
 		}
 		next := m.newEntry(e.Identity, e.spec)
@@ -49,7 +54,7 @@ func (m *Manager) resumeInStopSlot(ctx context.Context, e *entry) driver.Suspend
 
 // deliverEvent resumes e without requests, and saves it as next. A wake can take the running instance over from next.
 func (m *Manager) deliverEvent(e, next *entry) {
-	e.suspended.PrepareIdleResume(true)
+	e.suspended.PrepareIdleResume(!e.suspended.HasPeerData())
 	process := m.resumeInStopSlot(next.ctx, e)
 	if process == nil {
 		m.abandonEntry(next)

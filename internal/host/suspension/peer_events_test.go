@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 const httpServerAddress = "192.0.2.1:443"
@@ -24,11 +26,41 @@ func TestPeerEventLeavesNoTimerOverdue(t *testing.T) {
 			require.True(f, endIdleInstance(f.startInstance()))
 			f.sendPeerEvent(address)
 			time.Sleep(time.Second)
-			f.app.mutex.Lock()
-			defer f.app.mutex.Unlock()
-			require.True(f, f.app.omitsSleep)
+			require.True(f, f.hasOmittedSleep())
 		})
 	}
+}
+
+func (f *fixture) hasOmittedSleep() bool {
+	f.app.mutex.Lock()
+	defer f.app.mutex.Unlock()
+	return f.app.omitsSleep
+}
+
+func TestPeerDataSeesTheTimeAsleep(t *testing.T) {
+	for _, address := range []string{httpServerAddress, "192.0.2.1:6379"} {
+		runTest(t, address, func(f *fixture) {
+			f.app.cost.ConnectionCount, f.app.hasPeerData = 1, true
+			require.True(f, endIdleInstance(f.startInstance()))
+			f.sendPeerEvent(address)
+			time.Sleep(time.Second)
+			require.False(f, f.hasOmittedSleep())
+		})
+	}
+}
+
+func TestWakeDuringADeliverySeesTheTimeAsleep(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.app.cost.ConnectionCount = 1
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.sendPeerEvent(httpServerAddress)
+		f.startInstance().process.Stop(0)
+		var violation error
+		if f.hasOmittedSleep() {
+			violation = errors.New("the wake got an instance that was resumed with omitsSleep")
+		}
+		knownbug.Expect(f, "a wake during a delivery keeps lagging monotonic clocks", violation)
+	})
 }
 
 func TestPeerEvent(t *testing.T) {
