@@ -58,6 +58,8 @@ type Endpoint struct {
 	slowResponseTime atomic.Int64
 	// mayLimitConnections means that a new connection has had to wait beside idle ones.
 	mayLimitConnections atomic.Bool
+	// probingPool is the only pool that keeps another client's connection to measure the keep-alive timeout.
+	probingPool atomic.Pointer[idlePool]
 
 	mutex    sync.Mutex
 	pools    []*idlePool // one for each loop that has used the endpoint

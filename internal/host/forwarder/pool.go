@@ -46,7 +46,10 @@ func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
 	if len(p.connections) > 0 {
 		p.endpoint.reuse.RecordSurvival(now - p.connections[0].idleSince)
 	}
-	replacedIndex := 1 // The oldest connection stays even if it is unusable, because its age widens the reuse window.
+	replacedIndex := 0
+	if len(p.connections) > 0 && (p.connections[0].clientConnectionID == clientConnectionID || p.tryBecomeProbingPool()) {
+		replacedIndex = 1 // The oldest connection stays even if it is unusable, because its age widens the reuse window.
+	}
 	for index, idle := range slices.Backward(p.connections) {
 		if idle.clientConnectionID != clientConnectionID {
 			continue
@@ -67,6 +70,10 @@ func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
 		p.closeOldest()
 	}
 	return dialApp(p, p.endpoint.protocol)
+}
+
+func (p *idlePool) tryBecomeProbingPool() bool {
+	return p.endpoint.probingPool.Load() == p || p.endpoint.probingPool.CompareAndSwap(nil, p)
 }
 
 // hasInput asks the kernel in the case of HTTP/2, where a GOAWAY can arrive at any idle time.
@@ -112,6 +119,9 @@ func (p *idlePool) discardConnection(idle *appConn) {
 func (p *idlePool) removeAt(index int) {
 	p.connections = slices.Delete(p.connections, index, index+1)
 	p.worker.idleCount.Add(-1)
+	if len(p.connections) == 0 && p.endpoint.probingPool.Load() == p {
+		p.endpoint.probingPool.Store(nil)
+	}
 }
 
 func (p *idlePool) closeAt(index int) {

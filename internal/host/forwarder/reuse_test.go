@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
@@ -77,6 +79,29 @@ func TestIdleConnectionsOfDepartedClientsAreBounded(t *testing.T) {
 		require.EqualValues(t, 2, f.grant.Endpoint.openCount.Load(), "one more than the concurrent requests")
 		require.EqualValues(t, 2*maxPoolSize, f.instance.connectCount.Load(), "a full pool must not give a client another's connection")
 	})
+}
+
+func TestIdleConnectionsAreBoundedOverAllLoops(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.servePeerAddress()
+	for loopIndex := range f.server.workers {
+		if loopIndex > 0 {
+			f.dialSession()
+		}
+		for range 4 {
+			f.clientConnectionID++
+			f.performCall(getHead)
+			f.waitForLeaseCount(0)
+		}
+	}
+	f.publishGrant()
+	openCount := int(f.grant.Endpoint.openCount.Load())
+	require.LessOrEqual(t, openCount, len(f.server.workers)+1)
+	var violation error
+	if openCount > 2 {
+		violation = fmt.Errorf("%d connections are open after sequential requests", openCount)
+	}
+	knownbug.Expect(t, "each event loop keeps an idle connection", violation)
 }
 
 func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
