@@ -9,7 +9,10 @@ import (
 // A Pending decision needs a frame only if leased.IsPending.
 func ConvertDecision(decision *gate.Decision) (leased session.Leased, rejection session.Rejection) {
 	if decision.Status == gate.Rejected {
-		return leased, session.Rejection{LoadFlags: decision.LoadFlags, Code: decision.Code, Retry: decision.Retry, Holders: decision.Hosts}
+		return leased, session.Rejection{
+			LoadFlags: decision.LoadFlags, Code: decision.Code, Retry: decision.Retry, Holders: decision.Hosts,
+			HasQueueTimeoutExpired: decision.HasQueueTimeoutExpired,
+		}
 	}
 	leased = session.Leased{
 		LoadFlags:    decision.LoadFlags,

@@ -47,7 +47,9 @@ func (r *Request) HandleRejection(rejection *session.Rejection) {
 	case retry == session.RetryElsewhere:
 		r.continueRound(source.host, rejection)
 	default:
-		if rejection.Code == failure.ConcurrencyLimit {
+		if rejection.HasQueueTimeoutExpired { // That timeout counts from the arrival, so only older requests have passed it too.
+			s.saturationTime = max(s.saturationTime, r.arrivalTime)
+		} else if rejection.Code == failure.ConcurrencyLimit {
 			s.saturationTime = max(s.saturationTime, r.sendTime)
 		}
 		r.refuse(rejection.Code)

@@ -68,3 +68,17 @@ func TestRequestsStayOnASilentHomeOnlyWhileAllReplicasStall(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiredQueueTimeoutRefusesNoYoungerRequest(t *testing.T) {
+	f := newFixture()
+	expired := f.submitRequests(20)
+	f.advanceClock(3 * time.Second)
+	younger := f.submitRequests(1)[0]
+	f.advanceClock(time.Millisecond)
+	for _, request := range expired {
+		request.HandleRejection(&session.Rejection{Code: failure.ConcurrencyLimit, HasQueueTimeoutExpired: true})
+		f.advanceClock(0)
+	}
+	require.Zero(t, younger.code)
+	require.Equal(t, stateSent, younger.state)
+}

@@ -181,14 +181,14 @@ func (l *Leased) decode(payload []byte) (ok bool) {
 }
 
 func (r *Rejection) encode(output []byte) []byte {
-	output = appendFlags(output, r.IsOverloaded, r.UsesReplicas)
+	output = appendFlags(output, r.IsOverloaded, r.UsesReplicas, r.HasQueueTimeoutExpired)
 	output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(r.Code)), uint64(r.Retry))
 	return appendStrings(output, r.Holders...)
 }
 
 func (r *Rejection) decode(payload []byte) (ok bool) {
 	reader := payloadReader{rest: payload}
-	reader.readFlags(&r.IsOverloaded, &r.UsesReplicas)
+	reader.readFlags(&r.IsOverloaded, &r.UsesReplicas, &r.HasQueueTimeoutExpired)
 	r.Code = failure.Code(reader.readUint())
 	r.Retry = Retry(reader.readUint())
 	r.Holders = reader.readStrings()

@@ -122,6 +122,8 @@ type Rejection struct {
 	Code    failure.Code // the refusal, should the router not retry
 	Retry   Retry
 	Holders []string // names of hosts to try, best first
+	// HasQueueTimeoutExpired means that Code is failure.ConcurrencyLimit, and that younger requests may still wait for a slot.
+	HasQueueTimeoutExpired bool
 }
 
 // BodyFraming says how the host frames a request's DATA for the app.

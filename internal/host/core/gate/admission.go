@@ -225,6 +225,7 @@ func (g *Gate) finishRejection(lease *lease, code failure.Code, retry session.Re
 	lease.pool = nil // A rejection names no revision.
 	decision := lease.buildDecision(Rejected, now)
 	decision.Code, decision.Retry = code, retry
+	decision.HasQueueTimeoutExpired = code == failure.ConcurrencyLimit && lease.service.Record.QueueTimeout > 0
 	g.leases.recycle(lease)
 	return decision
 }

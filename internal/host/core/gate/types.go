@@ -109,6 +109,8 @@ type Decision struct {
 	Superseded bool
 	// IsQueued means that a Pending request waits for a slot under a queue timeout above zero, or behind a boot.
 	IsQueued bool
+	// HasQueueTimeoutExpired means that a request is Rejected at the cap after a queue timeout above zero.
+	HasQueueTimeoutExpired bool
 	// LoadFlags repeats fields of the service's Grant.
 	session.LoadFlags
 	// Woke means that the request waited for a restore.
