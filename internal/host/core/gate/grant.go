@@ -158,9 +158,10 @@ func (s *Service) countDelivered() (deliveredCount int) {
 
 // countBacklog counts the requests that wait behind delivered ones of the same revision. Unlike a wake, which may
 // fail, a backlog lasts as long as the instances are too few, and the requests above the cap would time out behind it.
+// Requests that wait while the starts of further instances fail are no backlog.
 func (s *Service) countBacklog(now time.Duration) (waiterCount int) {
 	for _, pool := range s.activity.pools {
-		if pool.deliveredCount > 0 && now-pool.waitingSince >= minBacklogDuration {
+		if pool.deliveredCount > 0 && pool.failureCount == 0 && now-pool.waitingSince >= minBacklogDuration {
 			waiterCount += pool.waiters.length
 		}
 	}

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestQueueTimeoutCountsFromTheArrivalAtTheRouter(t *testing.T) {
@@ -20,6 +22,7 @@ func TestQueueTimeoutCountsFromTheArrivalAtTheRouter(t *testing.T) {
 		f.advanceClock(interval - 1)
 		require.Empty(t, f.takeDecisions())
 		f.advanceClock(1)
+		require.True(t, f.output.Decisions[0].HasQueueTimeoutExpired)
 		f.requireRejections(1, failure.ConcurrencyLimit)
 	}
 }
@@ -52,6 +55,21 @@ func TestLastingBacklogCountsAsDelivered(t *testing.T) {
 	require.EqualValues(t, 1, f.SampleDemand(f.service, f.now).DeliveredCount)
 	f.advanceClock(1)
 	require.EqualValues(t, 8, f.SampleDemand(f.service, f.now).DeliveredCount)
+}
+
+func TestBacklogBehindFailingStartsDoesNotCountAsDelivered(t *testing.T) {
+	f := newFixture(t, 4, 1)
+	f.acquireLease(Request{})
+	f.queueRequests(4)
+	f.advanceClock(2 * minBacklogDuration)
+	var violation error
+	if deliveredCount := f.SampleDemand(f.service, f.now).DeliveredCount; deliveredCount > 1 {
+		violation = fmt.Errorf("DeliveredCount is %d with one request in an instance", deliveredCount)
+	}
+	knownbug.Expect(t, "requests behind a slow start that then fails cause a 429", violation)
+
+	require.NotZero(t, f.finishRestores(failure.RestoreFailed))
+	require.EqualValues(t, 1, f.SampleDemand(f.service, f.now).DeliveredCount)
 }
 
 func TestBootDoesNotCountAgainstTheDeadline(t *testing.T) {
