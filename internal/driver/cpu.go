@@ -19,4 +19,6 @@ type CPUUsage struct {
 	CoreLimit float64
 	// IsLoading means that the host is reading the instance's working set. That wait is in neither counter.
 	IsLoading bool
+	// IsAppRunning means that Instance.Restored is closed. Restore may still wait for the app, as for its after-restore hook.
+	IsAppRunning bool
 }

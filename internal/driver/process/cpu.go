@@ -13,11 +13,12 @@ import (
 type cpuController struct {
 	*sandbox.Sandbox
 	coreLimit float64
+	restored  <-chan struct{}
 }
 
-func reportCreated(box *sandbox.Sandbox, spec driver.RestoreSpec) {
+func reportCreated(box *sandbox.Sandbox, spec driver.RestoreSpec, restored <-chan struct{}) {
 	if spec.OnCreated != nil {
-		spec.OnCreated(cpuController{box, float64(applyDefaultLimits(spec.Limits).CPUMillicores) / 1000})
+		spec.OnCreated(cpuController{box, float64(applyDefaultLimits(spec.Limits).CPUMillicores) / 1000, restored})
 	}
 }
 
@@ -39,5 +40,5 @@ func (i *instance) setBackground(isBackground bool) {
 
 func (c cpuController) ReadCPUUsage() (driver.CPUUsage, error) {
 	runTime, waitTime, err := c.ReadCPUTimes()
-	return driver.CPUUsage{RunTime: runTime, WaitTime: waitTime, CoreLimit: c.coreLimit, IsLoading: c.IsLoading()}, err
+	return driver.CPUUsage{RunTime: runTime, WaitTime: waitTime, CoreLimit: c.coreLimit, IsLoading: c.IsLoading(), IsAppRunning: isClosed(c.restored)}, err
 }

@@ -24,9 +24,11 @@ func TestCPUUsageIsReadableUntilTheExit(t *testing.T) {
 	for range 100 {
 		callApp(t, restored, "/", "")
 	}
+	<-restored.Restored()
 	after, err := controller.ReadCPUUsage()
 	require.NoError(t, err)
 	require.Greater(t, after.RunTime, before.RunTime)
+	require.True(t, after.IsAppRunning)
 	require.InDelta(t, 0.5, after.CoreLimit, 0)
 
 	restored.Stop(0)

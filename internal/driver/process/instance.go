@@ -54,13 +54,14 @@ type instance struct {
 
 // newInstance must precede the start of the app in box.
 func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver.RestoreSpec, options restoreOptions) *instance {
-	reportCreated(box, spec)
+	restored := make(chan struct{})
+	reportCreated(box, spec, restored)
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
 	created := &instance{
 		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
 		output:   outputFilter{sink: log.writeChunk, secrets: source.ListSecrets(), withheld: make(chan []byte, 1), inherited: options.withheldOutput},
-		restored: make(chan struct{}), exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
+		restored: restored, exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
 	}
 	created.trackCrashes(d.processMonitor)

@@ -75,7 +75,7 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 
 // Reassign implements driver.Suspender.
 func (i *instance) Reassign(spec driver.RestoreSpec) {
-	reportCreated(i.sandbox, spec)
+	reportCreated(i.sandbox, spec, i.restored)
 	i.setBackground(false)
 	i.log.replaceSink(spec.Log)
 }

@@ -58,7 +58,10 @@ func (c *cpuSampler) readUsage(request gate.SampleRequest) (usage driver.CPUUsag
 
 func (s *Shell) sampleInstance(i *instance, request gate.SampleRequest) {
 	if usage, isKnown := i.sampler.readUsage(request); isKnown {
-		sample := limiter.Sample{Time: s.config.ReadClock(), RunTime: usage.RunTime, WaitTime: usage.WaitTime, CoreLimit: usage.CoreLimit, IsLoading: usage.IsLoading}
+		sample := limiter.Sample{
+			Time: s.config.ReadClock(), RunTime: usage.RunTime, WaitTime: usage.WaitTime, CoreLimit: usage.CoreLimit,
+			IsLoading: usage.IsLoading, IsAppRunning: usage.IsAppRunning,
+		}
 		s.CallCore(func(core *core.Core, now time.Duration) { core.AddCPUSample(i.id, sample, now) })
 	}
 }

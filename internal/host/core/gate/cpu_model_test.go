@@ -51,9 +51,11 @@ type cpuModel struct {
 	// foreignThreadCount is the number of busy threads outside instances.
 	foreignThreadCount int
 	// project owns the services that wake.
-	project       string
-	isBoot        bool
-	clientTimeout time.Duration
+	project string
+	isBoot  bool
+	// isRestoreCostInHook attributes restoreCost to the app's after-restore hook.
+	isRestoreCostInHook bool
+	clientTimeout       time.Duration
 	// stolenTime is the part of each stealPeriod in which no instance runs and no counter advances.
 	stolenTime time.Duration
 
@@ -138,6 +140,7 @@ func (m *cpuModel) runStep() {
 	for _, request := range output.Samples {
 		sampled := m.running[request.Instance]
 		sample := limiter.Sample{Time: m.now, RunTime: sampled.runTimeAtLatestKernelTick + m.spinTime, WaitTime: sampled.waitTime, CoreLimit: 1, IsLoading: sampled.loadTime > 0}
+		sample.IsAppRunning = m.isRestoreCostInHook
 		m.AddCPUSample(request.Instance, sample, m.now)
 	}
 	if m.now%stealPeriod >= m.stolenTime {

@@ -44,6 +44,8 @@ type instance struct {
 	delayedAt time.Duration
 	// isSlow marks a restore that has passed SlowRestoreTimeout.
 	isSlow bool
+	// isAppStarved means that the last sample of the wake found the app's own code starved, so that its delay is no sign of a hang.
+	isAppStarved bool
 	// isResume is set by ReportResume.
 	isResume bool
 	// isVerified means that the restore has been counted as a success or a failure.

@@ -154,7 +154,7 @@ func (p *pool) countInstances() (counts instanceCounts) {
 		switch {
 		case instance.state == Ready:
 			counts.addReady(instance)
-		case instance.state == Restoring && instance.isSlow && !instance.isResume && p.bootTimeout == 0:
+		case instance.state == Restoring && instance.isSlow && !instance.isResume && !instance.isAppStarved && p.bootTimeout == 0:
 			counts.slow++
 		case instance.state == Restoring:
 			counts.restoring++

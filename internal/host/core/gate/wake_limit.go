@@ -35,8 +35,9 @@ func (g *Gate) recordWakeSample(sampled *instance, sample limiter.Sample, interv
 	case !sampled.isLoading && interval.Duration > 0:
 		g.adjustWakeLimit(sampled, sampled.limiter.IsBusy() && interval.UsedCores < minWakeCPUShare*min(1, sample.CoreLimit))
 	}
+	sampled.isAppStarved = sampled.isWakeStarved && sample.IsAppRunning
 	// The app's own code can run for any length of time, and would keep its slot while warm instances use the CPUs.
-	isRestoringSnapshot := sampled.state == Restoring && sampled.pool.bootTimeout == 0 && !sampled.isResume
+	isRestoringSnapshot := sampled.state == Restoring && sampled.pool.bootTimeout == 0 && !sampled.isResume && !sample.IsAppRunning
 	if sampled.isWakeStarved && g.withheldWakeSlots > 0 && (isRestoringSnapshot || sampled.isLoading) {
 		sampled.delayedAt = now
 	}

@@ -56,7 +56,7 @@ func TestLoadsFromAFastDiskDoNotLowerTheWakeLimit(t *testing.T) {
 // Threads outside the wakes leave each of them less than minWakeCPUShare.
 func TestSlowAppsOnABusyHostDoNotBlockOtherWakes(t *testing.T) {
 	slowCost := cost{cpuTime: 1200 * time.Millisecond}
-	for _, slowPhase := range []string{"first request", "boot", "resume"} {
+	for _, slowPhase := range []string{"first request", "boot", "resume", "hook"} {
 		t.Run(slowPhase, func(t *testing.T) {
 			m := newCPUModel(t, 4, 100)
 			m.foreignThreadCount = 44
@@ -64,7 +64,7 @@ func TestSlowAppsOnABusyHostDoNotBlockOtherWakes(t *testing.T) {
 			if slowPhase == "first request" {
 				m.requestCost = slowCost
 			} else {
-				m.restoreCost, m.isBoot = slowCost, slowPhase == "boot"
+				m.restoreCost, m.isBoot, m.isRestoreCostInHook = slowCost, slowPhase == "boot", slowPhase == "hook"
 			}
 			for range 12 {
 				m.sendRequest(true)

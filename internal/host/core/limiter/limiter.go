@@ -49,6 +49,8 @@ type Sample struct {
 	CoreLimit float64
 	// IsLoading means that the host is reading the instance's working set. A Limiter ignores it.
 	IsLoading bool
+	// IsAppRunning means that the app's own code has started. A Limiter ignores it.
+	IsAppRunning bool
 }
 
 // Limiter bounds an instance's unanswered requests: those without a response head.
