@@ -23,9 +23,15 @@ func TestFailingRestoresAreRefusedWithBackoff(t *testing.T) {
 			client.Timeout = 2 * wakeTimeout
 			cluster.DeployTestApp(t, "healthy", "--idle-timeout=10ms")
 			setFault := deployWithRestoreFault(t, cluster, "broken", "--instance-concurrency=10")
+			countSilences := func() float64 { return cluster.SumMetric(t, pki.RoleRouter, "cirrus_router_session_silences_total") }
+			initialSilenceCount := countSilences()
 			setFault(fault)
 			requireRefusal := func(response harness.Response) {
-				requirePlatformError(t, response, http.StatusServiceUnavailable, "none", "restore_failed", "wake_timeout")
+				codes := []string{"restore_failed", "wake_timeout"}
+				if response.Header.Get("Cirrus-Error") == "unavailable" && countSilences() > initialSilenceCount {
+					codes = append(codes, "unavailable") // A host that stalls counts as a fault.
+				}
+				requirePlatformError(t, response, http.StatusServiceUnavailable, "none", codes...)
 			}
 
 			responses := make([]harness.Response, requestCount)
@@ -55,7 +61,7 @@ func TestFailingRestoresAreRefusedWithBackoff(t *testing.T) {
 				initialCount := countStartedRestores()
 				for range 10 {
 					response := cluster.Get(t, "broken", "/")
-					if requireRefusal(response); response.Header.Get("Cirrus-Error") == "wake_timeout" {
+					if requireRefusal(response); response.Header.Get("Cirrus-Error") != "restore_failed" {
 						return false
 					}
 				}

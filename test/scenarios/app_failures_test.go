@@ -93,7 +93,7 @@ func TestDeathAfterOneChunkIsAReadErrorInEveryFraming(t *testing.T) {
 }
 
 func TestRequestDroppedOnAReusedConnectionRunsOnce(t *testing.T) {
-	cluster := startCluster(t, "--host-arg=--event-loops=1") // Each loop has its own connections to an app.
+	cluster := startSingleHostCluster(t, "--host-arg=--event-loops=1") // Each loop has its own connections to an app.
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10m", "--max-concurrency=1")
 	countConnections := func() float64 { return cluster.SumMetric(t, pki.RoleHost, "cirrus_host_app_connections_opened_total") }
 	runForEachProtocol(t, cluster, func(t *testing.T, client *http.Client) {
@@ -120,7 +120,7 @@ func TestRequestDroppedOnAReusedConnectionRunsOnce(t *testing.T) {
 
 func TestPostsAroundTheKeepAliveTimeoutEachSucceedOnce(t *testing.T) {
 	const requestCount = 300
-	cluster := startCluster(t)
+	cluster := startSingleHostCluster(t)
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10m", "--max-concurrency=1", "--env=KEEP_ALIVE_TIMEOUT=50ms")
 	client, random := cluster.NewHTTPClient(), rand.New(rand.NewPCG(1, 1))
 	client.Transport.(*http.Transport).DisableKeepAlives = false

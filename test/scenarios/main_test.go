@@ -23,8 +23,18 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 // startCluster also marks the test as parallel.
 func startCluster(t *testing.T, arguments ...string) *harness.Cluster {
+	return startClusterWithHosts(t, 2, arguments...)
+}
+
+// startSingleHostCluster is startCluster for a test that reads the counters of one instance.
+// With two hosts, a stall of 100 ms moves a request to an instance on the other host.
+func startSingleHostCluster(t *testing.T, arguments ...string) *harness.Cluster {
+	return startClusterWithHosts(t, 1, arguments...)
+}
+
+func startClusterWithHosts(t *testing.T, hostCount int, arguments ...string) *harness.Cluster {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Hosts: 2, Arguments: arguments})
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Hosts: hostCount, Arguments: arguments})
 	cluster.CheckLeaksAtEnd(t)
 	return cluster
 }

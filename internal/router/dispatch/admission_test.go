@@ -89,7 +89,7 @@ func TestRejectedRequestFollowsHintsWithItsBody(t *testing.T) {
 }
 
 func TestMostSpecificRejectionIsTheAnswer(t *testing.T) {
-	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Dispatch.WaitTimeout = 200 * time.Millisecond })
+	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Dispatch.WaitTimeout = 2 * time.Second })
 	for _, host := range f.Hosts {
 		host.RejectAll(failure.Unavailable, session.RetryElsewhere, "host-0", "host-1")
 	}

@@ -23,6 +23,12 @@ func rejectOnAllHosts(f *routertest.Fixture) {
 	}
 }
 
+func rejectAsOverloaded(*routertest.ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision {
+	return forwarder.Decision{Rejection: session.Rejection{
+		LoadFlags: session.LoadFlags{IsOverloaded: true}, Code: failure.NoCapacity, Retry: session.RetryLater,
+	}}
+}
+
 func setSpread(f *routertest.Fixture, readyHosts ...string) {
 	f.Table.Apply(&clusterclient.Update{Shards: []*clusterv1.ShardRecord{{
 		Home: "host-0", Spreads: []*clusterv1.Spread{{ServiceKey: "app", ReadyHosts: readyHosts}},
@@ -83,11 +89,7 @@ func TestOverloadFlagRefusesQueuedRequests(t *testing.T) {
 	t.Parallel()
 	const requestCount = 100
 	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Dispatch.WaitTimeout = time.Hour })
-	f.Hosts[0].SetDecision(func(*routertest.ScriptedHost, forwarder.Request, forwarder.Waiter) forwarder.Decision {
-		return forwarder.Decision{Rejection: session.Rejection{
-			LoadFlags: session.LoadFlags{IsOverloaded: true}, Code: failure.NoCapacity, Retry: session.RetryLater,
-		}}
-	})
+	f.Hosts[0].SetDecision(rejectAsOverloaded)
 	results := f.NewClient("http1").StartRequests("app", requestCount)
 	for range requestCount {
 		(<-results).RequireRefusal(t, failure.NoCapacity)
@@ -162,12 +164,14 @@ func TestLaggingHostIsNotFloodedAndLongPollsAreNotLimitedAfterwards(t *testing.T
 
 func TestOverloadRefusalKeepsAPinnedConnectionOpen(t *testing.T) {
 	t.Parallel()
-	f := routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) { f.Dispatch.WaitTimeout = 200 * time.Millisecond })
+	const overloadFlagLifetime = 200 * time.Millisecond // as in package policy
+	f := routertest.Start(t, routertest.WriteOK)
 	client := f.SendRaw(routertest.GetRequest)
 	require.Equal(t, http.StatusOK, client.ReadResponse().StatusCode)
-	f.Hosts[0].RejectAll(failure.NoCapacity, session.RetryLater)
+	f.Hosts[0].SetDecision(rejectAsOverloaded)
 	client.SendText(routertest.GetRequest).ReadResponse().RequireRefusal(t, failure.NoCapacity)
 	f.Hosts[0].Decide.Store(nil)
+	time.Sleep(overloadFlagLifetime)
 	require.Equal(t, http.StatusOK, client.SendText(routertest.GetRequest).ReadResponse().StatusCode)
 }
 

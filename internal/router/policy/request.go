@@ -64,6 +64,7 @@ type Request struct {
 	mayHoldSlot bool
 	wasQueued   bool
 	isHeld      bool // see HandleHold
+	isRestoring bool // session.Leased.IsRestoring of the open stream
 }
 
 // Submit sends, queues or refuses a request for serviceKey that reached the router at arrivalTime.
@@ -122,7 +123,7 @@ func (r *Request) Remove() {
 func (r *Request) HandleLease(leased *session.Leased, isPreview bool) {
 	s, now := r.service, r.getTime()
 	s.applyFlags(leased.LoadFlags, now)
-	s.leaseTime, s.resumeTime = now, 0
+	s.leaseTime, s.resumeTime, r.isRestoring = now, 0, leased.IsRestoring
 	if leased.WaitTimeout > 0 {
 		r.deadline = r.arrivalTime + leased.WaitTimeout
 		if !isPreview {
@@ -231,7 +232,7 @@ func (r *Request) tryDispatch() bool {
 
 func (r *Request) sendAcquire(target *window, mayRejectFull bool) {
 	s, now := r.service, r.getTime()
-	r.window, r.sendTime, r.silenceTime, r.isHeld = target, now, 0, false
+	r.window, r.sendTime, r.silenceTime, r.isHeld, r.isRestoring = target, now, 0, false, false
 	target.unansweredCount++
 	r.setState(stateSent)
 	acquire := session.Acquire{

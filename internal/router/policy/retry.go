@@ -119,6 +119,9 @@ func (r *Request) checkStream(now time.Duration) {
 	}
 	switch {
 	case r.isHeld && now >= r.deadline && (isSilent || now >= r.deadline+rejectionGracePeriod):
+		if r.isRestoring && !isSilent { // The host's deadline is later by the transit time of the Acquire.
+			r.refusalCode = failure.WakeTimeout
+		}
 		r.handler.ResetStream()
 		r.refuse(r.service.selectTimeoutCode(r))
 	case isSent && r.isHeld && (!isSilent || now < r.silenceTime+maxStallDuration): // A failover discards the progress of its wake.

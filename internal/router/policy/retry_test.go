@@ -17,7 +17,7 @@ func TestSentRequestEndsAtItsDeadline(t *testing.T) {
 	}{
 		"silent before the hold":   {0, DefaultWaitTimeout, failure.HostLost},
 		"silent after the hold":    {DefaultWaitTimeout - time.Second, DefaultWaitTimeout, failure.Unavailable},
-		"host's deadline is later": {time.Hour, DefaultWaitTimeout + rejectionGracePeriod, failure.Unavailable},
+		"host's deadline is later": {time.Hour, DefaultWaitTimeout + rejectionGracePeriod, failure.WakeTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture()
