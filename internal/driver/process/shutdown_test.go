@@ -3,6 +3,7 @@
 package process
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // slowShutdownServer dies of a second SIGTERM, and needs its child to survive the first.
@@ -19,15 +21,19 @@ require("http").createServer((request, response) => response.end("served")).list
 process.once("SIGTERM", () => setTimeout(() => { console.log("flushed", child.signalCode); process.exit(); }, 300));
 `
 
-// groupInit forwards every signal to its child's process group, as dumb-init does.
+// groupInit forwards every signal to its child's process group, and sends SIGTERM to it when the
+// child exits, as dumb-init does. With USE_SIGNALFD it receives signals as catatonit does.
 const groupInit = `
-import os, signal, subprocess, sys
+import contextlib, ctypes, os, signal, subprocess, sys
 child = subprocess.Popen(sys.argv[1:], start_new_session=True)
 signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+descriptor = ctypes.CDLL(None).signalfd(-1, b"\xff" * 128, 0) if "USE_SIGNALFD" in os.environ else None
 while child.poll() is None:
-    number = signal.sigwaitinfo(signal.valid_signals()).si_signo
+    number = os.read(descriptor, 128)[0] if descriptor else signal.sigwaitinfo(signal.valid_signals()).si_signo
     if number != signal.SIGCHLD:
         os.killpg(child.pid, number)
+with contextlib.suppress(ProcessLookupError):
+    os.killpg(child.pid, signal.SIGTERM)
 `
 
 // forwardingWrapper runs the server, and forwards SIGTERM after 100 ms of work.
@@ -54,6 +60,9 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"GNU timeout":                     {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
 		"shell that signals its group":    {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
 		"init that signals a group":       {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init below a shell":              {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
+		"init that reads a signalfd":      {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init whose child exits first":    {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
 		"restart loop":                    {"while true; do node server.js; done", flushed},
 		"pipeline":                        {"node server.js | cat", flushed},
 		"worker beside the server":        {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
@@ -107,4 +116,29 @@ func TestWrapperBelowOneThatUsesItsWholeTimeCanStillForward(t *testing.T) {
 	restored.Stop(20 * time.Second)
 	_ = waitForExit(t, restored) // The shell's status is that of its interrupted command.
 	require.Contains(t, output.String(), "flushed null\n")
+}
+
+func TestServerFinishesItsShutdownAfterItsGroupIsContinued(t *testing.T) {
+	d := startDriver(t, Config{})
+	for name, command := range map[string][]string{
+		"GNU timeout above a forwarding wrapper": {"timeout", "1d", "node", "wrapper.js"},
+		"orphaned process group":                 {"python3", "init.py", "python3", "-c", `import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "init.py": groupInit, "wrapper.js": forwardingWrapper})
+			var output outputTail
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: command, ReadinessPath: "/"})
+			spec.Log = output.writeChunk
+			restored := restoreSnapshot(t, d, spec)
+			require.Equal(t, "served", callApp(t, restored, "/", ""))
+			restored.Stop(2 * testTimeout)
+			_ = waitForExit(t, restored) // The wrapper's status depends on how its child ended.
+			var violation error
+			if !strings.Contains(output.String(), "flushed") {
+				violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+			}
+			knownbug.ExpectIntermittent(t, name, violation)
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -26,7 +27,10 @@ type signalDelivery struct {
 	initDirectory string // in the sandbox's procfs
 	port          int
 	stopped       processTree // the processes that are still to be released
-	// signaled has those of them on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
+	// inits are the wrappers that are still to be released and are never stopped:
+	// they would forward their SIGCONT, and so continue the processes below them.
+	inits processTree
+	// signaled has the stopped processes on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
 	signaled map[int]bool
 	killTime time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
@@ -43,22 +47,27 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 	}
 	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
 	wrapperPIDs := slices.SortedFunc(maps.Keys(wrappers), byDepth)
-	d.stopped, d.signaled = maps.Clone(wrappers), map[int]bool{}
+	d.stopped, d.inits, d.signaled = maps.Clone(wrappers), processTree{}, map[int]bool{}
 	maps.Copy(d.stopped, servers)
-	// An init such as dumb-init would forward its SIGCONT, and so continue all other processes at once.
-	inits := processTree{}
-	if first := wrapperPIDs[0]; readSystemCall(wrappers[first].directory) == unix.SYS_RT_SIGTIMEDWAIT {
-		inits[first] = wrappers[first]
-		delete(d.stopped, first)
+	for pid, wrapper := range wrappers {
+		if wrapper.isInit() {
+			d.inits[pid] = wrapper
+			delete(d.stopped, pid)
+		}
 	}
 	d.renewDeadline()
 	d.stopProcesses()
-	inits.sendSignal(unix.SIGTERM)
+	released := processTree{}
 	for _, pid := range wrapperPIDs {
 		wereAllSignaled := len(d.stopped) > 0 && d.areAllSignaled()
 		d.releaseProcess(pid)
 		d.renewDeadline()
-		d.waitForWrapper(processTree{pid: wrappers[pid]}, wereAllSignaled)
+		wrapper := processTree{pid: wrappers[pid]}
+		d.waitForWrapper(wrapper, wereAllSignaled)
+		if !wrapper.hasThreadOutside("Z", "X") && !d.canGroupBecomeOrphaned() {
+			d.waitUntilIdle(released)
+		}
+		released[pid] = wrappers[pid]
 	}
 	for pid := range servers {
 		d.releaseProcess(pid)
@@ -77,6 +86,12 @@ func (d *signalDelivery) stopProcesses() {
 }
 
 func (d *signalDelivery) releaseProcess(pid int) {
+	if process, isInit := d.inits[pid]; isInit {
+		if !d.areAllSignaled() { // If this is its second signal, the forwarded copies merge.
+			processTree{pid: process}.sendSignal(unix.SIGTERM)
+		}
+		delete(d.inits, pid)
+	}
 	if process, isStopped := d.stopped[pid]; isStopped {
 		released := processTree{pid: process}
 		if !d.isSignaled(pid) {
@@ -102,18 +117,45 @@ func (d *signalDelivery) waitForWrapper(wrapper processTree, wereAllSignaled boo
 			return false
 		}
 		nextSampleTime = time.Now().Add(shutdownPollInterval)
-		hasExited, isSleeping := !wrapper.hasThreadOutside("Z", "X"), !wrapper.hasThreadOutside("S", "Z", "X")
+		hasExited, isSleeping := !wrapper.hasThreadOutside("Z", "X"), wrapper.isIdle()
 		isForwarded := d.detectForwarding()
 		if !hasExited && !isForwarded && d.countQueuedConnections() > 0 {
 			d.waitForServerCall(wrapper)
 			return true
 		}
 		blockedCount++
-		if !isSleeping || !isForwarded && !wrapper.isWaitingFor(d.stopped) {
+		if !isSleeping || !isForwarded && !wrapper.isWaitingFor(d.stopped, d.inits) {
 			blockedCount = 0
 		}
 		return hasExited || blockedCount == blockedWrapperSampleCount
 	})
+}
+
+// waitUntilIdle lets wrappers react to the exit of one below them. npm then
+// exits too, and dumb-init signals its process group again when its child exits.
+func (d *signalDelivery) waitUntilIdle(wrappers processTree) {
+	blockedCount := 0
+	d.pollUntil(shutdownPollInterval, func() bool {
+		blockedCount++
+		if !wrappers.isIdle() {
+			blockedCount = 0
+		}
+		return blockedCount == blockedWrapperSampleCount || !wrappers.hasThreadOutside("Z", "X")
+	})
+}
+
+// canGroupBecomeOrphaned reports whether the exit of a wrapper can make the kernel send SIGHUP to a stopped
+// process. That needs a session other than the sandbox's, and a group other than that session's first.
+func (d *signalDelivery) canGroupBecomeOrphaned() bool {
+	for _, process := range d.stopped {
+		if stat, err := readTaskStat(process.directory); err == nil {
+			sessionID := stat.getInteger(sessionIDField)
+			if sessionID > image.InitPID && sessionID != stat.getInteger(groupIDField) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // areAllSignaled reports whether no stopped process still needs a signal.
@@ -127,7 +169,7 @@ func (d *signalDelivery) areAllSignaled() bool {
 }
 
 func (d *signalDelivery) isSignaled(pid int) bool {
-	d.signaled[pid] = d.signaled[pid] || d.stopped[pid].hasPendingSignal(shutdownSignals...)
+	d.signaled[pid] = d.signaled[pid] || d.stopped[pid].hasSignalInMask("ShdPnd", shutdownSignals...)
 	return d.signaled[pid]
 }
 
@@ -162,9 +204,23 @@ func (d *signalDelivery) countQueuedConnections() (count uint64) {
 	return count
 }
 
+// isIdle reports whether every thread of t sleeps or has exited. One that waits
+// for the host to answer a guarded call also sleeps, but is in the middle of its work.
+func (t processTree) isIdle() bool {
+	for _, process := range t {
+		for _, directory := range process.listEntries("/task/*") {
+			function, _ := os.ReadFile(directory + "/wchan") // the name depends on the kernel's build
+			if strings.Contains(string(function), "seccomp") || readSystemCall(directory) == unix.SYS_MADVISE {
+				return false
+			}
+		}
+	}
+	return !t.hasThreadOutside("S", "Z", "X")
+}
+
 // isWaitingFor reports whether every thread of t waits for a child, and all children are in
-// stopped. A shell does so with a trap that it runs only after its foreground command.
-func (t processTree) isWaitingFor(stopped processTree) bool {
+// stopped or inits. A shell does so with a trap that it runs only after its foreground command.
+func (t processTree) isWaitingFor(stopped, inits processTree) bool {
 	for _, process := range t {
 		for _, directory := range process.listEntries("/task/*") {
 			number := readSystemCall(directory)
@@ -173,7 +229,7 @@ func (t processTree) isWaitingFor(stopped processTree) bool {
 				return false
 			}
 			for child := range strings.FieldsSeq(string(children)) {
-				if pid, _ := strconv.Atoi(child); stopped[pid].directory == "" {
+				if pid, _ := strconv.Atoi(child); stopped[pid].directory == "" && inits[pid].directory == "" {
 					return false
 				}
 			}
@@ -200,8 +256,15 @@ func (p appProcess) hasStoppedThread() bool {
 	})
 }
 
-func (p appProcess) hasPendingSignal(signals ...unix.Signal) bool {
+// isInit reports whether p receives SIGCONT synchronously, as inits receive every signal.
+// One that reads a signalfd has it blocked; sigtimedwait unblocks it for the time of the call.
+func (p appProcess) isInit() bool {
+	return readSystemCall(p.directory) == unix.SYS_RT_SIGTIMEDWAIT || p.hasSignalInMask("SigBlk", unix.SIGCONT)
+}
+
+// hasSignalInMask reports whether one of signals is in the mask that is named field in proc_pid_status(5).
+func (p appProcess) hasSignalInMask(field string, signals ...unix.Signal) bool {
 	status, _ := os.ReadFile(p.directory + "/status") // a process that has exited has none
-	pending := procfs.ParseFields(string(status)).GetNumber("ShdPnd", 16)
-	return slices.ContainsFunc(signals, func(signal unix.Signal) bool { return pending&(1<<(signal-1)) != 0 })
+	mask := procfs.ParseFields(string(status)).GetNumber(field, 16)
+	return slices.ContainsFunc(signals, func(signal unix.Signal) bool { return mask&(1<<(signal-1)) != 0 })
 }
