@@ -14,6 +14,7 @@ import (
 
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/controller"
+	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -156,4 +157,20 @@ func TestFullStoreRefusesOnlyGrowth(t *testing.T) {
 		require.NoError(t, getError(c.api.DeleteService(t.Context(), &cirrusv1.DeleteServiceRequest{Service: service})))
 	}
 	harness.WaitUntil(t, "the deletions have freed space", func() bool { return c.deployWithVariable("new", "value") == nil })
+}
+
+// A start without the recorders writes its position, and their return writes the comparison.
+func TestFullStoreRestartsBeforeItsRecorders(t *testing.T) {
+	c := startCluster(t, clusterOptions{})
+	c.deployApp("web", "one")
+	c.deployApp("web", "two")
+	c.stops[0]()
+	c.hosts[0].Stop()
+	c.configs[0].MaxStoreBytes = 1
+	c.startController(0)
+	c.waitForController(0)
+
+	controllertest.StartHost(t, c.hosts[0].Config, controllertest.Hooks{})
+	requireError(t, c.deployWithVariable("new", "value"), connect.CodeResourceExhausted, "above the maximum")
+	require.NoError(t, getError(c.api.Rollback(t.Context(), &cirrusv1.RollbackRequest{Service: "web"})))
 }

@@ -281,3 +281,32 @@ func TestDiskOfReplacedMemberRejoinsAfterStartWithoutLeader(t *testing.T) {
 	killMachines(a)
 	require.NoError(t, site.tryToken(t.Context(), token.Secret))
 }
+
+// The second release overwrites a recorder's evidence without comparing it with the stored starts.
+func TestDowngradeAfterAnUnverifiedStartIsNoRollback(t *testing.T) {
+	t.Parallel()
+	earlierExecutable := harness.BuildRelease(t, harness.SecondRelease)
+	site := installCluster(t, "8")
+	controller, router := site.controllers[0], site.joinNode(pki.RoleRouter, "router-0")
+	site.runCommand("project", "set", "first")
+	restartController := func(executable string) {
+		killMachines(controller)
+		site.executable = executable
+		controller.startProcess()
+		controller.waitUntilReady()
+	}
+	killMachines(router)
+	restartController("")
+	site.runCommand("project", "set", "unverified")
+
+	killMachines(controller)
+	site.executable = earlierExecutable
+	router.startProcess()
+	restartController(earlierExecutable)
+	router.waitUntilReady()
+	site.runCommand("project", "set", "downgraded")
+
+	restartController("")
+	site.runCommand("project", "set", "upgraded")
+	require.Equal(t, "ok", controller.readReadiness())
+}

@@ -28,7 +28,8 @@ type LogProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Indexes are comparable only within one cluster_id.
 	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// By member ID, a committed Raft index that the member had on its disk.
+	// By member ID, a committed Raft index that the member had on its disk. A key that is
+	// no member's ID is the process ID of an UnverifiedStartRecord that preceded this message.
 	DurableIndexes map[uint64]uint64 `protobuf:"bytes,2,rep,name=durable_indexes,json=durableIndexes,proto3" json:"durable_indexes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Recorders      *RecorderRecord   `protobuf:"bytes,3,opt,name=recorders,proto3" json:"recorders,omitempty"`
 	// By member ID, how often a process has resumed the member from a disk.

@@ -22,6 +22,10 @@ import (
 //  1. A member stores its position in the table UnverifiedStarts before it confirms any index.
 //  2. A barrier reads that table after it has collected the indexes that it will write.
 //  3. It commits that it has compared a recorder's evidence before it writes to that recorder.
+//
+// After a downgrade, the barrier of an earlier release skips steps 2 and 3. So after step 1 the member also adds its
+// random process ID to the keys of DurableIndexes, the only field that every release merges. Evidence
+// with that key was written after the start, and its indexes may exceed the stored position.
 
 // expectLateEvidence notes that the member resumes from position without a read quorum of the recorders.
 func (m *Member) expectLateEvidence(position logPosition, statuses map[string]*PeerStatus) {
@@ -55,6 +59,7 @@ func (m *Member) StoreUnverifiedStart(ctx context.Context) error {
 		if _, err := txn.Commit(ctx); err != nil {
 			return err
 		}
+		m.progress.Merge(&clusterv1.LogProgress{DurableIndexes: map[uint64]uint64{m.processID: 1}})
 		m.unstoredStart.Store(nil)
 		return nil
 	})
@@ -89,7 +94,11 @@ func (m *Member) checkLateEvidence(ctx context.Context, s *store.Store, recorder
 	_, err = s.Update(ctx, func(txn *store.Transaction) error {
 		for key, start := range listUnverifiedStarts(s, recorder.Name) {
 			if recorded.ClusterId == m.progress.Get().ClusterId {
-				if defect = checkPosition(logPosition{start.MemberId, start.LastIndex}, recorded); defect != nil {
+				position := logPosition{start.MemberId, start.LastIndex}
+				if processID, _ := strconv.ParseUint(key, 16, 64); recorded.DurableIndexes[processID] != 0 {
+					position.lastIndex = m.server.Load().etcd.Server.CommittedIndex()
+				}
+				if defect = checkPosition(position, recorded); defect != nil {
 					return defect
 				}
 			}
