@@ -68,6 +68,24 @@ func TestRemovalRevokesASuccessorThatNeverStarted(t *testing.T) {
 	successor.requireRefusedStart()
 }
 
+// The end of the removal would revoke the new certificate too.
+func TestJoinRefusesANameWhoseRemovalIsPending(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	witness := site.joinNode(pki.RoleRouter, "router-0")
+	site.joinNode(pki.RoleHost, "host-0")
+	lost, token := site.joinNode(pki.RoleHost, "lost"), site.createJoinToken(pki.RoleHost)
+	killMachines(witness) // Without its confirmation, the removal never ends.
+	require.NoError(t, lost.process.Signal(syscall.SIGSTOP))
+	defer func() { _ = lost.process.Signal(syscall.SIGCONT) }()
+	harness.WaitUntil(t, "the host is silent", func() bool { return site.getNode(lost.name).State != "active" })
+	startLogged(t, site.newCommand("node", "remove", lost.name), filepath.Join(site.directory, "remove.log"))
+	harness.WaitUntil(t, "the removal is pending", func() bool { return site.getNode(lost.name).Draining })
+
+	err := site.tryCommand("join", "host", site.listAPIURLs()[0], "--token", token, "--name", lost.name, "--data-dir", filepath.Join(site.directory, "successor"))
+	require.ErrorContains(t, err, "is being removed")
+}
+
 func TestRemovedRouterServesNothing(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "8")

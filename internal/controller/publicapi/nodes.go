@@ -185,6 +185,10 @@ func (s *Server) Join(ctx context.Context, request *cirrusv1.JoinRequest) (*cirr
 			return nil, rpcerror.New(connect.CodeAlreadyExists, "name %q belongs to a %s that is %s; choose another name", node.Name, node.Role, node.State)
 		}
 	}
+	// The end of the removal revokes every certificate that the name has had until then.
+	if record := s.Store.Nodes.Get(request.Name); record.GetRemovalRequested() && record.State != clusterv1.NodeState_NODE_STATE_REMOVED {
+		return nil, rpcerror.NewFailedPrecondition("node %q is being removed; wait until cirrus node remove succeeds, or choose another name", request.Name)
+	}
 	if scope == access.ScopeJoinController {
 		response.AuthorityKeyPem, response.AdminToken = s.Credentials.AuthorityKeyPEM, s.Credentials.AdminToken
 	}
