@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -83,4 +84,21 @@ func TestBackupDoesNotTakeAWrongBucketFlagForALoss(t *testing.T) {
 	output, err = runBackup()
 	require.NoError(t, err, output)
 	require.NotContains(t, output, "lacks the files")
+}
+
+func TestBackupSavesTheRecordsAfterTheBucketHasLostEveryObject(t *testing.T) {
+	t.Parallel()
+	site := installBucketSite(t)
+	require.NoError(t, site.deployDirectory("web", site.writeApp("content")))
+	restoreCommand := site.createBackup()
+	earlier := readFile(t, restoreCommand[1])
+	site.waitForCacheExpiry()
+	for _, key := range site.listBlobKeys() {
+		require.NoError(t, site.server.RemoveObject(t.Context(), bucketName, key, minio.RemoveObjectOptions{}))
+	}
+
+	output, err := site.newCommand(append([]string{"backup"}, restoreCommand[1:]...)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, `lacks the files of \S*web\S* r1`, string(output))
+	require.True(t, earlier == readFile(t, restoreCommand[1]+".before-loss"))
 }

@@ -391,9 +391,11 @@ type ArtifactRecord struct {
 	// Uncompressed. Set with durable.
 	SizeBytes int64 `protobuf:"varint,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	// True if the durable copy is in S3 and not on the controllers' disks.
-	InBucket      bool `protobuf:"varint,6,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InBucket bool `protobuf:"varint,6,opt,name=in_bucket,json=inBucket,proto3" json:"in_bucket,omitempty"`
+	// With in_bucket: a hash of the endpoint, bucket and prefix that received the copy. Zero in earlier releases.
+	BucketLocationHash uint64 `protobuf:"fixed64,7,opt,name=bucket_location_hash,json=bucketLocationHash,proto3" json:"bucket_location_hash,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ArtifactRecord) Reset() {
@@ -466,6 +468,13 @@ func (x *ArtifactRecord) GetInBucket() bool {
 		return x.InBucket
 	}
 	return false
+}
+
+func (x *ArtifactRecord) GetBucketLocationHash() uint64 {
+	if x != nil {
+		return x.BucketLocationHash
+	}
+	return 0
 }
 
 // Key: the project's name.
@@ -1075,7 +1084,7 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"\tOperation\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12!\n" +
 	"\frequest_hash\x18\x02 \x01(\fR\vrequestHash\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\xf1\x01\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xa3\x02\n" +
 	"\x0eArtifactRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x18\n" +
 	"\adurable\x18\x02 \x01(\bR\adurable\x12C\n" +
@@ -1084,7 +1093,8 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"storage_id\x18\x04 \x01(\tR\tstorageId\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x03R\tsizeBytes\x12\x1b\n" +
-	"\tin_bucket\x18\x06 \x01(\bR\binBucket\"\xc7\x01\n" +
+	"\tin_bucket\x18\x06 \x01(\bR\binBucket\x120\n" +
+	"\x14bucket_location_hash\x18\a \x01(\x06R\x12bucketLocationHash\"\xc7\x01\n" +
 	"\rProjectRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +

@@ -18,15 +18,19 @@ func (r *Repository) CheckBucketFlag() error {
 // ConfirmLoss takes an artifact with a blob that was not found. It returns an
 // error if the likely cause is this controller's --artifact-bucket, and not a loss.
 func (r *Repository) ConfirmLoss(ctx context.Context, project, digest string) error {
-	if !r.config.Store.Artifacts.Get(store.FormatArtifactKey(project, digest)).GetInBucket() {
+	record := r.config.Store.Artifacts.Get(store.FormatArtifactKey(project, digest))
+	if !record.GetInBucket() {
 		return nil
 	}
 	if r.config.Bucket == nil {
 		return r.CheckBucketFlag()
 	}
+	if record.BucketLocationHash == r.config.Bucket.ComputeLocationHash() {
+		return nil
+	}
 	isEmpty, err := r.config.Bucket.IsEmpty(ctx)
 	if isEmpty {
-		return rpcerror.NewFailedPrecondition("the --artifact-bucket of controller %q has no artifact of this cluster; check its name and prefix", r.config.Identity.Name)
+		return rpcerror.NewFailedPrecondition("the --artifact-bucket of controller %q has no artifact of this cluster; check its name and prefix, or deploy any service if the bucket has lost them all", r.config.Identity.Name)
 	}
 	return err
 }

@@ -67,7 +67,11 @@ func (r *Repository) tryPersist(ctx context.Context, project, digest string) err
 	if err != nil || record.Durable {
 		return err
 	}
-	return r.markDurable(ctx, key, blobs, &controllerv1.ArtifactRecord{StorageId: record.StorageId, Durable: true, SizeBytes: size, InBucket: r.config.Bucket != nil})
+	record = &controllerv1.ArtifactRecord{StorageId: record.StorageId, Durable: true, SizeBytes: size}
+	if r.config.Bucket != nil {
+		record.InBucket, record.BucketLocationHash = true, r.config.Bucket.ComputeLocationHash()
+	}
+	return r.markDurable(ctx, key, blobs, record)
 }
 
 // markDurable commits record. It returns store.ErrConflict if the artifact's own record has been replaced.

@@ -213,6 +213,11 @@ func (r *Repository) GetBlob(ctx context.Context, project, digest string) (data,
 	return nil, nil, rpcerror.NewNotFound("%w %s", errBlobMissing, digest)
 }
 
+// HasLocalBlob reports whether this controller's disk has a file for the blob. It does not verify the file.
+func (r *Repository) HasLocalBlob(project, digest string) bool {
+	return validateBlobName(project, digest) == nil && r.config.Disk.Contains(project, digest)
+}
+
 // readLocalBlob starts a pass of repair if it finds the file corrupt.
 func (r *Repository) readLocalBlob(project, digest string) (data, content []byte, err error) {
 	data, content, err = r.config.Disk.Get(project, digest)

@@ -81,7 +81,7 @@ func Write(ctx context.Context, output io.Writer, s *store.Store, blobs *artifac
 	isWritten := map[string]bool{}
 	for name, revisions := range artifacts {
 		err := writeArtifact(ctx, archive, blobs, name, isWritten)
-		// The read that finds a copy on a disk corrupt deletes it, and a read from a bucket can be corrupt only once.
+		// The read that finds a copy on a disk corrupt deletes it, so only the next one reports a loss.
 		if code := connect.CodeOf(err); code == connect.CodeUnavailable || code == connect.CodeNotFound {
 			err = writeArtifact(ctx, archive, blobs, name, isWritten)
 		}

@@ -10,6 +10,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -27,8 +29,12 @@ import (
 	"cirrus.example/cirrus/internal/model/artifact"
 )
 
-// maxObjectSize exceeds the encoded size of any blob.
-const maxObjectSize = artifact.MaxBlobSize + 1<<20
+const (
+	// maxObjectSize exceeds the encoded size of any blob.
+	maxObjectSize = artifact.MaxBlobSize + 1<<20
+	// verifiedReadCount tells an object that is stored corrupt from one that was corrupted in transit.
+	verifiedReadCount = 2
+)
 
 // Bucket is safe for concurrent use.
 type Bucket struct {
@@ -74,6 +80,12 @@ func (b *Bucket) listObjects(ctx context.Context, directory string) ([]string, e
 	return keys, ctx.Err()
 }
 
+// ComputeLocationHash identifies the endpoint, the bucket and the prefix.
+func (b *Bucket) ComputeLocationHash() uint64 {
+	sum := sha256.Sum256([]byte(path.Join(b.client.EndpointURL().Host, b.name, b.prefix)))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 // IsEmpty reports whether the bucket has no blob of this cluster.
 func (b *Bucket) IsEmpty(ctx context.Context) (bool, error) {
 	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + "/", Recursive: true}) {
@@ -99,21 +111,24 @@ func (b *Bucket) Get(ctx context.Context, project, digest string, verify func(da
 	return nil, cmp.Or(failures, fs.ErrNotExist)
 }
 
-// readVerifiedObject returns fs.ErrNotExist for an absent or corrupt object. It leaves a corrupt
-// one for Put to overwrite, because the fault may be in this one read of the only copy.
+// readVerifiedObject returns fs.ErrNotExist for an object that is absent, or corrupt in verifiedReadCount
+// reads. It leaves a corrupt one for Put to overwrite, because the fault may be in the reads of the only copy.
 func (b *Bucket) readVerifiedObject(ctx context.Context, key string, verify func(data []byte) error) ([]byte, error) {
-	data, err := b.readObject(ctx, key)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
+	var corruption error
+	for range verifiedReadCount {
+		data, err := b.readObject(ctx, key)
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil, fs.ErrNotExist
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %s in bucket %s: %w", key, b.name, err)
+		}
+		if corruption = verify(data); corruption == nil {
+			return data, nil
+		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s in bucket %s: %w", key, b.name, err)
-	}
-	if err := verify(data); err != nil {
-		slog.Error("an object in the bucket is corrupt; deploy its files again", "bucket", b.name, "key", key, "error", err)
-		return nil, fs.ErrNotExist
-	}
-	return data, nil
+	slog.Error("an object in the bucket is corrupt; deploy its files again", "bucket", b.name, "key", key, "error", corruption)
+	return nil, fs.ErrNotExist
 }
 
 func (b *Bucket) readObject(ctx context.Context, key string) ([]byte, error) {

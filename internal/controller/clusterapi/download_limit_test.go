@@ -1,6 +1,7 @@
 package clusterapi
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -21,7 +22,11 @@ func (stalledWriter) WriteHeader(int)     {}
 func TestStalledDownloadsHoldBoundedMemoryAndFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loadedCount atomic.Int32
-		handler := limitDownloads(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		limiter := newDownloadLimiter()
+		handler := enforceChunkTimeout(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithCancel(r.Context()) // as http.Server does
+			defer cancel()
+			assert.NoError(t, limiter.acquireSlot(ctx, true))
 			loadedCount.Add(1)
 			_, _ = w.Write([]byte("blob"))
 		}))

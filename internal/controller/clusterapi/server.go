@@ -58,15 +58,19 @@ type Server struct {
 	Deployer    *deploy.Deployer
 	Repository  *artifacts.Repository
 	Usage       *usage.Ledger
+
+	// downloads is set by Register.
+	downloads *downloadLimiter
 }
 
 // Register adds the procedures to the mux of the cluster listener.
 func (s *Server) Register(mux *http.ServeMux) {
+	s.downloads = newDownloadLimiter()
 	_, handler := clusterv1connect.NewClusterServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes))
 	for procedure, roles := range allowedRoles {
 		limited := handler
 		if procedure == clusterv1connect.ClusterServiceGetBlobProcedure {
-			limited = limitDownloads(handler)
+			limited = enforceChunkTimeout(handler)
 		}
 		mux.Handle(procedure, node.RequireRole(nodes.RejectRemovedCallers(s.Store, limited), roles...))
 	}
@@ -157,18 +161,27 @@ func (s *Server) GetDataKey(context.Context, *connect.Request[clusterv1.GetDataK
 
 // GetBlob returns one blob of an artifact.
 func (s *Server) GetBlob(ctx context.Context, request *connect.Request[clusterv1.GetBlobRequest]) (*connect.Response[clusterv1.GetBlobResponse], error) {
-	projectID := s.Store.GetProjectID(request.Msg.Project)
-	data, _, err := s.Repository.GetBlob(ctx, projectID, request.Msg.Digest)
+	project, digest := request.Msg.Project, request.Msg.Digest
+	if err := s.downloads.acquireSlot(ctx, s.Repository.HasLocalBlob(s.Store.GetProjectID(project), digest)); err != nil {
+		return nil, err
+	}
+	data, err := s.readBlob(ctx, project, digest)
+	return connect.NewResponse(&clusterv1.GetBlobResponse{Data: data}), err
+}
+
+func (s *Server) readBlob(ctx context.Context, project, digest string) ([]byte, error) {
+	projectID := s.Store.GetProjectID(project)
+	data, _, err := s.Repository.GetBlob(ctx, projectID, digest)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		// The mirror may lack the creation of the project.
 		if _, err := s.Store.Sync(ctx); err != nil {
 			return nil, err
 		}
-		if s.Store.GetProjectID(request.Msg.Project) != projectID {
-			return s.GetBlob(ctx, request)
+		if s.Store.GetProjectID(project) != projectID {
+			return s.readBlob(ctx, project, digest)
 		}
 	}
-	return connect.NewResponse(&clusterv1.GetBlobResponse{Data: data}), err
+	return data, err
 }
 
 // ReportUsage counts the caller's report.
