@@ -427,6 +427,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 679 [A server below a shell with a background job got SIGTERM twice](679-second-sigterm-below-a-trap.md)
 - 680 [`tsx` killed its server before the shutdown](680-tsx-killed-a-stopped-server.md)
 - 681 [An answered HTTP/2 upload kept its slot beyond a minute](681-answered-upload-that-the-client-has-not-finished.md)
+- 682 [The stub crashed at its start](682-stub-crashes-at-its-start.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 
@@ -535,3 +536,15 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 842 [Clones repeated a value from Java's `generateSeed`](842-java-generate-seed-is-missed.md)
 - 845 [A first removal during a partition of the controllers doubled the cap](845-removal-in-a-partition-doubled-the-cap.md)
 - 846 [A dead host that stayed a recorder blocked deploys](846-dead-recorder-blocked-deploys.md)
+- 850 [A job ran with stopped monotonic clocks](850-job-saw-stopped-clocks.md)
+- 851 [A wake during a delivery keeps lagging clocks (open)](851-wake-during-a-delivery-has-lagging-clocks.md)
+- 852 [The platform's `PYTHONPATH` still hides a default (open)](852-pythonpath-still-hides-a-default.md)
+- 855 [A server below an init and npm still got two SIGTERMs](855-second-sigterm-below-any-init.md)
+- 856 [Others can continue a server that the host has stopped](856-stopped-server-is-continued-by-others.md)
+- 858 [Slow after-restore hooks on a busy host blocked all wakes](858-slow-restore-hooks-block-all-wakes.md)
+- 859 [One expired request made the router refuse younger ones](859-one-expired-request-refused-younger-ones.md)
+- 860 [429 beside failing starts (partly open)](860-refusals-beside-failing-starts.md)
+- 861 [Each event loop kept two idle connections (partly open)](861-idle-connections-of-each-event-loop.md)
+- 866 [A request that waited for a hung restore got `unavailable`](866-hung-restore-gave-unavailable.md)
+- 867 [Two tests counted requests on one of two instances](867-tests-counted-on-one-of-two-instances.md)
+- 868 [A test needed a session handshake within 200 ms](868-wait-timeout-included-a-handshake.md)

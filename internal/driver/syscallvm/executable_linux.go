@@ -67,7 +67,8 @@ func generatePayload() ([]byte, error) {
 
 // generateExecutable returns an ELF file whose entry point copies the payload
 // to anonymous memory and jumps to it. PR_SET_MM_MAP replaces /proc/self/exe
-// only when the old executable is no longer mapped.
+// only when the old executable is no longer mapped. The memory becomes executable
+// only after the copy, so that the CPU cannot prefetch its earlier zeros as code.
 func generateExecutable() ([]byte, error) {
 	const loadAddress, entryOffset, payloadOffset = 0x400000, 0x80, 0x100
 	payload, err := generatePayload()
@@ -78,15 +79,20 @@ func generateExecutable() ([]byte, error) {
 	entry := &machineCode{}
 	entry.emitImmediate64(ReservedStart, 0x48, 0xbf)                                 // mov rdi
 	entry.emitImmediate32(FreeAddress-ReservedStart, 0xbe)                           // mov esi
-	entry.emitImmediate32(unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC, 0xba)       // mov edx
+	entry.emitImmediate32(unix.PROT_READ|unix.PROT_WRITE, 0xba)                      // mov edx
 	entry.emitImmediate32(unix.MAP_PRIVATE|unix.MAP_ANON|unix.MAP_FIXED, 0x41, 0xba) // mov r10d
 	entry.emitImmediate32(unix.SYS_MMAP, 0xb8)                                       // mov eax
 	entry.emit(0x0f, 0x05)                                                           // syscall; execve zeroed r8 and r9
 	entry.emitImmediate32(loadAddress+payloadOffset, 0xbe)                           // mov esi
 	entry.emitImmediate32(uint32(len(payload)), 0xb9)                                // mov ecx
 	entry.emit(0xf3, 0xa4)                                                           // rep movsb
+	entry.emitImmediate64(ReservedStart, 0x48, 0xbf)                                 // mov rdi
+	entry.emitImmediate32(FreeAddress-ReservedStart, 0xbe)                           // mov esi
+	entry.emitImmediate32(unix.PROT_READ|unix.PROT_WRITE|unix.PROT_EXEC, 0xba)       // mov edx
+	entry.emitImmediate32(unix.SYS_MPROTECT, 0xb8)                                   // mov eax
+	entry.emit(0x0f, 0x05)                                                           // syscall
 	entry.emitImmediate64(startupAddress, 0x48, 0xbb)                                // mov rbx
-	entry.emit(0xff, 0xe0)                                                           // jmp rax
+	entry.emit(0xff, 0xe7)                                                           // jmp rdi
 
 	size := uint64(payloadOffset + len(payload))
 	headers := struct {
