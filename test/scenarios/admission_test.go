@@ -23,15 +23,9 @@ func TestFailingRestoresAreRefusedWithBackoff(t *testing.T) {
 			client.Timeout = 2 * wakeTimeout
 			cluster.DeployTestApp(t, "healthy", "--idle-timeout=10ms")
 			setFault := deployWithRestoreFault(t, cluster, "broken", "--instance-concurrency=10")
-			countSilences := func() float64 { return cluster.SumMetric(t, pki.RoleRouter, "cirrus_router_session_silences_total") }
-			initialSilenceCount := countSilences()
 			setFault(fault)
 			requireRefusal := func(response harness.Response) {
-				codes := []string{"restore_failed", "wake_timeout"}
-				if response.Header.Get("Cirrus-Error") == "unavailable" && countSilences() > initialSilenceCount {
-					codes = append(codes, "unavailable") // A host that stalls counts as a fault.
-				}
-				requirePlatformError(t, response, http.StatusServiceUnavailable, "none", codes...)
+				requirePlatformError(t, response, http.StatusServiceUnavailable, "none", "restore_failed", "wake_timeout")
 			}
 
 			responses := make([]harness.Response, requestCount)

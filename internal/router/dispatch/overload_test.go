@@ -189,7 +189,7 @@ func TestRequestThatWaitsWhenItsHostPausesIsRefusedAndNeverDelivered(t *testing.
 	f.NewClient("http1").Fetch(http.MethodGet, "follows-the-hold", nil)
 	resume := f.Hosts[0].PauseLoop(t)
 	other := f.NewClient("http1").StartRequests("other", 1)
-	client.ReadResponse().RequireRefusal(t, failure.Unavailable)
+	client.ReadResponse().RequireRefusal(t, failure.WakeTimeout)
 	waiter.Deliver(f.Hosts[0].GrantLease(1))
 	resume()
 	<-other

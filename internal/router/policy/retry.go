@@ -119,7 +119,7 @@ func (r *Request) checkStream(now time.Duration) {
 	}
 	switch {
 	case r.isHeld && now >= r.deadline && (isSilent || now >= r.deadline+rejectionGracePeriod):
-		if r.isRestoring && !isSilent { // The host's deadline is later by the transit time of the Acquire.
+		if r.isRestoring { // The host would say the same, but later by the transit time of the Acquire or by its stall.
 			r.refusalCode = failure.WakeTimeout
 		}
 		r.handler.ResetStream()

@@ -16,7 +16,7 @@ func TestSentRequestEndsAtItsDeadline(t *testing.T) {
 		expectedCode              failure.Code
 	}{
 		"silent before the hold":   {0, DefaultWaitTimeout, failure.HostLost},
-		"silent after the hold":    {DefaultWaitTimeout - time.Second, DefaultWaitTimeout, failure.Unavailable},
+		"silent after the hold":    {DefaultWaitTimeout - time.Second, DefaultWaitTimeout, failure.WakeTimeout},
 		"host's deadline is later": {time.Hour, DefaultWaitTimeout + rejectionGracePeriod, failure.WakeTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -37,6 +37,18 @@ func TestSentRequestEndsAtItsDeadline(t *testing.T) {
 			require.Equal(t, test.expectedCode, request.code)
 		})
 	}
+}
+
+func TestQueuedRequestOfASilentHostIsNoWakeTimeout(t *testing.T) {
+	f := newFixture()
+	request := f.submitRequests(1)[0]
+	request.isSent = true
+	request.HandleLease(&session.Leased{IsQueued: true}, false)
+	request.HandleHold()
+	f.advanceClock(DefaultWaitTimeout - time.Second)
+	f.silentHosts[request.hostName] = true
+	f.advanceClock(time.Second + 2*retryInterval)
+	require.Equal(t, failure.Unavailable, request.code)
 }
 
 func TestRequestsStayOnASilentHomeOnlyWhileAllReplicasStall(t *testing.T) {
