@@ -87,6 +87,7 @@ type requestFlags struct {
 	isHead           bool
 	isLast           bool // the client sends no request after it
 	awaitsContinue   bool
+	hasBodyBegun     bool
 	closesConnection bool
 }
 
@@ -139,6 +140,11 @@ func (c *connection) OnTimer() {
 		c.writeProbe()
 	case stateResponding:
 		c.checkHalfClosedClient()
+	case stateUploading:
+		if c.isBodyWithheld() {
+			c.exchange.Cancel()
+			c.closeGracefully(false)
+		}
 	}
 }
 
@@ -152,6 +158,8 @@ func (c *connection) OnDrained() {
 		c.conn.ResumeRead()
 	case stateResponding:
 		c.extendHalfCloseTimer()
+	case stateUploading:
+		c.restartWithheldBodyTimer()
 	case stateDiscardingBody:
 		c.startLingerTimer()
 	}

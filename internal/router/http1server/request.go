@@ -106,7 +106,13 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 	return consumed
 }
 
+// isBodyWithheld reports whether the client may wait for a 100 response, and so send no body after a final one.
+func (c *connection) isBodyWithheld() bool {
+	return c.request.awaitsContinue && !c.request.hasBodyBegun && !c.body.IsDone()
+}
+
 func (c *connection) readBody(data []byte) (consumed int) {
+	c.request.hasBodyBegun = c.request.hasBodyBegun || len(data) > 0
 	for consumed < len(data) && !c.body.IsDone() {
 		payload, byteCount, err := c.body.Decode(data[consumed:])
 		consumed += byteCount

@@ -120,7 +120,15 @@ func (c *connection) OnEarlyResponseEnd(trailers []byte) {
 	}
 	// A client may close as soon as it has the response, with its body still unread in the socket.
 	c.state = stateUploading
-	c.worker.Loop.StopTimer(&c.timer)
+	c.restartWithheldBodyTimer()
+}
+
+func (c *connection) restartWithheldBodyTimer() {
+	if c.isBodyWithheld() {
+		c.startLingerTimer()
+	} else {
+		c.worker.Loop.StopTimer(&c.timer)
+	}
 }
 
 func (c *connection) OnResponseEnd(trailers []byte) {

@@ -70,6 +70,29 @@ func TestExpectContinue(t *testing.T) {
 	client.RequireEOF()
 }
 
+func TestFinalStatusEndsARequestWhoseClientAwaitsContinue(t *testing.T) {
+	t.Parallel()
+	bodies := make(chan string, 2)
+	f := routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) {
+		conn, buffered, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		fmt.Fprint(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+		body, _ := io.ReadAll(io.LimitReader(buffered, 4))
+		bodies <- string(body)
+	})
+	const request = routertest.PostPrefix + "Expect: 100-continue\r\nContent-Length: 4\r\n\r\n"
+	sending := f.SendRaw(request + "b")
+	require.Equal(t, http.StatusAccepted, sending.ReadResponse().StatusCode)
+	sending.SendText("o")
+	silent := f.SendRaw(request)
+	require.Equal(t, http.StatusAccepted, silent.ReadResponse().StatusCode)
+	silent.RequireEOF()
+	require.Empty(t, <-bodies)
+	sending.SendText("dy")
+	require.Equal(t, "body", <-bodies, "a pause ended a body that had begun")
+	f.WaitForCount(&f.Hosts[0].LeaseCount, 0)
+}
+
 func TestRefusalIsReadableAfterTheWholeUpload(t *testing.T) {
 	f := routertest.Start(t, routertest.WriteOK)
 	f.Hosts[0].RejectAll(failure.ConcurrencyLimit, 0)
