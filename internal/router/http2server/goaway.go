@@ -55,8 +55,13 @@ func (c *connection) announceGoAway() {
 		if c.goAway == goAwayNone {
 			c.goAway, c.deferringStreamID = goAwayDeferred, c.lastStreamID
 		}
-	case c.goAwayDefect == defectFailsEndedStreams:
-		c.goAway = goAwayFinal // without the frame; the timer closes the connection outside the caller
+	case c.goAwayDefect.failsOpenStreams():
+		// An announcement would invite a request that the client then fails. The last
+		// stream ID lets a version without the defect repeat it on a new connection.
+		if c.goAwayDefect != defectFailsEndedStreams {
+			c.writeFinalGoAway(http2.ErrCodeNo)
+		}
+		c.goAway = goAwayFinal // The timer closes the connection outside the caller.
 		c.worker.Loop.StartTimer(&c.goAwayTimer, 0, reactor.TimerFunc(c.checkIdle))
 	default:
 		c.goAway = goAwayAnnounced
@@ -69,7 +74,7 @@ func (c *connection) announceGoAway() {
 // refusesNewRequests ends goAwayDeferred, which overlapping requests would prolong without a bound. A client that does
 // not know of the shutdown has no other connection, so it is served while a stream from before the shutdown is open.
 func (c *connection) refusesNewRequests() bool {
-	if c.goAway == goAwayNone || !c.goAwayDefect.failsOpenStreams() {
+	if c.goAway != goAwayDeferred {
 		return false
 	}
 	for streamID := range c.streams {

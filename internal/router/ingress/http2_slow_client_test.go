@@ -158,3 +158,29 @@ func TestJavaClientGetsNoGoAwayWhileAStreamIsOpen(t *testing.T) {
 	require.Equal(t, "HEADERS 200", client.readEvent())
 	require.Equal(t, "GOAWAY NO_ERROR", client.readEvent())
 }
+
+func TestJavaRequestThatCrossesAGoAwayIsReportedAsUnprocessed(t *testing.T) {
+	t.Parallel()
+	f := routertest.Start(t, routertest.EchoBody)
+	client := newFrameClient(t, f)
+	client.sendHead(1, true, "user-agent", "Java-http-client/21.0.8")
+	require.Equal(t, "HEADERS 200", client.readEvent())
+	f.Ingress.Drain()
+	for {
+		frame, err := client.ReadFrame()
+		require.NoError(t, err)
+		if goAway, isGoAway := frame.(*http2.GoAwayFrame); isGoAway {
+			require.EqualValues(t, 1, goAway.LastStreamID, "the router must serve every stream up to this ID")
+			break
+		}
+	}
+	client.sendHead(3, true)
+	for {
+		frame, err := client.ReadFrame()
+		if err != nil {
+			break
+		}
+		require.NotEqual(t, http2.FrameHeaders, frame.Header().Type)
+	}
+	require.EqualValues(t, 1, f.AppCalls.Load())
+}
