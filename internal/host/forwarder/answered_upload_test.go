@@ -10,6 +10,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // answerBeforeReading returns the app's end of an exchange that its client has completed and left.
@@ -80,10 +81,9 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 	unfinished.waitForEnd().requireComplete(t, "")
 }
 
-func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
-	f := newFixture(t, ProtocolH2C)
+// serveUploadsWithoutClosing answers each upload at its end, and only reports a GOAWAY.
+func (f *fixture) serveUploadsWithoutClosing(onGoAway func()) {
 	f.grant.Endpoint.reuse.SetServerModel(driver.ServerUnknown)
-	goAwayReceived := make(chan struct{})
 	f.serveFrames(func(framer *http2.Framer, frame http2.Frame) {
 		const indexedStatus204 = 0x89 // RFC 7541, appendix A
 		switch frame := frame.(type) {
@@ -92,9 +92,47 @@ func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
 				_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{indexedStatus204}, EndStream: true, EndHeaders: true})
 			}
 		case *http2.GoAwayFrame:
-			close(goAwayReceived)
+			onGoAway()
 		}
 	})
+}
+
+func TestConnectionsOfOtherServicesLeaveRoomForABufferedBody(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	f.instance.serverModel.Store(uint32(driver.ServerUnknown))
+	f.serveUploadsWithoutClosing(func() {})
+	const capacity = 40
+	lingeringQuota := quota.NewPool(capacity)
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() { worker.lingeringQuota = lingeringQuota })
+	}
+	sendUploads := func(service string, count int) (lingeringCount int) {
+		for range count {
+			upload := f.startCall(service, chunkedHead)
+			upload.writeBody([]byte("a"))
+			upload.endBody("")
+			upload.waitForEnd()
+		}
+		for _, worker := range f.server.workers {
+			worker.loop.Call(func() {
+				for lingering := range worker.getPool(f.grant.Endpoint).lingering {
+					if lingering.service == service {
+						lingeringCount++
+					}
+				}
+			})
+		}
+		return lingeringCount
+	}
+	require.Less(t, sendUploads("busy", capacity), capacity)
+	f.server.idleCount.Add(maxIdleConnections) // as if the pools of further services were full
+	require.Equal(t, 5, sendUploads("app", 5))
+}
+
+func TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	goAwayReceived := make(chan struct{})
+	f.serveUploadsWithoutClosing(func() { close(goAwayReceived) })
 	upload := f.startCall("app", chunkedHead)
 	upload.writeBody(make([]byte, 1000))
 	upload.endBody("")

@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (
@@ -64,8 +65,9 @@ func New(config Config) (*Server, error) {
 	}
 	server := &Server{config: config, group: group}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	lingeringQuota := quota.NewPool(maxLingeringConnections)
 	for _, loop := range group.Loops() {
-		server.workers = append(server.workers, newWorker(loop, config, &server.idleCount))
+		server.workers = append(server.workers, newWorker(loop, config, &server.idleCount, lingeringQuota))
 	}
 	if config.Registerer != nil {
 		if err := config.Registerer.Register(collector(server.workers)); err != nil {

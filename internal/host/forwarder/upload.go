@@ -17,6 +17,9 @@ const (
 	// server's shutdown may wait for the connection. It leaves half of the default shutdown timeout to the app.
 	stoppingLingerTimeout = driver.DefaultGracePeriod / 2
 
+	// maxLingeringConnections is the capacity that the services of a Server share, by the rule of package quota.
+	maxLingeringConnections = 3072
+
 	// No event reports that the app has read from its socket.
 	minUploadPollInterval = time.Millisecond
 	maxUploadPollInterval = 250 * time.Millisecond
@@ -60,15 +63,17 @@ func (u *answeredUpload) OnTimer() {
 type lingeringConn struct {
 	reactor.NopHandler
 	pool               *idlePool
+	service            string
 	conn               *reactor.Conn
 	startTime, timeout time.Duration
 	timer              reactor.Timer
 }
 
-// startLingering leaves at least half of maxIdleConnections to the pools.
+// startLingering counts against maxIdleConnections, so that the pools yield, but is not limited by it.
 func (c *appConn) startLingering(timeout time.Duration) {
-	if worker := c.pool.worker; worker.idleCount.Load() < maxIdleConnections/2 && !c.conn.IsClosed() {
-		lingering := &lingeringConn{pool: c.pool, conn: c.detachSocket(), startTime: worker.loop.Now(), timeout: timeout}
+	worker, service := c.pool.worker, c.exchange.service
+	if !c.conn.IsClosed() && worker.lingeringQuota.TryAcquire(service, 1) {
+		lingering := &lingeringConn{pool: c.pool, service: service, conn: c.detachSocket(), startTime: worker.loop.Now(), timeout: timeout}
 		lingering.conn.SetHandler(lingering)
 		worker.idleCount.Add(1)
 		c.pool.lingering[lingering] = struct{}{}
@@ -89,6 +94,7 @@ func (l *lingeringConn) OnError(error) { l.OnEOF() }
 func (l *lingeringConn) OnEOF() {
 	delete(l.pool.lingering, l)
 	l.pool.worker.idleCount.Add(-1)
+	l.pool.worker.lingeringQuota.Release(l.service, 1)
 	l.pool.worker.loop.StopTimer(&l.timer)
 	l.conn.Close()
 }

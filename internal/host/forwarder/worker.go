@@ -9,6 +9,7 @@ import (
 	"cirrus.example/cirrus/internal/transport/http1"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // worker is the forwarder's state on one loop. Only its counters are read elsewhere.
@@ -24,6 +25,7 @@ type worker struct {
 	sessionsClosed chan struct{} // closed when isClosing holds and no session is left
 	pools          map[*Endpoint]*idlePool
 	idleCount      *atomic.Int32 // shared by all workers, since one loop may carry most of the load
+	lingeringQuota *quota.Pool   // shared too, and keyed by service
 	backlog        *backlog.Queue
 
 	// Every exchange on the loop reuses these within one callback.
@@ -46,7 +48,7 @@ type routerSession struct {
 	onQuiesced        func() // set by startQuiescing
 }
 
-func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *worker {
+func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, lingeringQuota *quota.Pool) *worker {
 	return &worker{
 		loop:     loop,
 		admitter: config.Admitter, quotas: config.Quotas,
@@ -56,6 +58,7 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32) *work
 		sessionsClosed: make(chan struct{}),
 		pools:          map[*Endpoint]*idlePool{},
 		idleCount:      idleCount,
+		lingeringQuota: lingeringQuota,
 		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
 	}
