@@ -12,9 +12,11 @@ import (
 
 // Field numbers of proc_pid_stat(5).
 const (
-	parentField   = 4
-	flagsField    = 9
-	exitCodeField = 52
+	parentField         = 4
+	flagsField          = 9
+	childFaultsField    = 11
+	ignoredSignalsField = 33
+	exitCodeField       = 52
 )
 
 // maxExitEventDelay allows for the kernel waking the parent of a process before it stamps the exit event.

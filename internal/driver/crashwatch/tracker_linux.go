@@ -40,9 +40,9 @@ type Tracker struct {
 	processes map[int]*process // those whose exit has not been recorded, without init
 	watches   map[*Watch]struct{}
 	// rootPID is the app's main process, with which the instance ends. It is zero until that is known.
-	rootPID                             int
-	hasWorkers, hasLostEvents, isClosed bool
-	inspections                         inspectionQueue
+	rootPID                                  int
+	hasRecordedExit, hasLostEvents, isClosed bool
+	inspections                              inspectionQueue
 }
 
 // NewTracker starts to follow app. monitor may be nil.
@@ -118,7 +118,6 @@ func (t *Tracker) addProcess(added *process) {
 	if t.rootPID == 0 {
 		t.rootPID = added.pid
 	}
-	t.hasWorkers = t.hasWorkers || added.pid != t.rootPID
 	t.queueInspectionLocked(added)
 }
 
@@ -151,6 +150,7 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time
 	ended := t.processes[pid]
 	delete(t.processes, pid)
 	delete(t.inspections.processes, ended)
+	t.hasRecordedExit = true
 	if ended == nil || status != unknownStatus && !status.Signaled() {
 		return
 	}
@@ -161,19 +161,14 @@ func (t *Tracker) recordExit(pid int, status unix.WaitStatus, exitTime time.Time
 	}
 }
 
-// recordLostEvents assumes that a worker of each connection has crashed unobserved.
 func (t *Tracker) recordLostEvents() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.hasLostEvents = true
-	if t.hasWorkers {
-		for watch := range t.watches {
-			watch.recordCrashLocked()
-		}
-	}
 	go t.repairAfterLostEvents()
 }
 
+// repairAfterLostEvents assumes that a worker of each connection has crashed unobserved, unless no process has ever ended.
 func (t *Tracker) repairAfterLostEvents() {
 	t.discoveryMutex.Lock()
 	defer t.discoveryMutex.Unlock()
@@ -181,19 +176,42 @@ func (t *Tracker) repairAfterLostEvents() {
 	isNeeded := t.hasLostEvents
 	t.hasLostEvents = false
 	t.mutex.Unlock()
-	if isNeeded {
-		for _, pid := range t.listExitingProcesses() {
-			t.recordExit(pid, unknownStatus, time.Time{})
-		}
-		t.discoverChildrenLocked(t.app.InitPID)
+	if !isNeeded {
+		return
 	}
+	mayHaveLostChild := slices.ContainsFunc(t.listProcesses(), t.mayHaveLostChild)
+	for _, pid := range t.listExitingProcesses() {
+		t.recordExit(pid, unknownStatus, time.Time{})
+	}
+	t.mutex.Lock()
+	if mayHaveLostChild || t.hasRecordedExit {
+		for watch := range t.watches {
+			watch.recordCrashLocked()
+		}
+	}
+	t.mutex.Unlock()
+	t.discoverChildrenLocked(t.app.InitPID)
+}
+
+// mayHaveLostChild reports whether a child of pid may have ended without an event. It
+// misses one that SA_NOCLDWAIT has removed, for which only hasRecordedExit is evidence.
+func (t *Tracker) mayHaveLostChild(pid int) bool {
+	children, err := procfs.ListChildren(pid)
+	if err != nil || slices.ContainsFunc(children, func(child int) bool { return !t.isTracked(child) }) {
+		return true
+	}
+	stat, err := procfs.ReadStat(pid) // A parent inherits the page faults of each child that it reaps.
+	return err != nil || stat.Numbers[childFaultsField] != 0 || stat.Numbers[ignoredSignalsField]&(1<<(unix.SIGCHLD-1)) != 0
+}
+
+func (t *Tracker) listProcesses() []int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Keys(t.processes))
 }
 
 func (t *Tracker) listExitingProcesses() []int {
-	t.mutex.Lock()
-	pids := slices.Collect(maps.Keys(t.processes))
-	t.mutex.Unlock()
-	return slices.DeleteFunc(pids, func(pid int) bool { return !isExiting(pid) })
+	return slices.DeleteFunc(t.listProcesses(), func(pid int) bool { return !isExiting(pid) })
 }
 
 // recordPendingExits returns once the exit of every process that has begun to exit is

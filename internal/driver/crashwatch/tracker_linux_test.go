@@ -2,6 +2,7 @@ package crashwatch
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sockdiag"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // responseSize is what the app has written at any crash, so no byte follows one.
@@ -111,6 +113,64 @@ input()`
 			later := tracker.StartWatch(client)
 			require.Equal(t, "-9", exchangeLine())
 			require.Equal(t, expectedCrash, later.HasCrashed(responseSize))
+		})
+	}
+}
+
+func TestLostEventsCountOnlyIfAProcessMayHaveEnded(t *testing.T) {
+	const script = `
+import signal
+def start_worker():
+    pid = os.fork()
+    if pid == 0:
+        ctypes.CDLL(None).prctl(1, signal.SIGKILL)  # PR_SET_PDEATHSIG
+        signal.pause()
+    return pid
+%s
+print()
+input()
+for _ in range(100):
+    thread = threading.Thread()
+    thread.start()
+    thread.join()
+%s
+print()
+input()`
+	const killWorker = "pid = start_worker(); os.kill(pid, 9); "
+	for name, test := range map[string]struct {
+		preparation, unobservedAction string
+		expectedCrash                 bool
+	}{
+		"one process":         {"", "", false},
+		"surviving worker":    {"start_worker()", "", false},
+		"killed worker":       {"pid = start_worker()", "os.kill(pid, 9); os.waitpid(pid, 0)", true},
+		"killed first worker": {"", killWorker + "os.waitpid(pid, 0)", true},
+		"zombie":              {"", killWorker + "os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)", true},
+		"finished helper":     {"os.system('true')", "", false},
+		"ignored SIGCHLD":     {"signal.signal(signal.SIGCHLD, signal.SIG_IGN)", killWorker + "ctypes.CDLL(None).wait(None)", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tracker, exchangeLine := trackScript(t, fmt.Sprintf(script, test.preparation, test.unobservedAction))
+			exchangeLine()
+			monitor, watch := tracker.monitor, tracker.StartWatch(client)
+			monitor.receiveEvents()
+			func() { // The host pauses, and the events of the threads fill the socket's buffer.
+				monitor.mutex.Lock()
+				defer monitor.mutex.Unlock()
+				require.NoError(t, unix.SetsockoptInt(monitor.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, 1))
+				exchangeLine()
+				require.NoError(t, unix.SetsockoptInt(monitor.descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferSize))
+			}()
+			hasCrashed := watch.HasCrashed(responseSize)
+			if name != "finished helper" {
+				require.Equal(t, test.expectedCrash, hasCrashed)
+				return
+			}
+			var violation error
+			if hasCrashed {
+				violation = errors.New("the response counts as truncated although no process has crashed")
+			}
+			knownbug.Expect(t, "lost process events reset a complete response", violation)
 		})
 	}
 }
