@@ -145,3 +145,38 @@ func TestOwnMonitorOnOtherRoutesIsFound(t *testing.T) {
 	}
 	knownbug.Expect(t, "an app's own event loop monitor on routes that no probe reaches refuses requests after a wake", err)
 }
+
+func TestCanceledRestoreRunsNothingOrSendsSIGTERM(t *testing.T) {
+	t.Parallel()
+	const server = `
+import http.server, os, signal, threading, time
+def take_job():
+    time.sleep(3600)
+    os.write(1, b"took a job\n")
+    time.sleep(3600)
+signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b"SIGTERM\n"), os._exit(0)))
+threading.Thread(target=take_job).start()
+http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever()`
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", server}, StartMode: driver.StartClone})
+	spec.Snapshot.(*snapshot).metadata.Realtime -= int64(2 * time.Hour)
+	// The timeout converges on the moment at which the app is released.
+	timeout := 5 * time.Millisecond
+	for range 200 {
+		var output outputTail
+		spec.Log = output.writeChunk
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		clone, err := d.Restore(ctx, spec)
+		cancel()
+		if err == nil {
+			clone.(*instance).killAndWait()
+		} else if output.String() != "" {
+			require.Contains(t, output.String(), "SIGTERM")
+		}
+		if err == nil || output.String() != "" {
+			timeout -= timeout / 10
+		} else {
+			timeout += timeout / 10
+		}
+	}
+}

@@ -65,11 +65,7 @@ func (d *Driver) restoreInstance(ctx context.Context, spec driver.RestoreSpec, o
 	go d.finishWake(restored, releaseMemory)
 	restored.waitForLoadingWork(ctx)
 	if err := restored.runAfterRestoreHook(ctx); err != nil && options.hasNetwork() { // The hook may need the network.
-		if isClosed(restored.restored) {
-			restored.Stop(restored.getShutdownTimeout())
-			<-restored.exited
-		}
-		restored.Stop(0)
+		restored.abortStart()
 		if !errors.Is(err, driver.ErrRestoreFailed) {
 			err = fmt.Errorf("%w: %w", driver.ErrRestoreFailed, err)
 		}
@@ -133,9 +129,8 @@ func (d *Driver) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, sou
 			if isClosed(condition) {
 				continue
 			}
-			if options.hasNetwork() && isClosed(clone.restored) { // Its timers may have taken a job.
-				clone.Stop(clone.getShutdownTimeout())
-				<-clone.exited
+			if options.hasNetwork() {
+				clone.abortStart()
 			}
 			clone.Stop(0)
 			return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, context.Cause(ctx))

@@ -4,6 +4,7 @@ package process
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"time"
 
@@ -39,6 +40,16 @@ func (i *instance) Stop(gracePeriod time.Duration) {
 		go i.killAfter(gracePeriod)
 	}
 	i.isStopping = true
+}
+
+// abortStart ends an instance that gets no request, and waits for its exit. An app that runs gets its SIGTERM, since its
+// timers may have taken a job. It can run before restored is closed, so only AbortRestore can rule that out.
+func (i *instance) abortStart() {
+	i.AbortRestore()
+	if i.waitRestored(context.Background()) == nil {
+		i.Stop(i.getShutdownTimeout())
+	}
+	<-i.exited
 }
 
 // killAfter counts ticks, of which a pause of the host drops all but one. The
