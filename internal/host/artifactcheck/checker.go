@@ -45,6 +45,9 @@ type Checker struct {
 	flights       singleflight.Group
 	repairCounter prometheus.Counter
 	checksums     *checksumStore
+	// downloadingKeys has the key of each artifact whose repair waits for a blob.
+	downloadingKeys sync.Map
+	waitingReads    waitingReads
 
 	mutex sync.RWMutex
 	// verified has the key's hash of each artifact that this process extracted or found intact.
@@ -99,14 +102,21 @@ func (c *Checker) CheckOnce(ctx context.Context, key string) error {
 // Check reads the whole artifact, if the host has it. It returns nil if the artifact is intact or has been repaired.
 func (c *Checker) Check(ctx context.Context, key string) error {
 	select {
-	case result := <-c.flights.DoChan(key, func() (any, error) { return nil, c.verifyOrRepair(key) }):
-		if result.Err != nil {
-			return fmt.Errorf("check artifact %s: %w", key, result.Err)
-		}
-		return nil
+	case result := <-c.startCheck(key):
+		return result.Err
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// startCheck joins the check in progress, if there is one.
+func (c *Checker) startCheck(key string) <-chan singleflight.Result {
+	return c.flights.DoChan(key, func() (any, error) {
+		if err := c.verifyOrRepair(key); err != nil {
+			return nil, fmt.Errorf("check artifact %s: %w", key, err)
+		}
+		return nil, nil
+	})
 }
 
 func (c *Checker) verifyOrRepair(key string) error {
@@ -132,6 +142,8 @@ func (c *Checker) verifyOrRepair(key string) error {
 	slog.Error("repairing a corrupt artifact", "artifact", key, "cause", defect)
 	project, _, _ := strings.Cut(key, ".")
 	fetchBlob := func(ctx context.Context, digest string) ([]byte, error) {
+		c.downloadingKeys.Store(key, nil)
+		defer c.downloadingKeys.Delete(key)
 		return c.config.FetchBlob(ctx, project, digest)
 	}
 	if err = artifact.Repair(c.ctx, manifest, fetchBlob, directory.Path); err == nil {

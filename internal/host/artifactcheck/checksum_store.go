@@ -2,6 +2,7 @@ package artifactcheck
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -37,11 +38,19 @@ func (s *checksumStore) findInMemory(key string) checksumSet {
 	return s.cached[key]
 }
 
+func (s *checksumStore) readSet(key string) (checksumSet, error) {
+	content, err := checkedfile.Read(filepath.Join(s.directory, key))
+	if err == nil && !checksumSet(content).isWellFormed() {
+		return nil, fmt.Errorf("the checksums of artifact %s have an unknown format", key)
+	}
+	return content, err
+}
+
 func (s *checksumStore) loadSet(key string) (checksumSet, error) {
 	if set := s.findInMemory(key); set != nil {
 		return set, nil
 	}
-	set, err := checkedfile.Read(filepath.Join(s.directory, key))
+	set, err := s.readSet(key)
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +72,7 @@ func (s *checksumStore) hasSet(key string) bool {
 	if s.findInMemory(key) != nil {
 		return true
 	}
-	_, err := checkedfile.Read(filepath.Join(s.directory, key))
+	_, err := s.readSet(key)
 	return err == nil
 }
 

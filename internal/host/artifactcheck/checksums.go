@@ -1,6 +1,7 @@
 package artifactcheck
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -27,11 +29,40 @@ const (
 	positionListing
 )
 
-const checksumSize = 8
+const wordSize = 8
 
-// checksumSet has the checksums of all that can be read of one artifact, sorted and in little-endian
-// order. It detects the faults of a disk, not an attacker who can write to it.
+// checksumSet describes all that can be read of one artifact. It detects the faults of a disk, not an attacker who can write to it.
+// Its little-endian words are the number of names, a fileRecord for each, and the other checksums. Both lists are sorted by checksum.
 type checksumSet []byte
+
+// fileRecord has the modification time of a name, because a repair changes that of the file until it ends.
+type fileRecord struct {
+	Checksum uint64 // of positionExistence
+	ModTime  int64  // in Unix nanoseconds
+}
+
+const recordWordCount = 2
+
+func (s checksumSet) getWord(index int) uint64 { return binary.LittleEndian.Uint64(s[index*wordSize:]) }
+
+func (s checksumSet) isWellFormed() bool {
+	return len(s) >= wordSize && s.getWord(0) <= uint64((len(s)/wordSize-1)/recordWordCount)
+}
+
+// findWord searches count sorted words, of which the first has the index start and the others follow at intervals of stride.
+func (s checksumSet) findWord(expected uint64, start, count, stride int) (index int, isFound bool) {
+	position, isFound := sort.Find(count, func(position int) int { return cmp.Compare(expected, s.getWord(start+position*stride)) })
+	return start + position*stride, isFound
+}
+
+// findModTime returns false if the artifact has no such name.
+func (s checksumSet) findModTime(name string) (modTime time.Time, isFound bool) {
+	index, isFound := s.findWord(computeChecksum(name, positionExistence, nil), 1, int(s.getWord(0)), recordWordCount)
+	if !isFound {
+		return time.Time{}, false
+	}
+	return time.Unix(0, int64(s.getWord(index+1))), true
+}
 
 func computeChecksum(name string, position int64, value []byte) uint64 {
 	var digest xxhash.Digest
@@ -41,10 +72,9 @@ func computeChecksum(name string, position int64, value []byte) uint64 {
 }
 
 func (s checksumSet) contains(name string, position int64, value []byte) bool {
-	checksum, count := computeChecksum(name, position, value), len(s)/checksumSize
-	getChecksum := func(index int) uint64 { return binary.LittleEndian.Uint64(s[index*checksumSize:]) }
-	index := sort.Search(count, func(index int) bool { return getChecksum(index) >= checksum })
-	return index < count && getChecksum(index) == checksum
+	start := 1 + recordWordCount*int(s.getWord(0))
+	_, isFound := s.findWord(computeChecksum(name, position, value), start, len(s)/wordSize-start, 1)
+	return isFound
 }
 
 // encodeAttributes omits times, which Verify ignores too, and the size and permissions of a directory, which no instance sees.
@@ -65,6 +95,7 @@ func encodeListing(entries []fs.DirEntry) (listing []byte) {
 // checksumBuilder is one call of computeChecksums.
 type checksumBuilder struct {
 	directory string
+	records   []fileRecord
 	checksums []uint64
 	block     [blockSize]byte
 }
@@ -76,7 +107,12 @@ func computeChecksums(directory string) (checksumSet, error) {
 		return nil, err
 	}
 	slices.Sort(b.checksums)
-	return binary.Append(nil, binary.LittleEndian, b.checksums)
+	slices.SortFunc(b.records, func(first, second fileRecord) int { return cmp.Compare(first.Checksum, second.Checksum) })
+	set, err := binary.Append(binary.LittleEndian.AppendUint64(nil, uint64(len(b.records))), binary.LittleEndian, b.records)
+	if err != nil {
+		return nil, err
+	}
+	return binary.Append(set, binary.LittleEndian, b.checksums)
 }
 
 func (b *checksumBuilder) addValue(name string, position int64, value []byte) {
@@ -90,7 +126,7 @@ func (b *checksumBuilder) addTree(name string) error {
 	if err != nil {
 		return err
 	}
-	b.addValue(name, positionExistence, nil)
+	b.records = append(b.records, fileRecord{computeChecksum(name, positionExistence, nil), info.ModTime().UnixNano()})
 	b.addValue(name, positionAttributes, encodeAttributes(info))
 	switch info.Mode().Type() {
 	case fs.ModeSymlink:

@@ -15,11 +15,10 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 )
 
+// While the host has no free descriptor, a read is repeated at descriptorRetryInterval for up to descriptorTimeout.
 const (
-	// repairTimeout bounds the wait of a read for a repair. Not even SIGKILL ends that wait of an app's thread.
-	repairTimeout = 10 * time.Second
-	// descriptorRetryInterval separates the attempts of a read while the host has no free descriptor.
 	descriptorRetryInterval = 10 * time.Millisecond
+	descriptorTimeout       = 10 * time.Second
 )
 
 var (
@@ -37,16 +36,16 @@ func (s checksumSet) verifyValue(name string, position int64, value []byte, read
 	return readError
 }
 
-// readVerified calls read with the file's path, and again after a repair if it fails.
-func (c *Checker) readVerified(directory, name string, read func(set checksumSet, path string) error) error {
-	key, deadline := filepath.Base(directory), time.Now().Add(repairTimeout)
+// readVerified calls read with the file's path, and again after a repair if it fails. queue is nil unless the call may be readahead.
+func (c *Checker) readVerified(directory, name string, queue *waitingReads, read func(set checksumSet, path string) error) error {
+	key := filepath.Base(directory)
 	tryRead := func() error {
-		for ; ; time.Sleep(descriptorRetryInterval) {
+		for deadline := time.Now().Add(descriptorTimeout); ; time.Sleep(descriptorRetryInterval) {
 			set, err := c.checksums.loadSet(key)
-			if err == nil && !set.contains(name, positionExistence, nil) {
-				return errUnknownName
-			}
 			if err == nil {
+				if _, isFound := set.findModTime(name); !isFound {
+					return errUnknownName
+				}
 				err = read(set, filepath.Join(directory, name))
 			}
 			if !errors.Is(err, syscall.EMFILE) || time.Now().After(deadline) {
@@ -57,12 +56,15 @@ func (c *Checker) readVerified(directory, name string, read func(set checksumSet
 	err := tryRead()
 	var checkError error
 	if err != nil && !errors.Is(err, errUnknownName) {
-		ctx, cancel := context.WithDeadline(c.ctx, deadline)
-		defer cancel()
-		checkError = c.Check(ctx, key)
+		ctx, cancel := context.WithCancelCause(c.ctx)
+		defer cancel(nil)
+		if queue != nil {
+			queue.addRead(cancel)
+		}
+		checkError = c.waitForRepair(ctx, key)
 		err = tryRead()
 		if err != nil && checkError == nil { // That check may have read the file before the fault.
-			checkError = c.Check(ctx, key)
+			checkError = c.waitForRepair(ctx, key)
 			err = tryRead()
 		}
 	}
@@ -76,12 +78,22 @@ func (c *Checker) readVerified(directory, name string, read func(set checksumSet
 	return fmt.Errorf("read %q: %s", name, errors.Join(err, checkError).Error())
 }
 
+// deployedInfo replaces the modification time of a file on the disk.
+type deployedInfo struct {
+	fs.FileInfo
+	modTime time.Time
+}
+
+func (i deployedInfo) ModTime() time.Time { return i.modTime }
+
 // Lstat implements driver.ArtifactReader.
 func (c *Checker) Lstat(directory, name string) (info fs.FileInfo, err error) {
-	err = c.readVerified(directory, name, func(set checksumSet, path string) (err error) {
+	err = c.readVerified(directory, name, nil, func(set checksumSet, path string) (err error) {
 		if info, err = os.Lstat(path); err != nil {
 			return err
 		}
+		modTime, _ := set.findModTime(name) // readVerified has found the name
+		info = deployedInfo{info, modTime}
 		return set.verifyValue(name, positionAttributes, encodeAttributes(info), nil)
 	})
 	return info, err
@@ -89,7 +101,7 @@ func (c *Checker) Lstat(directory, name string) (info fs.FileInfo, err error) {
 
 // ReadLink implements driver.ArtifactReader.
 func (c *Checker) ReadLink(directory, name string) (target string, err error) {
-	err = c.readVerified(directory, name, func(set checksumSet, path string) (err error) {
+	err = c.readVerified(directory, name, nil, func(set checksumSet, path string) (err error) {
 		target, err = os.Readlink(path)
 		return set.verifyValue(name, positionTarget, []byte(target), err)
 	})
@@ -98,7 +110,7 @@ func (c *Checker) ReadLink(directory, name string) (target string, err error) {
 
 // ReadDir implements driver.ArtifactReader.
 func (c *Checker) ReadDir(directory, name string) (entries []fs.DirEntry, err error) {
-	err = c.readVerified(directory, name, func(set checksumSet, path string) (err error) {
+	err = c.readVerified(directory, name, nil, func(set checksumSet, path string) (err error) {
 		entries, err = os.ReadDir(path)
 		return set.verifyValue(name, positionListing, encodeListing(entries), err)
 	})
@@ -107,7 +119,7 @@ func (c *Checker) ReadDir(directory, name string) (entries []fs.DirEntry, err er
 
 // ReadAt implements driver.ArtifactReader.
 func (c *Checker) ReadAt(directory, name string, buffer []byte, offset int64) error {
-	return c.readVerified(directory, name, func(set checksumSet, path string) error {
+	return c.readVerified(directory, name, &c.waitingReads, func(set checksumSet, path string) error {
 		file, err := os.Open(path)
 		if err != nil {
 			return err

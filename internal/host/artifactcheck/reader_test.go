@@ -16,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/dircache"
 	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/util/checkedfile"
 )
 
 var fileContent = bytes.Repeat([]byte("0123456789"), blockSize/4)
@@ -131,9 +132,29 @@ func TestReadRepairsOrFails(t *testing.T) {
 	}
 }
 
+func TestModificationTimeIsThatOfTheDeploy(t *testing.T) {
+	f := newFixture(t)
+	c, expectedTimes := New(t.Context(), f.config), map[string]time.Time{}
+	for _, name := range []string{".", "file"} {
+		info, err := os.Lstat(filepath.Join(f.directory, name))
+		require.NoError(t, err)
+		expectedTimes[name] = info.ModTime()
+		// A repair leaves this state between its writes and its end, also in the artifacts that share the file.
+		require.NoError(t, os.Chtimes(filepath.Join(f.directory, name), time.Time{}, time.Now().Add(time.Hour)))
+	}
+	for name, expected := range expectedTimes {
+		info, err := c.Lstat(f.directory, name)
+		require.NoError(t, err)
+		require.WithinDuration(t, expected, info.ModTime(), 0, name)
+	}
+}
+
 func TestIntactArtifactIsReadableWithoutStoredChecksums(t *testing.T) {
 	for name, breakChecksums := range map[string]func(f *fixture) error{
 		"corrupt": func(f *fixture) error { return os.Truncate(filepath.Join(f.config.ChecksumDirectory, f.key), 40) },
+		"of another format": func(f *fixture) error {
+			return checkedfile.Write(filepath.Join(f.config.ChecksumDirectory, f.key), fileContent)
+		},
 		"missing, as is the manifest": func(f *fixture) error {
 			return errors.Join(os.RemoveAll(f.config.ChecksumDirectory), os.RemoveAll(f.config.ManifestDirectory))
 		},

@@ -19,7 +19,7 @@ import (
 )
 
 // maxBackgroundCount bounds the concurrent readahead requests, each of which can block a thread.
-const maxBackgroundCount = 1024
+const maxBackgroundCount = 4 * driver.MaxWaitingReads
 
 // Config configures a Filesystem.
 type Config struct {

@@ -39,6 +39,7 @@ func (f *Filesystem) readAttributes(file location, attributes *fuse.Attr) fuse.S
 		return f.convertError(file, err)
 	}
 	*attributes = *fuse.ToAttr(info)
+	attributes.SetTimes(nil, new(info.ModTime()), nil)
 	attributes.Ino, attributes.Owner = computeInode(file.name), fuse.Owner{}
 	if info.IsDir() {
 		attributes.Mode = unix.S_IFDIR | 0o755
