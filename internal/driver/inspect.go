@@ -24,6 +24,9 @@ type Inspector interface {
 	// IsBusy reports whether a thread of the app runs, or waits for a CPU or a disk.
 	IsBusy() bool
 
+	// IsAwaitingReply reports whether a server has yet to answer the app.
+	IsAwaitingReply() bool
+
 	// DetectServerModel returns ServerUnknown if the instance has exited.
 	DetectServerModel() ServerModel
 

@@ -95,6 +95,11 @@ func (i *instance) IsBusy() bool {
 	return false
 }
 
+// IsAwaitingReply implements driver.Inspector.
+func (i *instance) IsAwaitingReply() bool {
+	return len(i.sandbox.ReadEgressActivity().AwaitedDestinations) > 0
+}
+
 // CountConnections implements driver.Inspector.
 func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error) {
 	initPID, err := i.sandbox.ReadInitPID()

@@ -17,6 +17,9 @@ func (i *Instance) CountConnections() (driver.ConnectionCounts, error) {
 	return driver.ConnectionCounts{ListenerCount: 1, QueuedCount: i.QueuedCount}, nil
 }
 
+// IsAwaitingReply implements driver.Inspector.
+func (*Instance) IsAwaitingReply() bool { return false }
+
 // EndWake implements driver.Inspector.
 func (*Instance) EndWake() {}
 

@@ -43,7 +43,7 @@ type healthState struct {
 
 // monitorHealth returns when the instance has exited or must stop. A healthy instance has no timer after its first check.
 func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
-	var health healthState
+	health := healthState{isAccepting: i.suspension.HasRunBefore()} // Only checkSilence may end an instance with that state.
 	timer, isTimerActive := time.NewTimer(healthCheckInterval), true
 	defer timer.Stop()
 	for {
@@ -75,7 +75,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 	}
 }
 
-// checkAccepting kills an instance that has accepted no connection within the wake timeout of its first request.
+// checkAccepting stops a new instance that has accepted no connection within the wake timeout of its first request.
 func (s *Shell) checkAccepting(i *instance, health *healthState) {
 	health.isAccepting = health.isAccepting || i.endpoint.HasResponded()
 	if health.isAccepting || i.endpoint.CountRequests() == 0 {
@@ -91,12 +91,14 @@ func (s *Shell) checkAccepting(i *instance, health *healthState) {
 		return
 	}
 	health.unacceptedCount++
+	if i.process.IsAwaitingReply() { // An overdue timer can block an event loop in a slow query.
+		health.unacceptedCount = 0
+	}
 	if health.unacceptedCount < unacceptedSampleCount || s.isStarved(i.process) {
 		return
 	}
 	i.files.Snapshot.HasLastRestoreFailed.Store(true)
 	s.CallCore(func(core *core.Core, now time.Duration) { core.FailHungRestore(i.id, now) })
-	i.process.Stop(0)
 	s.recordHang(i, s.newAcceptTimeoutError().Error())
 }
 
@@ -131,7 +133,7 @@ func (s *Shell) waitUntilAccepting(ctx context.Context, process driver.Instance)
 			}
 		case counts.QueuedCount == 0:
 			return nil
-		case waited >= s.config.Core.Gate.WakeTimeout && !s.isStarved(process):
+		case waited >= s.config.Core.Gate.WakeTimeout && !s.isStarved(process) && !process.IsAwaitingReply():
 			return s.newAcceptTimeoutError()
 		}
 	}

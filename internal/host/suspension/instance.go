@@ -39,9 +39,10 @@ type Instance struct {
 	mayResume bool
 
 	// Set by Start.
-	spec      driver.RestoreSpec
-	process   driver.Suspender // nil if the driver cannot suspend
-	isResumed bool
+	spec         driver.RestoreSpec
+	process      driver.Suspender // nil if the driver cannot suspend
+	isResumed    bool
+	hasRunBefore bool
 
 	benefit        atomic.Pointer[string] // see findBenefit
 	hadSlowRequest atomic.Bool
@@ -74,7 +75,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	if found := m.takeEntry(i.identity); found != nil {
 		i.process = m.resumeEntry(found, spec)
 		if i.process != nil {
-			i.isResumed = found.suspended != nil
+			i.isResumed, i.hasRunBefore = found.suspended != nil, true
 			i.benefit.Store(new(found.benefit))
 			m.startNotices(i.identity.ServiceKey)
 			return i.process, nil
@@ -180,6 +181,9 @@ func (m *Manager) canAddEntryLocked(row *service, revision naming.Revision) bool
 
 // IsResumed reports whether Start has resumed a suspended instance.
 func (i *Instance) IsResumed() bool { return i.isResumed }
+
+// HasRunBefore reports whether Start has resumed an instance, or has taken one over whose suspension it aborted.
+func (i *Instance) HasRunBefore() bool { return i.hasRunBefore }
 
 // RecordEarlyExit reports that the instance has exited before its first response.
 func (i *Instance) RecordEarlyExit() {
