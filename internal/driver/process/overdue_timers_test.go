@@ -134,6 +134,21 @@ func TestPlainAppsDoNotWaitForTimers(t *testing.T) {
 	}
 }
 
+// The heartbeat is like that of gunicorn 20, so the app survives only the trial whose wall clock is unchanged.
+func TestTrialWithAnUnchangedWallClockRulesOutNoTimerIO(t *testing.T) {
+	t.Parallel()
+	const script = `let expiry = Date.now() + 3600e3;
+		setInterval(() => {
+			fs.writeFileSync("/tmp/heartbeat", "");
+			if (Date.now() - fs.statSync("/tmp/heartbeat").mtimeMs > 3600e3) process.exit(1);
+			if (Date.now() > expiry) fs.readFile("data/file", () => expiry = Date.now() + 3600e3);
+		}, 60e3);
+		http.createServer((_, response) => response.end()).listen(8080)`
+	spec := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"node", "-e", script}})
+	requireBootReason(t, spec, "")
+	require.True(t, spec.Snapshot.(*snapshot).hasTimerIO())
+}
+
 func TestOwnMonitorOnOtherRoutesIsFound(t *testing.T) {
 	t.Parallel()
 	const script = `let lastTick = Date.now(), isOverloaded = false;

@@ -124,6 +124,7 @@ func (t sleepTrial) findTimerHazard(ctx context.Context) (wakeObservation, error
 	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
 		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
 		result, err = t.observeWake(ctx, trialTimeAsleep, 0)
+		result.hasTimerIO = true // A timer that compares the wall clock with an expiry does nothing in this trial.
 	}
 	if result.hazard == nil || err != nil {
 		return result, err
