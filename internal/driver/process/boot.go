@@ -53,14 +53,14 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	if err != nil {
 		return nil, classifyError(err)
 	}
-	upper, err := box.MountApp(ctx, []string{spec.ArtifactDirectory})
+	preloadLayer, err := d.mountBootLayers(ctx, box, spec)
 	if err != nil {
 		box.Discard()
 		return nil, classifyError(err)
 	}
-	upper.Close()
 	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
 	booted.snapshot.manifest.HasTimerIO, booted.snapshot.manifest.IsNeverQuiescent = plan.HasTimerIO, plan.IsNeverQuiescent
+	booted.snapshot.layer = preloadLayer
 	booted.origin.sources = newSourceBaseline(plan.SourceDirectories)
 	var bootError error
 	go booted.supervise(func() error {
@@ -84,6 +84,27 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 		return nil, attributeToApp(bootError)
 	}
 	return booted, nil
+}
+
+// mountBootLayers mounts the app's directory. Only the boot from which a build makes the snapshot
+// needs the Python preload. After a success, the caller must call preloadLayer.removeInstance.
+func (d *Driver) mountBootLayers(ctx context.Context, box *sandbox.Sandbox, spec driver.RestoreSpec) (preloadLayer *extractedLayer, err error) {
+	if spec.SnapshotPath == "" {
+		if preloadLayer, err = d.layers.createPythonPreloadLayer(spec.ArtifactDirectory); err != nil {
+			return nil, err
+		}
+	}
+	defer preloadLayer.close()
+	layers := []string{spec.ArtifactDirectory}
+	if preloadLayer != nil {
+		layers = []string{preloadLayer.formatPath(), spec.ArtifactDirectory}
+	}
+	upper, err := box.MountApp(ctx, layers)
+	if err != nil {
+		return nil, err
+	}
+	upper.Close()
+	return preloadLayer, preloadLayer.addInstance()
 }
 
 func (i *instance) completeBoot(ctx context.Context, prepare func(context.Context, *instance) error) error {

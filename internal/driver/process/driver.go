@@ -193,6 +193,9 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
 		return err
 	}
+	if err := extendSiteCustomize(d.poolConfig.RootDirectory); err != nil {
+		return err
+	}
 	resolved, err := filepath.EvalSymlinks(directory)
 	for _, path := range d.poolConfig.BindPaths {
 		if strings.HasPrefix(resolved, path+"/") {

@@ -31,7 +31,6 @@ func buildEnvironment(userVariables []string, limits cgroup.Limits) []string {
 	environment["PORT"] = strconv.Itoa(appPort)
 	setRuntimeSizes(environment, limits)
 	disableMemoryReducer(environment)
-	addPythonPreload(environment)
 	var variables []string
 	for key, value := range environment {
 		variables = append(variables, key+"="+value)

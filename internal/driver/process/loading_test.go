@@ -31,6 +31,19 @@ while True: listener.accept()[0].close()`
 	require.NotContains(t, outputs[1].String(), "requests wait for 5s")
 }
 
+func TestUnavailableStartStopsDelayingAnAppThatPolls(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-m", "http.server", "8080"}, StartMode: driver.StartBoot})
+	restoreSnapshot(t, d, spec).RecordUnavailableStart()
+	restoreSnapshot(t, d, spec)
+	var err error
+	if time.Duration(spec.Snapshot.(*snapshot).loadingDelay.Load()) >= loadingDelayStep {
+		err = errors.New("later boots keep the whole delay")
+	}
+	knownbug.ExpectIntermittent(t, "one status 503 delays every later boot of an app with a periodic timer", err)
+}
+
 func TestBootedInstanceWaitsForATimerThatReadsAFile(t *testing.T) {
 	t.Parallel()
 	const script = `let state = "empty"; setTimeout(() => fs.promises.readFile("data/file").then(() => console.log(state = "loaded")), 2000);

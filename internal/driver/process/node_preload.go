@@ -55,14 +55,9 @@ func disableMemoryReducer(environment map[string]string) {
 	}
 }
 
-// bootWithOptionalPreload boots again if the files in nodeDirectory are refused, as under Node's permission model, or if Python's preload may be in the way.
+// bootWithOptionalPreload boots again if the files in nodeDirectory are refused, as under Node's permission model.
 func (b *build) bootWithOptionalPreload(ctx context.Context) (*instance, error) {
 	app, err := b.bootApp(ctx)
-	if err != nil && b.mayNeedUnsetPythonPath() {
-		b.logChunk([]byte("cirrus: PYTHONPATH may hide this app's default; starting it again with " + pythonPreloadVariable + "=false\n"))
-		b.plan.Environment = append(slices.Clip(b.plan.Environment), pythonPreloadVariable+"=false")
-		return b.bootApp(ctx)
-	}
 	if err == nil || !strings.Contains(b.output.String()+err.Error(), nodeDirectory+"/") {
 		return app, err
 	}

@@ -3,38 +3,100 @@
 package process
 
 import (
+	"archive/tar"
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
 	"slices"
 	"strings"
 
 	"cirrus.example/cirrus/internal/driver/reseed/preload"
 )
 
+// CPython finds its preload through files, because start scripts read PYTHONPATH
+// and pip writes to PYTHONUSERBASE. A process that has not loaded it is not cloned.
 const (
-	pythonDirectory = "/etc/cirrus/python"
-	// pythonPreloadVariable omits the preload if its value is "false".
-	pythonPreloadVariable = "CIRRUS_PYTHON_PRELOAD"
+	pythonDirectory  = "/etc/cirrus/python"
+	pythonModuleName = "cirrus_entropy_tracker"
+	// pythonImportLine is valid in a module and in a .pth file.
+	pythonImportLine = `import sys; sys.path.insert(0, "` + pythonDirectory + `"); __import__("` + pythonModuleName + `"); sys.path.remove("` + pythonDirectory + `")` + "\n"
+	// pythonPathFileName sorts before the .pth files of packages, which may draw random values.
+	pythonPathFileName = "00-cirrus.pth"
 )
 
 func addPythonFiles(files map[string][]byte) {
-	files[pythonDirectory+"/sitecustomize.py"] = preload.PythonTracker
+	files[pythonDirectory+"/"+pythonModuleName+".py"] = preload.PythonTracker
 }
 
-// addPythonPreload makes CPython record its use of entropy. An app whose command replaces PYTHONPATH is not cloned.
-func addPythonPreload(environment map[string]string) {
-	if environment[pythonPreloadVariable] == "false" {
-		return
+// extendSiteCustomize adds the preload to the sandboxes' copies of the module
+// that the interpreters of Debian and its derivatives load from /etc.
+func extendSiteCustomize(rootDirectory string) error {
+	root, err := os.OpenRoot(rootDirectory)
+	if err != nil {
+		return err
 	}
-	directories := []string{pythonDirectory}
-	if environment["PYTHONPATH"] != "" { // An empty entry would add the working directory.
-		directories = append(directories, environment["PYTHONPATH"])
+	defer root.Close()
+	names, _ := fs.Glob(root.FS(), "etc/python3.*/sitecustomize.py") // The pattern is valid.
+	for _, name := range names {
+		source, err := root.ReadFile(name)
+		if err != nil { // It is a link to a file outside rootDirectory.
+			continue
+		}
+		if err := root.WriteFile(name, append(source, "\n"+pythonImportLine...), 0o644); err != nil {
+			return fmt.Errorf("add the Python preload: %w", err)
+		}
 	}
-	environment["PYTHONPATH"] = strings.Join(directories, ":")
+	return nil
 }
 
-// mayNeedUnsetPythonPath reports whether a failed boot may have a command that sets PYTHONPATH only if it is unset.
-func (b *build) mayNeedUnsetPythonPath() bool {
-	isConfigured := slices.ContainsFunc(b.plan.Environment, func(variable string) bool {
-		return strings.HasPrefix(variable, "PYTHONPATH=") || strings.HasPrefix(variable, pythonPreloadVariable+"=")
+// createPythonPreloadLayer returns a layer with a .pth file for each virtual
+// environment and interpreter in artifactDirectory, or nil if there is none.
+func (s *layerStore) createPythonPreloadLayer(artifactDirectory string) (*extractedLayer, error) {
+	artifact := os.DirFS(artifactDirectory)
+	var siteDirectories, directories []string
+	err := fs.WalkDir(artifact, ".", func(name string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil || !entry.IsDir():
+			return err
+		case entry.Name() == "node_modules":
+			return fs.SkipDir
+		case entry.Name() == "site-packages" && strings.HasPrefix(path.Base(path.Dir(name)), "python3"):
+			siteDirectories = append(siteDirectories, name)
+			for ; name != "."; name = path.Dir(name) {
+				directories = append(directories, name)
+			}
+			return fs.SkipDir
+		}
+		return nil
 	})
-	return !isConfigured && strings.Contains(b.output.String(), "No module named")
+	if err != nil || len(siteDirectories) == 0 {
+		return nil, err
+	}
+
+	var buffer bytes.Buffer
+	archive := tar.NewWriter(&buffer)
+	slices.Sort(directories)
+	for _, name := range slices.Compact(directories) {
+		info, err := fs.Stat(artifact, name) // A merged directory has the attributes of its uppermost layer.
+		if err == nil {
+			err = archive.WriteHeader(&tar.Header{
+				Typeflag: tar.TypeDir, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime(), AccessTime: info.ModTime(), Format: tar.FormatPAX,
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range siteDirectories {
+		headerError := archive.WriteHeader(&tar.Header{
+			Typeflag: tar.TypeReg, Name: path.Join(name, pythonPathFileName), Mode: 0o644, Size: int64(len(pythonImportLine)),
+		})
+		if _, err := archive.Write([]byte(pythonImportLine)); headerError != nil || err != nil {
+			return nil, errors.Join(headerError, err)
+		}
+	}
+	return s.extractToDisk(&buffer)
 }

@@ -35,6 +35,10 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		return "node -e '" + boot + "; http.createServer(async (_, response) => response.end(String(" + value + "))).listen(8080)'"
 	}
 	const startWorker = `const worker = new worker_threads.Worker("require(\"crypto\").randomBytes(8); setInterval(() => {}, 1e9)", `
+	runWorker := func(value, options string) string {
+		return `const worker = new worker_threads.Worker("require(\"worker_threads\").parentPort.postMessage(` + value + `)", { eval: true, ` + options + ` });
+			const result = events.once(worker, "message")`
+	}
 	for name, test := range map[string]struct {
 		command string
 		// bootReason is empty if the app must be cloned, and value if every wake must yield a new one.
@@ -61,31 +65,40 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python pool":                   {runPython("pool = iter(os.getrandom(64).hex(\" \", 8).split())", "next(pool)"), `"os.getrandom"`, ""},
 		"Python seed from secrets":      {runPython("import secrets; state = secrets.randbits(64)", "state"), `"os.urandom"`, ""},
 		"Python first use in a request": {runPython("import multiprocessing, uuid", "uuid.uuid4()"), "", ""},
-		"Python without the preload":    {"PYTHONPATH=. " + runPython("", "os.urandom(8)"), "without the preload", ""},
+		"Python without the preload":    {"CIRRUS_PYTHON_PRELOAD=false " + runPython("", "os.urandom(8)"), "without the preload", ""},
+		"Python prefix from OpenSSL":    {runPython("from ssl import RAND_bytes; prefix = RAND_bytes(8)", "prefix"), `"<string>" called "_ssl.RAND_bytes"`, ""},
+		"Python OpenSSL in a request":   {runPython("import ssl; ssl.create_default_context()", "ssl.RAND_bytes(8)"), "", ""},
 		"NumPy":                         {runPython("import numpy.random", "numpy.random.random()"), "numpy/random", ""},
 		"Python bson":                   {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},
 		"Node bson": {`node -e 'const { ObjectId } = require("bson"); new ObjectId();
 			http.createServer((_, response) => response.end(new ObjectId().toString().slice(8))).listen(8080)'`, "bson", ""},
-		"Node first use in a request": {runNode(`const { randomUUID } = require("crypto")`, "randomUUID()"), "", ""},
-		"Node seed from Math.random":  {runNode("let counter = Math.random()", "counter++"), `"Math.random"`, ""},
-		"Node pool":                   {runNode(`const a = require("crypto").randomFillSync(Buffer.alloc(64))`, `a.toString("hex")`), `"randomFillSync"`, ""},
-		"Node Web Crypto pool":        {runNode(`const a = require("crypto").getRandomValues(new Uint8Array(64))`, "a"), `"getRandomValues"`, ""},
-		"Node prefix from an import":  {runNode(`const a = import("node:crypto").then(({ randomUUID }) => randomUUID())`, "await a"), `"randomUUID"`, ""},
-		"Node seed in a worker":       {runNode(startWorker+"{ eval: true })", "Math.random()"), `"randomBytes"`, ""},
-		"Node untracked worker":       {runNode(startWorker+"{ eval: true, env: {}, execArgv: [] })", "Math.random()"), "without the preload", ""},
-		"Node without the preload":    {"NODE_OPTIONS= /usr/bin/" + runNode("", "Math.random()"), "without the preload", ""},
-		"Go used ChaCha8":             {"./reader-server reader $(./reader-server offset)", "a ChaCha8 generator", ""},
-		"Go prefix":                   {"./server prefix", "used crypto/rand", ""},
-		"Go prefix in a stripped PIE": {"./stripped-server prefix", "used crypto/rand", ""},
-		"Go prefix with BoringCrypto": {"./boring-server prefix", "BoringCrypto", ""},
-		"Go first use in a request":   {"./stripped-server crypto", "", ""},
-		"Go rand.Read":                {"./server read", "", ""},
-		"Go source":                   {"./server source", "a source of math/rand", ""},
-		"Go ChaCha8":                  {"./server chacha8", "a ChaCha8 generator", ""},
-		"Go PCG":                      {"./pcg-server pcg", "a PCG generator", ""},
-		"Go exited threads":           {"./server threads", "", ""},
-		"unused native generators":    {runPython(`import ctypes; ctypes.CDLL("./markupsafe/_speedups.so")`, "os.urandom(8)"), "", ""},
-		"unlisted library":            {runPython(loadNative+"native.read_wide_twister()", "native.read_wide_twister()"), `the native library "/app/native.so"`, ""},
+		"Node first use in a request":   {runNode(`const { randomUUID } = require("crypto")`, "randomUUID()"), "", ""},
+		"Node seed from Math.random":    {runNode("let counter = Math.random()", "counter++"), `"Math.random"`, ""},
+		"Node pool":                     {runNode(`const a = require("crypto").randomFillSync(Buffer.alloc(64))`, `a.toString("hex")`), `"randomFillSync"`, ""},
+		"Node Web Crypto pool":          {runNode(`const a = require("crypto").getRandomValues(new Uint8Array(64))`, "a"), `"getRandomValues"`, ""},
+		"Node prefix from an import":    {runNode(`const a = import("node:crypto").then(({ randomUUID }) => randomUUID())`, "await a"), `"randomUUID"`, ""},
+		"Node seed in a worker":         {runNode(startWorker+"{ eval: true })", "Math.random()"), `"randomBytes"`, ""},
+		"Node untracked worker":         {runNode(startWorker+"{ eval: true, env: {}, execArgv: [] })", "Math.random()"), "without the preload", ""},
+		"Node seed in an exited worker": {runNode(runWorker("Math.random()", ""), "await result"), `"Math.random"`, ""},
+		"Node untracked exited worker":  {runNode(runWorker("Math.random()", "env: {}, execArgv: []"), "await result"), "without the preload", ""},
+		"Node unused exited worker":     {runNode(runWorker("1", ""), "Math.random()"), "", ""},
+		"Node seed in a vm context":     {runNode(`const a = vm.runInNewContext("Math.random()")`, "a"), `"Math.random"`, ""},
+		"Node seed in a vm function":    {runNode(`const a = vm.compileFunction("return Math.random()", [], { parsingContext: vm.createContext() })()`, "a"), `"Math.random"`, ""},
+		"Node vm context of a proxy":    {runNode(`const a = vm.runInNewContext("Math.random()", new Proxy({}, {}))`, "a"), `"vm.createContext"`, ""},
+		"Node unused vm context":        {runNode(`const draw = vm.runInNewContext("() => Math.random instanceof Function && Math.random()")`, "draw()"), "", ""},
+		"Node without the preload":      {"NODE_OPTIONS= /usr/bin/" + runNode("", "Math.random()"), "without the preload", ""},
+		"Go used ChaCha8":               {"./reader-server reader $(./reader-server offset)", "a ChaCha8 generator", ""},
+		"Go prefix":                     {"./server prefix", "used crypto/rand", ""},
+		"Go prefix in a stripped PIE":   {"./stripped-server prefix", "used crypto/rand", ""},
+		"Go prefix with BoringCrypto":   {"./boring-server prefix", "BoringCrypto", ""},
+		"Go first use in a request":     {"./stripped-server crypto", "", ""},
+		"Go rand.Read":                  {"./server read", "", ""},
+		"Go source":                     {"./server source", "a source of math/rand", ""},
+		"Go ChaCha8":                    {"./server chacha8", "a ChaCha8 generator", ""},
+		"Go PCG":                        {"./pcg-server pcg", "a PCG generator", ""},
+		"Go exited threads":             {"./server threads", "", ""},
+		"unused native generators":      {runPython(`import ctypes; ctypes.CDLL("./markupsafe/_speedups.so")`, "os.urandom(8)"), "", ""},
+		"unlisted library":              {runPython(loadNative+"native.read_wide_twister()", "native.read_wide_twister()"), `the native library "/app/native.so"`, ""},
 		"extracted library": {runPython(`import ctypes, shutil; native = ctypes.CDLL(shutil.copy("native.so", "/tmp")); os.unlink("/tmp/native.so"); native.read_wide_twister()`,
 			"native.read_wide_twister()"), `the native library "/tmp/native.so`, ""},
 		"old SQLite":        {runPython(`import ctypes; sqlite = ctypes.CDLL("./libsqlite3.so.0"); sqlite.draw_value()`, "sqlite.draw_value()"), "SQLite before 3.40", ""},
@@ -170,7 +183,9 @@ func TestGeneratorInTheAppsOwnCodeRepeatsNoValue(t *testing.T) {
 }
 
 func TestPythonPreloadIsTransparent(t *testing.T) {
-	d, spec := startDriver(t), prepareApp(t, app{directory: "hazards", command: "python3 server.py"})
+	d, spec := startDriver(t), prepareApp(t, app{directory: "hazards", command: ".venv/bin/python server.py"})
+	output, err := exec.Command("/usr/bin/python3", "-m", "venv", "--without-pip", filepath.Join(spec.ArtifactDirectory, ".venv")).CombinedOutput()
+	require.NoError(t, err, "%s", output)
 	require.NoError(t, os.WriteFile(filepath.Join(spec.ArtifactDirectory, "sitecustomize.py"), []byte("owner = 'app'"), 0o644))
 	spec.StartMode = driver.StartAuto
 	spec.Environment = append(spec.Environment, "PYTHONPATH=/app", "BOOT=import pickle, sitecustomize, sys; source = type('Source', (), {'read': os.urandom})()",

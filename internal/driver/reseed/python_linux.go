@@ -63,11 +63,11 @@ func (g pythonGenerator) hasCachedGaussValue(space *memory.Space) bool {
 	return false
 }
 
-// inspectPythonProgram marks the runtime as known if the executable is CPython, and reports its use of os.urandom.
+// inspectPythonProgram marks the runtime as known if the executable is CPython, and reports its use of entropy.
 func inspectPythonProgram(space *memory.Space) error {
 	if pythonName.MatchString(path.Base(space.Executable)) {
 		space.MarkRuntimeKnown()
-		preload.FindEntropyUse(space, "PYTHONPATH")
+		preload.FindEntropyUse(space, "a virtual environment or Debian's sitecustomize")
 	}
 	return nil
 }

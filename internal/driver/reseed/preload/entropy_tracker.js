@@ -6,16 +6,35 @@
 const records = new Set();
 module.exports = records;
 
+const RECORD_SIZE = 256;
+
 /**
  * @param {string} text
+ * @param {Buffer} record
  * @returns {Buffer}
  */
-function addRecord(text) {
-  const record = Buffer.from(new ArrayBuffer(256));
+function addRecord(text, record = Buffer.from(new ArrayBuffer(RECORD_SIZE))) {
   record.write(`-cirrus-entropy:${text}`, 0, record.length - 1);
   record[0] = 0xff; // No string contains the complete marker.
   records.add(record);
   return record;
+}
+
+// A worker's own memory is freed at its exit, but its random values may remain in another thread.
+// So all threads share a buffer: one record, its lock, and a flag for each ID of a tracked thread.
+const workerThreads = require("node:worker_threads");
+const SHARED_BUFFER_KEY = "cirrus-entropy-tracker";
+const sharedBuffer = /** @type {SharedArrayBuffer} */ (workerThreads.getEnvironmentData(SHARED_BUFFER_KEY) ?? new SharedArrayBuffer(4096));
+workerThreads.setEnvironmentData(SHARED_BUFFER_KEY, sharedBuffer);
+const sharedRecordLock = new Uint8Array(sharedBuffer, RECORD_SIZE, 1);
+const trackedThreadFlags = new Uint8Array(sharedBuffer, RECORD_SIZE + 1);
+
+/**
+ * Keeps only the first hazard of the process.
+ * @param {string} text
+ */
+function recordHazard(text) {
+  if (Atomics.exchange(sharedRecordLock, 0, 1) === 0) addRecord(text, Buffer.from(sharedBuffer, 0, RECORD_SIZE));
 }
 
 /** Next.js wraps each tracked function again, for the app's calls as for its own. */
@@ -30,7 +49,7 @@ function findCallerPath(callee) {
     const trace = { stack: "" };
     Error.captureStackTrace(trace, callee);
     const paths = Array.from(trace.stack.matchAll(/(\/[^/():\s][^():\n]*):\d+/g), (match) => match[1]);
-    return paths.find((path) => !path.includes(NEXT_WRAPPER_DIRECTORY)) ?? "";
+    return paths.find((path) => path !== __filename && !path.includes(NEXT_WRAPPER_DIRECTORY)) ?? "";
   } catch {
     return ""; // The app's Error.prepareStackTrace has failed.
   }
@@ -54,7 +73,7 @@ function recordCall(name, callee) {
   hasCall = true; // Error.prepareStackTrace may call a tracked function.
   const path = findCallerPath(callee);
   hasCall = !HARMLESS_CALLER.test(path);
-  if (hasCall) addRecord(`call ${name} ${path.slice(-90)}`);
+  if (hasCall) recordHazard(`call ${name} ${path.slice(-90)}`);
 }
 
 // Unlike a proxy, a plain function can be inlined.
@@ -62,6 +81,63 @@ Math.random = function random() {
   if (!hasCall) recordCall("Math.random", random);
   return originalMathRandom();
 };
+
+const vm = require("node:vm");
+const { isProxy } = require("node:util").types;
+const { runInContext } = vm.Script.prototype;
+/** @type {WeakSet<object>} */
+const trackedContexts = new WeakSet();
+/** @type {import("node:vm").Script | undefined} */
+let contextScript;
+
+/**
+ * Runs inside a vm context, so that no object of the outer context becomes reachable from it.
+ * @param {typeof recordCall} record
+ */
+function trackContextRandom(record) {
+  "use strict";
+  const original = Math.random;
+  if (!`${original}`.includes("[native code]")) return; // The app has supplied its own Math, or a tracked one.
+  Math.random = function random() {
+    try {
+      record("Math.random", random);
+    } catch {
+      // The stack has overflowed, and the error belongs to the outer context.
+    }
+    return original();
+  };
+}
+
+/**
+ * Each vm context has a Math of its own.
+ * @param {any} context
+ */
+function trackContext(context) {
+  if (hasCall || Object(context) !== context || trackedContexts.has(context) || !vm.isContext(context)) return;
+  trackedContexts.add(context);
+  try {
+    if (isProxy(context)) throw new Error("the traps of the context would observe the tracker");
+    contextScript ??= new vm.Script(`(${trackContextRandom})`);
+    runInContext.call(contextScript, context)(recordCall);
+  } catch {
+    recordCall("vm.createContext", trackContext);
+  }
+}
+
+vm.createContext = new Proxy(vm.createContext, {
+  apply(target, receiver, parameters) {
+    const context = Reflect.apply(target, receiver, parameters);
+    trackContext(context);
+    return context;
+  },
+});
+// The functions named runInNewContext bypass vm.createContext, and call this method.
+vm.Script.prototype.runInContext = new Proxy(runInContext, {
+  apply(target, receiver, parameters) {
+    trackContext(parameters[0]);
+    return Reflect.apply(target, receiver, parameters);
+  },
+});
 
 /**
  * @param {any} owner
@@ -91,7 +167,12 @@ for (const name of ["getRandomValues", "randomUUID"]) trackFunction(webCryptoPro
 require("node:module").syncBuiltinESMExports();
 
 process.on("worker", (worker) => {
-  const record = addRecord(`thread ${worker.threadId}`);
-  worker.once("exit", () => records.delete(record.fill(0)));
+  const { threadId } = worker;
+  const record = addRecord(`thread ${threadId}`);
+  worker.once("exit", () => {
+    if (!trackedThreadFlags[threadId]) recordHazard(`thread ${threadId}`);
+    records.delete(record.fill(0));
+  });
 });
-addRecord(`tracked ${require("node:worker_threads").threadId}`);
+trackedThreadFlags[workerThreads.threadId] = 1;
+addRecord(`tracked ${workerThreads.threadId}`);

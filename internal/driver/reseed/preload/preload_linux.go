@@ -14,18 +14,18 @@ var (
 	//
 	//go:embed entropy_tracker.js
 	NodeTracker []byte
-	// PythonTracker must be the first sitecustomize module in PYTHONPATH.
+	// PythonTracker is a module that an interpreter must import before the app's code.
 	//
-	//go:embed sitecustomize.py
+	//go:embed entropy_tracker.py
 	PythonTracker []byte
 )
 
 // recordMarker starts each record of a tracker. The record's kind, a space and a value follow.
 const recordMarker = "\xffcirrus-entropy:"
 
-// FindEntropyUse reports a recorded call, and a thread whose calls are unknown. The
-// environment variable variableName should have loaded the tracker. A seed from a clock is missed.
-func FindEntropyUse(space *memory.Space, variableName string) {
+// FindEntropyUse reports a recorded call, and a thread whose calls are unknown.
+// preloadLocation is what should have loaded the tracker. A seed from a clock is missed.
+func FindEntropyUse(space *memory.Space, preloadLocation string) {
 	const mainThreadID = "0"
 	threadIDs, isTracked := []string{mainThreadID}, map[string]bool{}
 	var records []string
@@ -48,7 +48,7 @@ func FindEntropyUse(space *memory.Space, variableName string) {
 	}
 	for _, threadID := range threadIDs {
 		if !isTracked[threadID] {
-			space.ReportHazard("a thread runs without the preload in %s, so its use of random values is unknown", variableName)
+			space.ReportHazard("a thread runs without the preload in %s, so its use of random values is unknown", preloadLocation)
 		}
 	}
 }
