@@ -24,7 +24,8 @@ const (
 	// pythonImportLine is valid in a module and in a .pth file.
 	pythonImportLine = `import sys; sys.path.insert(0, "` + pythonDirectory + `"); __import__("` + pythonModuleName + `"); sys.path.remove("` + pythonDirectory + `")` + "\n"
 	// pythonPathFileName sorts before the .pth files of packages, which may draw random values.
-	pythonPathFileName = "00-cirrus.pth"
+	pythonPathFileName    = "00-cirrus.pth"
+	maxSiteDirectoryCount = 64
 )
 
 func addPythonFiles(files map[string][]byte) {
@@ -57,10 +58,12 @@ func extendSiteCustomize(rootDirectory string) error {
 func (s *layerStore) createPythonPreloadLayer(artifactDirectory string) (*extractedLayer, error) {
 	artifact := os.DirFS(artifactDirectory)
 	var siteDirectories, directories []string
-	err := fs.WalkDir(artifact, ".", func(name string, entry fs.DirEntry, err error) error {
+	// An interpreter whose directory is unreadable or beyond the limit gets no preload.
+	_ = fs.WalkDir(artifact, ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case err != nil || !entry.IsDir():
-			return err
+		case err != nil || !entry.IsDir() || !fs.ValidPath(name):
+		case len(siteDirectories) == maxSiteDirectoryCount:
+			return fs.SkipAll
 		case entry.Name() == "node_modules":
 			return fs.SkipDir
 		case entry.Name() == "site-packages" && strings.HasPrefix(path.Base(path.Dir(name)), "python3"):
@@ -72,8 +75,8 @@ func (s *layerStore) createPythonPreloadLayer(artifactDirectory string) (*extrac
 		}
 		return nil
 	})
-	if err != nil || len(siteDirectories) == 0 {
-		return nil, err
+	if len(siteDirectories) == 0 {
+		return nil, nil
 	}
 
 	var buffer bytes.Buffer

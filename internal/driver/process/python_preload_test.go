@@ -34,6 +34,7 @@ func TestDefaultPythonPathAppliesToABootThatSucceeds(t *testing.T) {
 func TestPythonPreloadBesideTheAppsSiteCustomize(t *testing.T) {
 	t.Parallel()
 	directory := copyTestApp(t, "renewal", "/usr/bin/python3 -m venv --without-pip backend/.venv; mkdir src; touch src/sitecustomize.py")
+	require.NoError(t, os.Mkdir(directory+"/\xff", 0o755)) // io/fs cannot list it.
 	for command, bootReason := range map[string]string{
 		"python3 app.py sleep":                                               "without the preload",
 		"backend/.venv/bin/python app.py sleep":                              "",

@@ -67,6 +67,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python first use in a request": {runPython("import multiprocessing, uuid", "uuid.uuid4()"), "", ""},
 		"Python without the preload":    {"CIRRUS_PYTHON_PRELOAD=false " + runPython("", "os.urandom(8)"), "without the preload", ""},
 		"Python prefix from OpenSSL":    {runPython("from ssl import RAND_bytes; prefix = RAND_bytes(8)", "prefix"), `"<string>" called "_ssl.RAND_bytes"`, ""},
+		"Python prefix from _ssl":       {runPython("import _ssl; prefix = _ssl.RAND_bytes(8)", "prefix"), `"_ssl.RAND_bytes"`, ""},
 		"Python OpenSSL in a request":   {runPython("import ssl; ssl.create_default_context()", "ssl.RAND_bytes(8)"), "", ""},
 		"NumPy":                         {runPython("import numpy.random", "numpy.random.random()"), "numpy/random", ""},
 		"Python bson":                   {runPython("import bson; bson.ObjectId()", "str(bson.ObjectId())[8:]"), "bson", ""},

@@ -61,15 +61,34 @@ def track_ssl_functions(module: "ModuleType") -> None:
     track_functions(module, "RAND_bytes", "RAND_pseudo_bytes")
 
 
-class SSLImportHook:
-    """Finds no module. It tracks the functions of _ssl before ssl copies them, so that other apps need not load OpenSSL."""
+class SSLLoader:
+    """Loads _ssl with its original loader, and tracks its functions before ssl copies them."""
 
-    def find_spec(self, name: str, path: object = None, target: object = None) -> None:
-        if name == "ssl":
-            try:
-                track_ssl_functions(__import__("_ssl"))
-            except ImportError:
-                pass  # The import of ssl reports it.
+    def __init__(self, original: "Any") -> None:
+        self.original = original
+
+    def create_module(self, spec: object) -> "Any":
+        return self.original.create_module(spec)
+
+    def exec_module(self, module: "Any") -> None:
+        module.__loader__ = module.__spec__.loader = self.original
+        self.original.exec_module(module)
+        track_ssl_functions(module)
+
+
+class SSLImportHook:
+    """Lets an app that does not import ssl start without OpenSSL."""
+
+    def find_spec(self, name: str, path: "Any" = None, target: object = None) -> "Any":
+        # The caller holds the global import lock, so an import here could deadlock with another thread's.
+        if name != "_ssl":
+            return None
+        for finder in sys.meta_path:
+            spec = finder.find_spec(name, path) if getattr(finder, "__name__", "") in ("BuiltinImporter", "PathFinder") else None
+            if spec:
+                setattr(spec, "loader", SSLLoader(spec.loader))
+                return spec
+        return None
 
     def invalidate_caches(self) -> None:
         """Some libraries call this on every finder."""
@@ -80,9 +99,9 @@ def install_tracker() -> None:
     # A .pth file may have imported these.
     if "random" in sys.modules:
         setattr(sys.modules["random"], "_urandom", os.urandom)
-    if "ssl" in sys.modules:
-        track_ssl_functions(sys.modules["ssl"])
-    sys.meta_path.insert(0, SSLImportHook())  # type: ignore[arg-type]
+    for name in {"_ssl", "ssl"} & sys.modules.keys():
+        track_ssl_functions(sys.modules[name])
+    sys.meta_path.insert(0, SSLImportHook())
     add_record("tracked 0")
 
 
