@@ -21,6 +21,9 @@ type StartDecision struct {
 	Reason string `json:"reason"`
 	// FailsAfterSleep means that the app misbehaved in a trial of a long sleep.
 	FailsAfterSleep bool `json:"-"`
+	// NeedsHookAtEachWake means that the app boots although it has no connection, and has an after-restore path.
+	// Its clones would get that request at each wake, and a resumed instance would not.
+	NeedsHookAtEachWake bool `json:"-"`
 	// BootTimeout bounds the boot of an instance. It is zero in the mode StartClone.
 	BootTimeout time.Duration `json:"-"`
 }

@@ -21,8 +21,9 @@ var errNotBootPlan = fmt.Errorf("%w: the file is not a boot plan", driver.ErrCor
 // bootPlan is all that a host needs to boot an instance. It is stored as the
 // snapshot, so it is encrypted and replicated like one, and a wake needs no controller.
 type bootPlan struct {
-	Reason          string
-	FailsAfterSleep bool
+	// These are as in driver.StartDecision.
+	Reason                               string
+	FailsAfterSleep, NeedsHookAtEachWake bool
 
 	// These are the fields of driver.BuildSpec.
 	Command, Environment []string

@@ -146,7 +146,9 @@ func (b *build) createSnapshot(ctx context.Context) error {
 	}()
 	defer b.stopInstance(app)
 	b.plan.FootprintBytes = measureFootprint(app.sandbox)
-	if hazard := b.reportHazard(findOpenConnection(app.sandbox)); hazard != nil {
+	connectionHazard := findOpenConnection(app.sandbox)
+	b.plan.NeedsHookAtEachWake = b.spec.AfterRestorePath != "" && connectionHazard == nil && !b.isBootChosen()
+	if hazard := b.reportHazard(connectionHazard); hazard != nil {
 		if err := b.checkRunningAppSleep(ctx, app); err != nil {
 			return err
 		}

@@ -102,7 +102,9 @@ func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Sna
 
 func (d *Driver) openSnapshot(path string, key driver.EncryptionKey) (*snapshot, error) {
 	if plan, err := readBootPlan(path, key); err == nil {
-		start := driver.StartDecision{Mode: driver.StartBoot, Reason: plan.Reason, FailsAfterSleep: plan.FailsAfterSleep, BootTimeout: plan.BootTimeout}
+		start := driver.StartDecision{
+			Mode: driver.StartBoot, Reason: plan.Reason, FailsAfterSleep: plan.FailsAfterSleep, NeedsHookAtEachWake: plan.NeedsHookAtEachWake, BootTimeout: plan.BootTimeout,
+		}
 		return &snapshot{manifest: intern.ShareValue(manifest{Start: start, FootprintBytes: plan.FootprintBytes}), secrets: newSecretList(plan.Secrets)}, nil
 	} else if !errors.Is(err, errNotBootPlan) {
 		return nil, err

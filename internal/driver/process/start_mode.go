@@ -85,7 +85,7 @@ func (b *build) writeBootOutput(ctx context.Context, app *instance, reason error
 	}
 	b.unavailablePath = ""
 	canSave := b.plan.hasProbePath() || b.probeBootedApp(ctx, app)
-	if b.spec.OfferInstance == nil || !canSave || b.unavailablePath != "" || b.plan.FailsAfterSleep {
+	if b.spec.OfferInstance == nil || !canSave || b.unavailablePath != "" || b.plan.FailsAfterSleep || b.plan.NeedsHookAtEachWake {
 		return ctx.Err()
 	}
 	if needsBoot && b.spec.StartMode != driver.StartBoot {

@@ -167,6 +167,39 @@ func TestStateThatCannotBeSavedSelectsBoot(t *testing.T) {
 	}
 }
 
+func TestAppThatBootsWithoutAConnectionNeedsItsHookAtEachWake(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	startRemoteDatabase(t, "", "the database received an empty query")
+	d := startDriver(t, Config{})
+	const drawValue, connect = "Math.random()", `net.connect(...process.env.DATABASE_ADDRESS.split(":").reverse())`
+	for name, test := range map[string]struct {
+		script, hookPath, storedReason string
+		expected                       bool
+	}{
+		"random value":  {drawValue, "/hook", "", true},
+		"stored reason": {drawValue, "/hook", "stored reason", true},
+		"no hook":       {drawValue, "", "", false},
+		"connection":    {connect, "/hook", "", false},
+	} {
+		isOffered := false
+		spec := driver.BuildSpec{
+			Command:     []string{"node", "-e", test.script + `.on?.("error", () => {}); http.createServer((_, response) => response.end()).listen(8080)`},
+			Environment: []string{"DATABASE_ADDRESS=" + databaseAddress}, AfterRestorePath: test.hookPath, BootReason: test.storedReason,
+			OfferInstance: func(driver.Suspender, driver.RestoreSpec) { isOffered = true },
+		}
+		if test.storedReason != "" {
+			spec.StartMode = driver.StartBoot
+		}
+		decision := buildSnapshot(t, d, spec).Snapshot.GetStartDecision()
+		require.Equal(t, driver.StartBoot, decision.Mode, name)
+		require.Equal(t, test.expected, decision.NeedsHookAtEachWake, name)
+		require.False(t, test.expected && isOffered, "%s: the deploy leaves a suspended instance", name)
+	}
+}
+
 func TestBootedInstancesAreConfinedLikeClonesAndReuseSlots(t *testing.T) {
 	const script = `grep -E '^(Cap|NoNewPrivs|Seccomp:|Uid)' /proc/2/status; ls -l /proc/2/fd | grep -cE 'time:|/proc/'; ls /proc/1/fd; true`
 	d := startDriver(t, Config{})

@@ -85,7 +85,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	switch {
 	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_ALWAYS:
 		i.benefit.Store(new("suspend is always"))
-	case start.FailsAfterSleep:
+	case start.FailsAfterSleep, start.NeedsHookAtEachWake:
 		i.mode = clusterv1.SuspendMode_SUSPEND_MODE_NEVER
 	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && start.Mode == driver.StartBoot:
 		i.benefit.Store(new(benefitOfBoot))

@@ -144,6 +144,8 @@ func (m *Manager) DescribeService(key string, revision naming.Revision, start dr
 	case m.isSuspensionForced(key, revision):
 	case start.FailsAfterSleep:
 		status.Reason = "the app misbehaves after a long sleep"
+	case start.NeedsHookAtEachWake:
+		status.Reason = "the app has an after-restore path, which a resumed instance would not get"
 	case start.Mode == driver.StartClone:
 		status.Reason = "no clone has become idle after a slow first request or a costly exit"
 	}

@@ -227,6 +227,7 @@ func TestRefusedInstanceIsLeftToItsOwner(t *testing.T) {
 		"the service is awake":       func(f *fixture) { f.startInstance() },
 		"after a slow first request": func(f *fixture) { f.app.start.Mode = driver.StartClone },
 		"after a long sleep":         func(f *fixture) { f.app.start.FailsAfterSleep = true },
+		"after-restore path":         func(f *fixture) { f.app.start.NeedsHookAtEachWake = true },
 		"not the service's home":     func(f *fixture) { f.applyRecords("other", 1) },
 		"no instance has":            func(f *fixture) { f.BeginBoot(serviceKey) },
 	} {
