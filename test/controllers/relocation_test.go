@@ -1,12 +1,15 @@
 package controllers_test
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
@@ -38,6 +41,44 @@ func TestRestoreAtNewAddressMovesRunningNodes(t *testing.T) {
 	router.requireRevision("web", "r2")
 	laterRouter.requireRevision("web", "r2")
 	require.Equal(t, "missing", site.getNode("lost").State)
+}
+
+func TestRouterWithAFullDiskMovesToARestoredCluster(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting a small file system needs root")
+	}
+	t.Parallel()
+	site := installCluster(t, "8")
+	router := site.createJoinedMachine(pki.RoleRouter, "router-0")
+	files := os.DirFS(router.dataDir + ".joined")
+	require.NoError(t, os.Rename(router.dataDir, router.dataDir+".joined"))
+	require.NoError(t, os.Mkdir(router.dataDir, 0o700))
+	require.NoError(t, syscall.Mount("tmpfs", router.dataDir, "tmpfs", 0, "size=1m,mode=0700"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(router.dataDir, syscall.MNT_DETACH)) })
+	require.NoError(t, os.CopyFS(router.dataDir, files))
+	router.startProcess()
+	harness.WaitUntil(t, "the router registers", func() bool { return site.getNode(router.name).GetState() == "active" })
+	restoreCommand := site.createBackup()
+	killMachines(site.controllers[0])
+	filler, err := os.Create(filepath.Join(router.dataDir, "filler"))
+	require.NoError(t, err)
+	defer filler.Close()
+	fillDisk := func() {
+		_, err := filler.Write(make([]byte, 1<<20))
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	fillDisk()
+
+	site.createFirstController("restored-0", restoreCommand...)
+	harness.WaitUntil(t, "the router exits", func() bool {
+		fillDisk()
+		return router.readReadiness() == ""
+	})
+	require.Error(t, router.wait())
+	require.Equal(t, site.listAddresses("", "7401"), controllerlist.Load(router.dataDir, nil))
+	fillDisk()
+	router.startProcess()
+	harness.WaitUntil(t, "the router has moved", func() bool { return site.getNode(router.name).GetState() == "active" })
 }
 
 func TestRestoreBesideRunningClusterTakesNoNodes(t *testing.T) {

@@ -57,6 +57,7 @@ func (c *Client) AnnounceCluster(ctx context.Context, request *connect.Request[c
 	case relocationAccepted:
 		slog.Warn("moving to the controllers of a restored cluster", "controllers", request.Msg.Controllers)
 		if err := c.list.ReplaceAddresses(request.Msg.Controllers); err != nil {
+			slog.Error("cannot move, because the controllers' addresses cannot be stored", "error", err)
 			return nil, err
 		}
 	}

@@ -3,9 +3,11 @@
 package controllerlist
 
 import (
+	"errors"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"cirrus.example/cirrus/internal/util/checkedfile"
 )
@@ -28,5 +30,9 @@ func Save(dataDir string, addresses []string) error {
 	if data, _ := checkedfile.ReadText(getPath(dataDir)); string(data) == content {
 		return nil
 	}
-	return checkedfile.WriteText(getPath(dataDir), []byte(content))
+	err := checkedfile.WriteText(getPath(dataDir), []byte(content))
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return checkedfile.OverwriteText(getPath(dataDir), []byte(content))
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,26 @@ func WriteText(path string, content []byte) error {
 		return err
 	}
 	return Write(getSparePath(path), content)
+}
+
+// OverwriteText is WriteText for a full disk. It reuses the blocks of an existing file, pads content with
+// newlines to that file's size, and deletes the spare copy. It is not atomic.
+func OverwriteText(path string, content []byte) error {
+	textMutex.Lock()
+	defer textMutex.Unlock()
+	if err := os.Remove(getSparePath(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		padding := bytes.Repeat([]byte("\n"), max(0, int(info.Size())-len(content)))
+		_, err = file.Write(slices.Concat(content, padding))
+	}
+	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(path)))
 }
 
 // ReadText returns the content of a text file. It restores a corrupt file from the
