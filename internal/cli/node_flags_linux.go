@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/util/checkedfile"
+	"cirrus.example/cirrus/internal/util/logqueue"
 )
 
 // defaultPorts differ by role so that one machine can run a node of each.
@@ -56,7 +59,11 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 	if err != nil {
 		return err
 	}
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", config.Name))
+	// Go would end the process at a write to a closed standard output or error. Children would inherit signal.Ignore.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	logOutput := logqueue.New(os.Stderr)
+	command.Root().SetErr(logOutput) // Execute flushes it.
+	slog.SetDefault(slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})).With("node", config.Name))
 	go checkedfile.RunScrubber(command.Context(), config.DataDir, filepath.Dir(pki.KeyPairPath(config.DataDir)))
 	if role != pki.RoleController { // A controller signs its own certificates.
 		go func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/util/logqueue"
 	"cirrus.example/cirrus/internal/util/version"
 )
 
@@ -57,8 +58,14 @@ func Execute() int {
 		signal.Stop(signals)
 		cancel(cause)
 	}()
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "cirrus:", escapeControlCharacters(err.Error(), "\n\t"))
+	root := newRootCommand()
+	defer func() {
+		if logOutput, isNode := root.ErrOrStderr().(*logqueue.Writer); isNode {
+			logOutput.Flush()
+		}
+	}()
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "cirrus:", escapeControlCharacters(err.Error(), "\n\t"))
 		return 1
 	}
 	return 0

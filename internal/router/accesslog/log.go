@@ -26,6 +26,8 @@ const (
 	maxTextLength = 1024
 	// batchInterval saves a goroutine wake-up and a write call for each entry.
 	batchInterval = 20 * time.Millisecond
+	// closeTimeout lets a router exit although the reader of its log has stalled.
+	closeTimeout = 10 * time.Second
 )
 
 var traceparentPattern = regexp.MustCompile(`^[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}`)
@@ -111,10 +113,13 @@ func (l *Log) Record(entry *Entry) {
 	}
 }
 
-// Close writes the queued entries. Record must not be called again.
+// Close writes the queued entries, for up to closeTimeout. Record must not be called again.
 func (l *Log) Close() {
 	close(l.entries)
-	<-l.done
+	select {
+	case <-l.done:
+	case <-time.After(closeTimeout):
+	}
 }
 
 func (l *Log) writeEntries(output io.Writer) {

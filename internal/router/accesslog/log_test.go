@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -42,4 +44,16 @@ func TestBlockedAndFailedOutputDropsAndCountsEntries(t *testing.T) {
 	families, err := metrics.Gather()
 	require.NoError(t, err)
 	require.EqualValues(t, 2*queueCapacity, families[0].Metric[0].GetCounter().GetValue())
+}
+
+func TestCloseReturnsWhileTheOutputIsBlocked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		log, startTime := New(writer, prometheus.NewRegistry()), time.Now()
+		log.Record(NewEntry(nil, &rewrite.Peer{}))
+		log.Close()
+		require.Equal(t, closeTimeout, time.Since(startTime))
+		reader.Close()
+		<-log.done
+	})
 }
