@@ -35,6 +35,8 @@ type entry struct {
 	// maxDeliveryCount bounds the calls of deliverEvent until the next wake.
 	maxDeliveryCount int
 	idleTime         time.Time
+	// hasLaggingClocks keeps the save from being aborted, because only a further resume counts the omitted sleep.
+	hasLaggingClocks bool
 	// commitTimer is set while the deploy that booted the instance has not committed. Guarded by Manager.mutex.
 	commitTimer *time.Timer
 	// ctx ends when the entry leaves the table, which aborts a save in progress.
@@ -122,7 +124,11 @@ func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Sus
 	if m.saveSlots.Acquire(queued, 1) == nil {
 		defer m.saveSlots.Release(1)
 	}
-	suspended, err := process.Suspend(e.ctx, driver.SuspendSpec{
+	ctx := e.ctx
+	if e.hasLaggingClocks {
+		ctx = context.WithoutCancel(ctx)
+	}
+	suspended, err := process.Suspend(ctx, driver.SuspendSpec{
 		Admit: func(cost driver.SuspensionCost) error {
 			err := m.acquireBudget(e.spec.Project, cost)
 			if err == nil {

@@ -52,9 +52,10 @@ func (m *Manager) resumeInStopSlot(ctx context.Context, e *entry) driver.Suspend
 	return m.resumeSuspended(e, e.spec)
 }
 
-// deliverEvent resumes e without requests, and saves it as next. A wake can take the running instance over from next.
+// deliverEvent resumes e without requests, and saves it as next. A wake can take the running instance over from next, unless its clocks lag.
 func (m *Manager) deliverEvent(e, next *entry) {
-	e.suspended.PrepareIdleResume(!e.suspended.HasPeerData())
+	next.hasLaggingClocks = !e.suspended.HasPeerData()
+	e.suspended.PrepareIdleResume(next.hasLaggingClocks)
 	process := m.resumeInStopSlot(next.ctx, e)
 	if process == nil {
 		m.abandonEntry(next)

@@ -55,11 +55,21 @@ func TestWakeDuringADeliverySeesTheTimeAsleep(t *testing.T) {
 		require.True(f, endIdleInstance(f.startInstance()))
 		f.sendPeerEvent(httpServerAddress)
 		f.startInstance().process.Stop(0)
+		f.requireCalls("start", "suspend", "resume", "deliver", "suspend", "resume", "stop within 0s")
+	})
+}
+
+func TestJobDuringAShutdownSeesTheTimeAsleep(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.app.cost.ConnectionCount = 2 // The second connection can still deliver a job.
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.sendPeerEvent("192.0.2.1:5432")
+		time.Sleep(time.Second)
 		var violation error
 		if f.hasOmittedSleep() {
-			violation = errors.New("the wake got an instance that was resumed with omitsSleep")
+			violation = errors.New("an instance with an open connection was resumed with omitsSleep")
 		}
-		knownbug.Expect(f, "a wake during a delivery keeps lagging monotonic clocks", violation)
+		knownbug.Expect(f, "a job during a shutdown sees lagging monotonic clocks", violation)
 	})
 }
 
@@ -86,10 +96,12 @@ func TestPeerEvent(t *testing.T) {
 			f.sendPeerEvent(httpServerAddress)
 		}, deliveryAndStop},
 		"leaves the instance to a concurrent wake": {func(f *fixture) {
+			f.app.hasPeerData = true
 			f.sendPeerEvent(httpServerAddress)
 			f.startInstance().process.Stop(0)
 		}, []string{"resume", "deliver", "reassign", "stop within 0s"}},
 		"does not hide the instance from a build": {func(f *fixture) {
+			f.app.hasPeerData = true
 			f.sendPeerEvent(httpServerAddress)
 			f.BeginBoot(serviceKey)()
 		}, deliveryAndStop},
