@@ -15,11 +15,13 @@ import (
 const reachabilityTimeout = 150 * time.Millisecond
 
 // IsReachable reports whether the host's kernel accepts a TCP connection before ctx ends,
-// which it does even while the host process gets no CPU.
+// which it does even while the host process gets no CPU. It then keeps an escrow
+// connection open, so that the host can send messages even if it cannot connect to this one.
 func (n *Network) IsReachable(ctx context.Context, hostName string) bool {
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", n.config.FindAddress(hostName))
 	if err == nil {
 		connection.Close()
+		n.keepConnection(hostName)
 	}
 	return err == nil
 }
