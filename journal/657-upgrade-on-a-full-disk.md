@@ -4,6 +4,4 @@
 
 **Cause.** The old version of a library ([631](631-library-upgrade-lost-suspended-instances.md)) is copied to the data directory only at the resume.
 
-**Open.** No fix was attempted, for lack of time. The copy could go to the sandbox's own memory instead.
-
-**Test.** `TestSuspendedInstanceSurvivesAnUpgradeOnAFullDisk`, which is expected to fail.
+**Fix.** See [894](894-upgrade-on-a-full-disk.md).

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"cirrus.example/cirrus/internal/driver/sandbox"
@@ -95,18 +96,24 @@ func (r *retainedFiles) releaseFiles(references []*retainedFile) {
 
 // mountReplacedFiles makes the restore in box use the old version of each file that has been replaced or deleted.
 func (r *retainedFiles) mountReplacedFiles(ctx context.Context, box *sandbox.Sandbox, references []*retainedFile) (isMounted bool, err error) {
+	replaced := slices.DeleteFunc(slices.Clone(references), func(retained *retainedFile) bool { return retained.isEqualTo(os.Lstat(retained.path)) })
+	if len(replaced) == 0 {
+		return false, nil
+	}
 	paths := map[string]string{}
-	for _, retained := range references {
-		if retained.isEqualTo(os.Lstat(retained.path)) {
-			continue
-		}
-		if err := retained.writeCopy(r.directory); err != nil {
-			return false, fmt.Errorf("copy the previous version of %s: %w", retained.path, err)
-		}
+	for _, retained := range replaced {
 		paths[retained.path] = filepath.Join(sandbox.ReplacedFilesDirectory, retained.copyName)
 	}
-	if len(paths) == 0 {
-		return false, nil
+	writeCopies := func(directory string) error {
+		for _, retained := range replaced {
+			if err := retained.writeCopy(directory); err != nil {
+				return fmt.Errorf("copy the previous version of %s: %w", retained.path, err)
+			}
+		}
+		return nil
+	}
+	if writeCopies(r.directory) != nil { // The disk may be full. Memory comes second, since instances share the copies on the disk.
+		return true, box.CopyReplacedFiles(ctx, writeCopies, paths)
 	}
 	return true, box.MountReplacedFiles(ctx, r.directory, paths)
 }
@@ -129,7 +136,7 @@ func (f *retainedFile) writeCopy(directory string) error {
 	_, copyError := io.Copy(output, io.NewSectionReader(f.file, 0, f.size))
 	info, err := f.file.Stat()
 	if err := errors.Join(err, copyError, output.Close()); err != nil {
-		return err
+		return errors.Join(err, os.Remove(path))
 	}
 	return os.Chtimes(path, info.ModTime(), info.ModTime())
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // privateSystemDirectory is an empty directory that instances can read, after enterPrivateSystem.
@@ -120,12 +120,12 @@ func TestSuspendedInstanceSurvivesAnUpgradeOnAFullDisk(t *testing.T) {
 	require.NoError(t, exec.Command("install", os.Getenv(artifactVariable)+"/probe", path).Run())
 	app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{Command: []string{path}, StartMode: driver.StartBoot})}
 	app.instance = restoreSnapshot(t, d, app.spec).(driver.Suspender)
-	suspended := app.suspendInstance()
-	defer suspended.Discard()
+	bootID, suspended := callApp(t, app.instance, "/", ""), app.suspendInstance()
 	require.NoError(t, os.Remove(path))
 	require.NoError(t, os.MkdirAll(d.retained.directory, 0o700))
 	require.NoError(t, syscall.Mount("full", d.retained.directory, "tmpfs", 0, "size=4k"))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(d.retained.directory, syscall.MNT_DETACH)) })
-	_, err := suspended.Resume(t.Context(), app.spec)
-	knownbug.Expect(t, "a suspended instance cannot resume after an upgrade of its system files if the disk is full", err)
+	app.resumeInstance(suspended)
+	require.Equal(t, bootID, callApp(t, app.instance, "/", ""))
+	require.Contains(t, callApp(t, app.instance, "/shell", "touch "+sandbox.ReplacedFilesDirectory+"/file"), "Read-only file system")
 }

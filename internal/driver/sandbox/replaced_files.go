@@ -4,6 +4,7 @@ package sandbox
 
 import (
 	"context"
+	"strconv"
 
 	"golang.org/x/sys/unix"
 
@@ -25,5 +26,26 @@ func (s *Sandbox) MountReplacedFiles(ctx context.Context, directory string, path
 	addClose(program, syscallvm.Received(0))
 	s.target.ReplacePaths(paths)
 	_, err = s.channel.Run(ctx, program, tree)
+	return err
+}
+
+// CopyReplacedFiles is MountReplacedFiles with a new tmpfs, which writeFiles fills through the path directory.
+func (s *Sandbox) CopyReplacedFiles(ctx context.Context, writeFiles func(directory string) error, paths map[string]string) error {
+	const flags = unix.MS_NOSUID | unix.MS_NODEV
+	program := syscallvm.NewProgram()
+	program.Call("mount a tmpfs for the replaced files", unix.SYS_MOUNT, "replaced", ReplacedFilesDirectory, "tmpfs", flags, "mode=700")
+	addTransfer(program, program.CallResult("open that tmpfs", unix.SYS_OPEN, ReplacedFilesDirectory, unix.O_PATH))
+	descriptors, err := s.channel.Run(ctx, program)
+	if err != nil {
+		return err
+	}
+	defer closeDescriptors(descriptors)
+	if err := s.runAsSandboxUser(func() error { return writeFiles("/proc/self/fd/" + strconv.Itoa(descriptors[0])) }); err != nil {
+		return err
+	}
+	program = syscallvm.NewProgram()
+	program.Call("make that tmpfs read-only", unix.SYS_MOUNT, 0, ReplacedFilesDirectory, 0, unix.MS_REMOUNT|unix.MS_RDONLY|flags, 0)
+	s.target.ReplacePaths(paths)
+	_, err = s.channel.Run(ctx, program)
 	return err
 }

@@ -21,12 +21,15 @@ func (s *Sandbox) RestoreUpperDirectory(archive io.Reader) error {
 		return err
 	}
 	defer upper.Close()
-	extract := func() error { return layer.ExtractToRoot(archive, upper) }
+	return s.runAsSandboxUser(func() error { return layer.ExtractToRoot(archive, upper) })
+}
+
+// runAsSandboxUser is for writes to a tmpfs of the sandbox, which accepts only the users of its user namespace.
+func (s *Sandbox) runAsSandboxUser(run func() error) error {
 	if !s.pool.config.IsPrivileged {
-		return extract()
+		return run()
 	}
-	// The scratch filesystem accepts only the users of the sandbox's user namespace.
-	return runWithFileOwner(firstUserID+s.slot.slotParentPID, extract)
+	return runWithFileOwner(firstUserID+s.slot.slotParentPID, run)
 }
 
 // runWithFileOwner calls run on a thread whose filesystem user and group ID is ownerID.
