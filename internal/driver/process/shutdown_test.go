@@ -42,36 +42,58 @@ const child = require("child_process").spawn("node", ["server.js"], {stdio: "inh
 process.on("SIGTERM", () => { for (const end = Date.now() + 100; Date.now() < end;); child.kill(); });
 `
 
+// messageServer flushes only at a request through IPC, its standard input or a second listener. SIGTERM kills it.
+const messageServer = `
+const flush = () => setTimeout(() => { console.log("flushed null"); process.exit(); }, 300);
+process.on("message", flush);
+process.stdin.on("data", flush);
+require("net").createServer(flush).listen(9000);
+require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
+`
+
+// slowWorker outlasts the shutdown of slowShutdownServer, and dies of a second SIGTERM unless its argument is "on".
+const slowWorker = `
+let signalCount = 0;
+process[process.argv[2]]("SIGTERM", () => signalCount++ || setTimeout(() => { console.log("worker", signalCount); process.exit(); }, 2000));
+require("fs").writeFileSync("started", "");
+setInterval(() => {}, 1e6);
+`
+
 func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	d := startDriver(t, Config{})
-	const flushed = "flushed null\n"
+	const flushed, waitForWorker = "flushed null\n", "until [ -e started ]; do sleep 0.01; done; "
 	for name, test := range map[string]struct{ script, expectedOutput string }{
-		"none":                            {"exec node server.js", flushed},
-		"npm":                             {"exec npm start --no-update-notifier", flushed},
-		"shell":                           {"node server.js; true", flushed},
-		"shell that forwards":             {"trap 'kill $!' TERM; node server.js & wait", flushed},
-		"shell with a trap":               {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
-		"shell that forwards late":        {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
-		"shell that polls":                {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
-		"shell that calls the server":     {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
-		"two shells that forward":         {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
-		"program that forwards late":      {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
-		"busy shell that expects an exit": {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
-		"GNU timeout":                     {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
-		"shell that signals its group":    {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
-		"init that signals a group":       {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init below a shell":              {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
-		"init that reads a signalfd":      {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init whose child exits first":    {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
-		"restart loop":                    {"while true; do node server.js; done", flushed},
-		"pipeline":                        {"node server.js | cat", flushed},
-		"worker beside the server":        {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+		"none":                             {"exec node server.js", flushed},
+		"npm":                              {"exec npm start --no-update-notifier", flushed},
+		"shell":                            {"node server.js; true", flushed},
+		"shell that forwards":              {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"shell with a trap":                {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"shell that forwards late":         {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
+		"shell that polls":                 {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
+		"shell that calls the server":      {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
+		"two shells that forward":          {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
+		"program that forwards late":       {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
+		"busy shell that expects an exit":  {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
+		"GNU timeout":                      {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
+		"shell that signals its group":     {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
+		"init that signals a group":        {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init below a shell":               {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
+		"init that reads a signalfd":       {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init whose child exits first":     {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
+		"program that sends a message":     {`exec node -e 'const child = require("child_process").fork("messages.js", {execArgv: []}); process.on("SIGTERM", () => child.send("stop"))'`, flushed},
+		"program that writes to a pipe":    {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`, flushed},
+		"shell that calls another port":    {`trap 'curl -s 127.0.0.1:9000; wait' TERM; node messages.js & wait`, flushed},
+		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"restart loop":                     {"while true; do node server.js; done", flushed},
+		"pipeline":                         {"node server.js | cat", flushed},
+		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := writeArtifact(t, "npm", map[string]string{
 				"server.js": slowShutdownServer, "start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
-				"init.py": groupInit, "wrapper.js": forwardingWrapper,
+				"init.py": groupInit, "wrapper.js": forwardingWrapper, "messages.js": messageServer, "worker.js": slowWorker,
 			})
 			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})

@@ -36,7 +36,7 @@ type processTree map[int]appProcess
 //
 // The servers are the topmost processes that listen on port, and their ancestors
 // are wrappers such as npm or a shell. Both get SIGTERM first; each wrapper can delay the rest by half of what is left of gracePeriod.
-// The other processes, such as workers and sidecars, get it once no server needs them.
+// The other processes, such as workers and sidecars, get it once no server needs them, unless a wrapper seems to have sent it.
 func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan struct{}) {
 	s.SendSignal(syscallvm.ReapAllSignal)
 	tree, initDirectory, closeTree, err := s.openProcessTree()
@@ -55,9 +55,15 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 	if _, isServer := servers[image.RootPID]; !isServer {
 		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
 	}
-	(&signalDelivery{initDirectory: initDirectory, port: port, killTime: time.Now().Add(gracePeriod)}).terminateServers(servers, wrappers)
-
 	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
+	handlers := maps.Clone(tree)
+	maps.DeleteFunc(handlers, func(_ int, process appProcess) bool { return !process.hasSignalInMask("SigCgt", unix.SIGTERM) })
+	delivery := &signalDelivery{initDirectory: initDirectory, port: port, hostPIDs: map[int]int{}, killTime: time.Now().Add(gracePeriod)}
+	if initPID, err := s.ReadInitPID(); err == nil && len(wrappers) > 0 {
+		mapHostPIDs(initPID, delivery.hostPIDs)
+	}
+	delivery.terminateServers(servers, wrappers)
+
 	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {
 		select {
 		case <-exited:
@@ -65,7 +71,20 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 		case <-time.After(5 * shutdownPollInterval):
 		}
 	}
-	tree.sendSignal(unix.SIGTERM)
+	delivery.terminateOthers(tree, handlers, wrappers)
+}
+
+// terminateOthers takes the handlers among others, which caught SIGTERM before the shutdown. None of them was stopped, since a
+// wrapper may need it, so a forwarded signal is not visible. A wrapper that outlives the servers may be waiting for their shutdown.
+func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree) {
+	d.renewDeadline()
+	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
+	for pid, process := range handlers {
+		if !process.hasSignalInMask("SigCgt", unix.SIGTERM) { // A one-shot handler has run, and a further signal would kill it.
+			delete(others, pid)
+		}
+	}
+	others.sendSignal(unix.SIGTERM)
 }
 
 // openProcessTree lists the app's processes through a descriptor of the sandbox's

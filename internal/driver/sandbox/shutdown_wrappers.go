@@ -26,6 +26,7 @@ const blockedWrapperSampleCount = 3
 type signalDelivery struct {
 	initDirectory string // in the sandbox's procfs
 	port          int
+	hostPIDs      map[int]int // see mapHostPIDs
 	stopped       processTree // the processes that are still to be released
 	// inits are the wrappers that are still to be released and are never stopped:
 	// they would forward their SIGCONT, and so continue the processes below them.
@@ -119,7 +120,7 @@ func (d *signalDelivery) waitForWrapper(wrapper processTree, wereAllSignaled boo
 		nextSampleTime = time.Now().Add(shutdownPollInterval)
 		hasExited, isSleeping := !wrapper.hasThreadOutside("Z", "X"), wrapper.isIdle()
 		isForwarded := d.detectForwarding()
-		if !hasExited && !isForwarded && d.countQueuedConnections() > 0 {
+		if !hasExited && !isForwarded && (d.countQueuedConnections() > 0 || isSleeping && d.hasRequestFrom(wrapper)) {
 			d.waitForServerCall(wrapper)
 			return true
 		}
@@ -186,7 +187,7 @@ func (d *signalDelivery) detectForwarding() (isForwarded bool) {
 	return isForwarded || len(d.stopped) == 0
 }
 
-// waitForServerCall lets the server answer a request that wrapper sends before it forwards the
+// waitForServerCall lets the server answer a request that wrapper sends instead of the signal, or before it forwards the
 // signal. The only evidence of that signal is then that the server no longer listens.
 func (d *signalDelivery) waitForServerCall(wrapper processTree) {
 	d.stopped.sendSignal(unix.SIGCONT)
