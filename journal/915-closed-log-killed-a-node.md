@@ -4,7 +4,7 @@
 
 **Cause.** Go ends a process with SIGPIPE when a write to descriptor 1 or 2 fails with `EPIPE`, even if it inherited the signal as ignored. systemd counts that as a clean exit, and does not restart the node.
 
-**Fix.** A node handles SIGPIPE. The unit also restarts a node that dies of SIGPIPE or SIGHUP; that line was not run under systemd.
+**Fix.** A node handles SIGPIPE. For SIGHUP, see entry 918.
 
 **Test.** `TestControllerWorksWithoutAReaderOfItsLog/closed`.
 

@@ -27,7 +27,7 @@ func newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine",
-		Long:  "Run a cluster on loopback, with each node as its own process, until SIGINT or SIGTERM.\nStarting again with the same --data-dir resumes the same cluster.",
+		Long:  "Run a cluster on loopback, with each node as its own process, until SIGINT, SIGTERM or SIGHUP.\nStarting again with the same --data-dir resumes the same cluster.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.DataDir == "" {

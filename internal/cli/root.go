@@ -3,6 +3,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -14,6 +15,8 @@ import (
 	"cirrus.example/cirrus/internal/util/logqueue"
 	"cirrus.example/cirrus/internal/util/version"
 )
+
+var errHangup = fmt.Errorf("%w by SIGHUP", node.ErrInterrupted)
 
 // commandConstructors lists the top-level commands. Each command's file appends
 // to it, so that a build constraint on the file decides where the command exists.
@@ -44,16 +47,26 @@ func newRootCommand() *cobra.Command {
 
 // Execute runs the command named by os.Args and returns the process exit code.
 // The first SIGINT or SIGTERM cancels the command's context; a second one
-// terminates the process.
+// terminates the process. SIGHUP acts as a first SIGINT, but gives a non-zero exit code.
 func Execute() int {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	// A terminal that closes can send SIGHUP twice, so its handler stays. nohup has set it to be ignored.
+	hangups := make(chan os.Signal, 1)
+	if !signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(hangups, syscall.SIGHUP)
+	}
 	go func() {
 		var cause error
-		if <-signals == os.Interrupt {
-			cause = node.ErrInterrupted
+		select {
+		case received := <-signals:
+			if received == os.Interrupt {
+				cause = node.ErrInterrupted
+			}
+		case <-hangups:
+			cause = errHangup
 		}
 		signal.Stop(signals)
 		cancel(cause)
@@ -64,7 +77,11 @@ func Execute() int {
 			logOutput.Flush()
 		}
 	}()
-	if err := root.ExecuteContext(ctx); err != nil {
+	err := root.ExecuteContext(ctx)
+	if err == nil && errors.Is(context.Cause(ctx), errHangup) {
+		err = errHangup // A supervisor restarts a node that fails.
+	}
+	if err != nil {
 		fmt.Fprintln(root.ErrOrStderr(), "cirrus:", escapeControlCharacters(err.Error(), "\n\t"))
 		return 1
 	}

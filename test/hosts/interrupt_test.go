@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -25,6 +26,19 @@ process.once("SIGTERM", () => path ? setTimeout(() => http.get(process.env.STORE
 
 func TestStoppingTheLocalClusterLetsAppsFlush(t *testing.T) {
 	t.Parallel()
+	requireFlushAtSignal(t, syscall.SIGINT)
+}
+
+func TestHangupOfTheLocalClusterLetsAppsFlush(t *testing.T) {
+	t.Parallel()
+	// With a handler here, cirrus dev does not inherit SIGHUP as ignored from a nohup.
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	requireFlushAtSignal(t, syscall.SIGHUP)
+}
+
+func requireFlushAtSignal(t *testing.T, stopSignal syscall.Signal) {
 	flushed := make(chan string, 2)
 	store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { flushed <- request.URL.Path }))
 	defer store.Close()
@@ -38,7 +52,7 @@ func TestStoppingTheLocalClusterLetsAppsFlush(t *testing.T) {
 	harness.WaitUntil(t, "the idle instance is suspended or stopped", func() bool {
 		return cluster.GetStatus(t, "suspended").GetSuspension().GetIsSuspended() || len(flushed) > 0
 	})
-	cluster.Stop(syscall.SIGINT)
+	cluster.Stop(stopSignal)
 	require.Len(t, flushed, 2)
 	require.ElementsMatch(t, []string{"/running", "/suspended"}, []string{<-flushed, <-flushed})
 }
