@@ -171,10 +171,12 @@ func (h *host) openArtifacts(ctx context.Context) (err error) {
 	return nil
 }
 
+func (h *host) getSnapshotDirectory() string { return filepath.Join(h.config.DataDir, "snapshots") }
+
 func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 	// The caches go first: on a full disk, they free space by deleting unfinished files.
 	h.snapshots, err = snapshots.Open(snapshots.Config{
-		Directory: filepath.Join(h.config.DataDir, "snapshots"),
+		Directory: h.getSnapshotDirectory(),
 		Verifier:  h.driver,
 		DataKey:   dataKey,
 	})

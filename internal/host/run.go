@@ -9,6 +9,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +20,7 @@ import (
 	"cirrus.example/cirrus/internal/cluster/seal"
 	"cirrus.example/cirrus/internal/driver/process"
 	"cirrus.example/cirrus/internal/host/core"
+	"cirrus.example/cirrus/internal/host/snapshots"
 	"cirrus.example/cirrus/internal/transport/reactor"
 	"cirrus.example/cirrus/internal/util/gcpacer"
 )
@@ -72,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := h.openArtifacts(componentContext); err != nil {
 		return err
 	}
-	processes, err := process.New(process.Config{
+	driverConfig := process.Config{
 		StateDirectory:        filepath.Join(config.DataDir, "driver"),
 		AllowPartialIsolation: config.AllowPartialIsolation,
 		EgressPolicy:          config.EgressPolicy,
@@ -80,7 +82,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		SocketMemory:          h.quotas.SocketMemory,
 		ArtifactReader:        h.checker,
 		Logger:                slog.Default(),
-	})
+	}
+	processes, err := process.New(driverConfig)
+	if errors.Is(err, syscall.ENOSPC) { // A data directory of an earlier release has no disk reserve.
+		snapshots.EmptyOtherClasses(h.getSnapshotDirectory(), process.GetCompatibilityClass())
+		processes, err = process.New(driverConfig)
+	}
 	if err != nil {
 		return err
 	}

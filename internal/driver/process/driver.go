@@ -210,7 +210,10 @@ func (d *Driver) addGap(guarantee, cause, remedy string) {
 }
 
 // CompatibilityClass implements driver.Driver.
-func (d *Driver) CompatibilityClass() string {
+func (d *Driver) CompatibilityClass() string { return GetCompatibilityClass() }
+
+// GetCompatibilityClass returns the class of every Driver of this build on this machine.
+func GetCompatibilityClass() string {
 	return fmt.Sprintf("%s-s%d", image.LocalClass(), sandboxVersion)
 }
 

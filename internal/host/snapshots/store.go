@@ -73,6 +73,20 @@ func Open(config Config) (*Store, error) {
 	return store, nil
 }
 
+// EmptyOtherClasses frees the space of the snapshots that Open will delete. It keeps their directories for HasClassChanged.
+func EmptyOtherClasses(directory, class string) {
+	entries, _ := os.ReadDir(directory) // Open reports errors.
+	for _, entry := range entries {
+		if entry.Name() == class || entry.Name() == workingSetDirectoryName {
+			continue
+		}
+		files, _ := os.ReadDir(filepath.Join(directory, entry.Name()))
+		for _, file := range files {
+			_ = os.RemoveAll(filepath.Join(directory, entry.Name(), file.Name()))
+		}
+	}
+}
+
 // HasClassChanged reports whether Open deleted the snapshots of another class.
 func (s *Store) HasClassChanged() bool { return s.hasClassChanged }
 
