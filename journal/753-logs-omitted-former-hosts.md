@@ -10,4 +10,4 @@ Asking every host needs no record, but in a large cluster some host is nearly al
 
 **Tests.** `TestLogsIncludeFormerHostsAndNameThoseThatAreDown`, `TestShardRemembersFormerHostsForTheLogRetention`.
 
-**Cost.** `logs` calls more hosts, and warns for seven days after the removal of one. A backup has no shards, so a restored cluster does not know the earlier placement.
+**Cost.** `logs` calls more hosts, and warns for seven days after the removal of one. A backup has no shards, so a restored cluster does not know the earlier placement (see 919).

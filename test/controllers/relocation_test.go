@@ -1,15 +1,15 @@
 package controllers_test
 
 import (
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
 )
@@ -43,42 +43,30 @@ func TestRestoreAtNewAddressMovesRunningNodes(t *testing.T) {
 	require.Equal(t, "missing", site.getNode("lost").State)
 }
 
-func TestRouterWithAFullDiskMovesToARestoredCluster(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("mounting a small file system needs root")
-	}
+func TestLogsIncludeHostsFromBeforeARestore(t *testing.T) {
 	t.Parallel()
 	site := installCluster(t, "8")
-	router := site.createJoinedMachine(pki.RoleRouter, "router-0")
-	files := os.DirFS(router.dataDir + ".joined")
-	require.NoError(t, os.Rename(router.dataDir, router.dataDir+".joined"))
-	require.NoError(t, os.Mkdir(router.dataDir, 0o700))
-	require.NoError(t, syscall.Mount("tmpfs", router.dataDir, "tmpfs", 0, "size=1m,mode=0700"))
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(router.dataDir, syscall.MNT_DETACH)) })
-	require.NoError(t, os.CopyFS(router.dataDir, files))
-	router.startProcess()
-	harness.WaitUntil(t, "the router registers", func() bool { return site.getNode(router.name).GetState() == "active" })
+	former := site.joinNode(pki.RoleHost, "former")
+	site.runCommand("deploy", "web", harness.BuildTestApp(t), "--", "sh", "-c", "echo first boot; exec ./testapp")
+	getLogs := func() *cirrusv1.GetLogsResponse {
+		response, _ := site.newClient().GetLogs(t.Context(), &cirrusv1.GetLogsRequest{Service: "web"})
+		return response
+	}
+	hasFormerLine := func() bool {
+		return slices.ContainsFunc(getLogs().GetEntries(), func(entry *cirrusv1.LogEntry) bool { return entry.Host == former.name })
+	}
+	harness.WaitUntil(t, "the log has a line", hasFormerLine)
+	site.runCommand("node", "drain", former.name) // The restored cluster gives it no shard.
 	restoreCommand := site.createBackup()
 	killMachines(site.controllers[0])
-	filler, err := os.Create(filepath.Join(router.dataDir, "filler"))
-	require.NoError(t, err)
-	defer filler.Close()
-	fillDisk := func() {
-		_, err := filler.Write(make([]byte, 1<<20))
-		require.ErrorIs(t, err, syscall.ENOSPC)
-	}
-	fillDisk()
+	former.stopProcess(syscall.SIGINT)
 
 	site.createFirstController("restored-0", restoreCommand...)
-	harness.WaitUntil(t, "the router exits", func() bool {
-		fillDisk()
-		return router.readReadiness() == ""
-	})
-	require.Error(t, router.wait())
-	require.Equal(t, site.listAddresses("", "7401"), controllerlist.Load(router.dataDir, nil))
-	fillDisk()
-	router.startProcess()
-	harness.WaitUntil(t, "the router has moved", func() bool { return site.getNode(router.name).GetState() == "active" })
+	site.joinNode(pki.RoleHost, "host-1")
+	require.Contains(t, getLogs().GetUnreachableHosts(), former.name)
+	former.extraArguments = []string{"--controllers", site.controllers[0].ip + ":7401"}
+	former.startProcess()
+	harness.WaitUntil(t, "the log has the line from before the restore", hasFormerLine)
 }
 
 func TestRestoreBesideRunningClusterTakesNoNodes(t *testing.T) {

@@ -200,8 +200,10 @@ type ClusterRecord struct {
 	FormatVersion     uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// If not empty, the proof that the store has lost writes. It then serves nothing until `cirrus recover`.
 	RollbackEvidence string `protobuf:"bytes,10,opt,name=rollback_evidence,json=rollbackEvidence,proto3" json:"rollback_evidence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When `cirrus restore` created the store, or zero. The placement before that time is unknown.
+	RestoreTimeUnixMillis int64 `protobuf:"varint,11,opt,name=restore_time_unix_millis,json=restoreTimeUnixMillis,proto3" json:"restore_time_unix_millis,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -281,6 +283,13 @@ func (x *ClusterRecord) GetRollbackEvidence() string {
 		return x.RollbackEvidence
 	}
 	return ""
+}
+
+func (x *ClusterRecord) GetRestoreTimeUnixMillis() int64 {
+	if x != nil {
+		return x.RestoreTimeUnixMillis
+	}
+	return 0
 }
 
 // NodeRecord is the membership state of one node.
@@ -1052,7 +1061,7 @@ var File_cluster_v1_topology_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\n" +
-	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\x92\x02\n" +
+	"\x19cluster/v1/topology.proto\x12\x11cirrus.cluster.v1\"\xcb\x02\n" +
 	"\rClusterRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1d\n" +
 	"\n" +
@@ -1063,7 +1072,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x13initial_shard_count\x18\x06 \x01(\rR\x11initialShardCount\x12%\n" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
-	" \x01(\tR\x10rollbackEvidence\"\x97\n" +
+	" \x01(\tR\x10rollbackEvidence\x127\n" +
+	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\x97\n" +
 	"\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +

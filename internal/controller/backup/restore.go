@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
 
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/blobdisk"
@@ -103,6 +105,10 @@ func Restore(ctx context.Context, input io.Reader, s *store.Store, dataDir strin
 	})
 	if err != nil {
 		return err
+	}
+	if cluster := proto.CloneOf(s.Cluster.Get(store.SingletonKey)); cluster != nil {
+		cluster.RestoreTimeUnixMillis = time.Now().UnixMilli()
+		s.Cluster.Put(txn, store.SingletonKey, cluster)
 	}
 	return commitBatch()
 }

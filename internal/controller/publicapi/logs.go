@@ -3,6 +3,7 @@ package publicapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -75,7 +76,9 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 	hosts := store.ListLogHosts(r.server.Store.FindShard(r.serviceKey), r.createTime, time.Now())
-	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, hosts,
+	hosts = append(hosts, r.server.Store.ListHostsBeforeRestore(r.createTime, time.Now())...)
+	slices.Sort(hosts)
+	entriesByHost, unreachable := queryHosts(ctx, r.server.Hosts, slices.Compact(hosts),
 		func(ctx context.Context, host string, client hostpool.Client) (entries []*cirrusv1.LogEntry, err error) {
 			request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, TailLineCount: uint32(r.tailLength)}
 			err = readHostLogs(ctx, host, client, request, func(batch []*cirrusv1.LogEntry) { entries = append(entries, batch...) })

@@ -33,3 +33,23 @@ func ListLogHosts(shard *clusterv1.ShardRecord, startTime, now time.Time) []stri
 	}
 	return hosts
 }
+
+// ListHostsBeforeRestore returns the hosts that may have lines which a service wrote between startTime and the
+// restore of this cluster. A backup has no shards, so that is every host which joined before the restore.
+func (s *Store) ListHostsBeforeRestore(startTime, now time.Time) (hosts []string) {
+	restoreTime := time.UnixMilli(s.Cluster.Get(SingletonKey).GetRestoreTimeUnixMillis())
+	if restoreTime.Before(startTime) || now.Sub(restoreTime) > retention.Logs {
+		return nil
+	}
+	for _, record := range s.Nodes.List() {
+		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && record.JoinTimeUnixMicros < restoreTime.UnixMicro() {
+			hosts = append(hosts, record.Name)
+		}
+	}
+	for _, record := range s.FormerNodes.List() {
+		if record.Node.Role == clusterv1.NodeRole_NODE_ROLE_HOST {
+			hosts = append(hosts, record.Node.Name)
+		}
+	}
+	return hosts
+}

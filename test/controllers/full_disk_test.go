@@ -1,0 +1,80 @@
+package controllers_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/cluster/controllerlist"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/test/harness"
+)
+
+// moveToSmallDisk gives a node that has not started a file system of 16 MiB. It returns a function that takes all free blocks.
+func (m *machine) moveToSmallDisk() (fillDisk func()) {
+	t := m.site.t
+	if os.Geteuid() != 0 {
+		t.Skip("mounting a small file system needs root")
+	}
+	require.NoError(t, os.Rename(m.dataDir, m.dataDir+".joined"))
+	require.NoError(t, os.Mkdir(m.dataDir, 0o700))
+	require.NoError(t, syscall.Mount("tmpfs", m.dataDir, "tmpfs", 0, "size=16m,mode=0700"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(m.dataDir, syscall.MNT_DETACH)) })
+	require.NoError(t, os.CopyFS(m.dataDir, os.DirFS(m.dataDir+".joined")))
+	filler, err := os.Create(filepath.Join(m.dataDir, "filler"))
+	require.NoError(t, err)
+	t.Cleanup(func() { filler.Close() })
+	zeros := make([]byte, 16<<20)
+	return func() {
+		_, err := filler.Write(zeros)
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+}
+
+func TestRouterWithAFullDiskMovesToARestoredCluster(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	router := site.createJoinedMachine(pki.RoleRouter, "router-0")
+	fillDisk := router.moveToSmallDisk()
+	isActive := func() bool { return site.getNode(router.name).GetState() == "active" }
+	router.startProcess()
+	harness.WaitUntil(t, "the router registers", isActive)
+	restoreCommand := site.createBackup()
+	killMachines(site.controllers[0])
+	fillDisk()
+
+	site.createFirstController("restored-0", restoreCommand...)
+	harness.WaitUntil(t, "the router exits", func() bool {
+		fillDisk()
+		return router.readReadiness() == ""
+	})
+	require.Error(t, router.wait())
+	require.Equal(t, site.listAddresses("", "7401"), controllerlist.Load(router.dataDir, nil))
+	fillDisk()
+	router.startProcess()
+	harness.WaitUntil(t, "the router has moved", isActive)
+}
+
+func TestHostIsUpgradedOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	earlierExecutable := harness.BuildRelease(t, harness.SecondRelease)
+	site := installCluster(t, "8")
+	host := site.createJoinedMachine(pki.RoleHost, "host-0")
+	fillDisk := host.moveToSmallDisk()
+	site.executable = earlierExecutable
+	host.startProcess()
+	host.waitUntilReady()
+	host.stopProcess(syscall.SIGTERM)
+	classes, err := filepath.Glob(filepath.Join(host.dataDir, "snapshots", "*-s[0-9]"))
+	require.NoError(t, err)
+	require.Len(t, classes, 1)
+	require.NoError(t, os.WriteFile(filepath.Join(classes[0], "snapshot"), make([]byte, 8<<20), 0o600))
+	fillDisk()
+
+	site.executable = ""
+	host.startProcess()
+	host.waitUntilReady()
+}
