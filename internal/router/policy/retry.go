@@ -130,6 +130,7 @@ func (r *Request) checkStream(now time.Duration) {
 			r.handler.ResetStream()
 			r.refuse(failure.HostLost)
 		}
+	case r.isHeld && !isSilent && r.service.selectTimeoutCode(r) == failure.Unavailable: // Only the host knows the cause.
 	case now >= r.deadline && (r.state == stateSent || isSilent): // The host rejects a pending request, with the cause.
 		r.handler.ResetStream()
 		r.refuse(r.service.selectTimeoutCode(r))

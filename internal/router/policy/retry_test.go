@@ -51,6 +51,20 @@ func TestQueuedRequestOfASilentHostIsNoWakeTimeout(t *testing.T) {
 	require.Equal(t, failure.Unavailable, request.code)
 }
 
+func TestHostOfAHeldRequestWithoutALeaseCanNameTheCause(t *testing.T) {
+	f := newFixture()
+	requests := f.submitRequests(2)
+	for _, request := range requests {
+		request.HandleHold()
+	}
+	f.advanceClock(DefaultWaitTimeout + rejectionGracePeriod - 1)
+	require.Zero(t, requests[0].code)
+	requests[0].HandleRejection(&session.Rejection{Code: failure.WakeTimeout})
+	require.Equal(t, failure.WakeTimeout, requests[0].code)
+	f.advanceClock(2 * retryInterval)
+	require.Equal(t, failure.Unavailable, requests[1].code)
+}
+
 func TestRequestsStayOnASilentHomeOnlyWhileAllReplicasStall(t *testing.T) {
 	for name, test := range map[string]struct {
 		stalledHosts           []string
