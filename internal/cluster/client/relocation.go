@@ -116,15 +116,15 @@ func loadFeedHistory(dataDir string) *feedHistory {
 	return &feedHistory{heardAt: time.Now(), firstAnnouncedAt: map[string]time.Time{}, refusedIDs: strings.Fields(string(content)), refusedPath: path}
 }
 
+// recordRefusal writes the file unless it is current, so a repeated announcement retries a failed write.
 func (h *feedHistory) recordRefusal(clusterID string) error {
 	h.mutex.Lock()
-	isKnown := slices.Contains(h.refusedIDs, clusterID)
-	if !isKnown {
+	if !slices.Contains(h.refusedIDs, clusterID) {
 		h.refusedIDs = append(h.refusedIDs, clusterID)
 	}
 	content := strings.Join(h.refusedIDs, "\n") + "\n"
 	h.mutex.Unlock()
-	if isKnown {
+	if stored, _ := checkedfile.ReadText(h.refusedPath); string(stored) == content {
 		return nil
 	}
 	return checkedfile.WriteText(h.refusedPath, []byte(content))
