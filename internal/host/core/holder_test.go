@@ -57,3 +57,29 @@ func TestSpreadsOfAHostsOwnShardsCountAgainstItsLimit(t *testing.T) {
 	holder.Apply(Update{DroppedShards: []uint32{0}}, startTime)
 	require.Zero(t, holder.gate.CountSpreads())
 }
+
+func TestHolderReportsWakeTimeoutWhileTheSlotsAwaitARestoreOnTheHome(t *testing.T) {
+	update := buildUpdate(1)
+	update.Services[0].Cap = 1 // The standby has no slot.
+	cores := startCores(t, update)
+	request := gate.Request{Acquire: session.Acquire{Service: update.Services[0].Key}}
+	for _, name := range []string{"home", "standby"} {
+		require.Equal(t, gate.Pending, cores[name].Acquire(request, startTime).Status)
+	}
+	for now := startTime; now < startTime+time.Minute; now += time.Millisecond {
+		for _, name := range []string{"home", "standby"} {
+			var output Output
+			cores[name].Tick(now)
+			cores[name].TakeOutput(&output, now)
+			for _, envelope := range output.Messages {
+				cores[envelope.To].Receive(name, envelope.Message, now)
+			}
+			if name == "standby" && len(output.Decisions) > 0 {
+				require.Equal(t, failure.WakeTimeout, output.Decisions[0].Code)
+				require.Equal(t, session.RetryElsewhere, output.Decisions[0].Retry)
+				return
+			}
+		}
+	}
+	require.Fail(t, "the standby made no decision")
+}

@@ -151,6 +151,7 @@ func (s *service) balanceLedger(now time.Duration) {
 	signals := gate.Signals{IsStalled: isStalled}
 	if rounds := ledger.rounds; rounds != nil {
 		signals.IsWatched, signals.IsOverloaded, signals.UsesReplicas = rounds.isWatched, rounds.target.IsOverloaded, s.usesUnlistedReplica()
+		signals.AwaitsRestore = rounds.undeliveredRoundCount > 0 && s.AwaitsRestore()
 	}
 
 	usage := s.GetUsage()

@@ -38,6 +38,8 @@ type Signals struct {
 	UsesReplicas bool `json:"uses_replicas,omitempty"`
 	// IsWarmUp asks the holder to call WarmUp before routers are told about it.
 	IsWarmUp bool `json:"warm_up,omitempty"`
+	// AwaitsRestore means that undelivered requests fill the cap, and that those on the home wait for a restore.
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }
 
 // HasSignal reports whether any flag is set.

@@ -61,10 +61,13 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 }
 
 func (g *Gate) rejectQueued(lease *lease, code failure.Code, now time.Duration) {
-	hasHomeFailed := lease.service.grant.HasHomeFailed
+	grant := lease.service.grant
 	g.rejectWaiter(lease, code, now)
-	if hasHomeFailed {
-		g.output.Decisions[len(g.output.Decisions)-1].Retry = session.RetryNever
+	switch decision := &g.output.Decisions[len(g.output.Decisions)-1]; {
+	case grant.HasHomeFailed:
+		decision.Retry = session.RetryNever
+	case code == failure.Unavailable && grant.AwaitsRestore && !grant.IsStalled:
+		decision.Code = failure.WakeTimeout // The router still tries other hosts, and keeps the code for its deadline.
 	}
 }
 
@@ -80,6 +83,11 @@ func (g *Gate) computeQueueDeadline(lease *lease) (time.Duration, failure.Code) 
 		return lease.arrivedAt + g.computeWaitTimeout(lease), failure.WakeTimeout
 	}
 	return max(queueDeadline, max(lease.acquiredAt, activity.slowRestoreEndedAt)+g.config.SlotTimeout), failure.Unavailable
+}
+
+// AwaitsRestore reports whether requests that have a slot on this host wait for a restore.
+func (s *Service) AwaitsRestore() bool {
+	return s.activity != nil && s.activity.findAwaitedPool() != nil
 }
 
 // findAwaitedPool returns a pool whose requests wait for a restore, or nil.
