@@ -67,7 +67,8 @@ func (c *checker) indexUnrecordedBoots() *periods {
 }
 
 // checkIdleInstances checks promise 5. An idle service may have a process only for a boot, which gets ReleaseTimeout,
-// or for the stop of a suspended instance. A stop counts from its first sample, since its sandbox can be older.
+// or for the stop of a suspended instance. A process has the start time of its sandbox, which can have waited in a pool
+// for any time. So a stop counts from its first sample, and the age from no earlier than the sample before that.
 func (c *checker) checkIdleInstances(services []*service) {
 	uses, boots := c.indexVersionUses(services), c.indexUnrecordedBoots()
 	var maxStopDuration time.Duration
@@ -78,23 +79,24 @@ func (c *checker) checkIdleInstances(services []*service) {
 		machine string
 		pid     int
 	}
-	firstSampleTimes := map[processKey]int64{}
+	firstSampleTimes, minStartTimes := map[processKey]int64{}, map[processKey]int64{}
 	lastSamples := map[string]observe.Observation{}
 	for _, sample := range c.Observations {
 		if sample.Kind != observe.Sample {
 			continue
 		}
-		if sample.Time > lastSamples[sample.Machine].Time {
+		previousSampleTime := lastSamples[sample.Machine].Time
+		if sample.Time > previousSampleTime {
 			lastSamples[sample.Machine] = sample
 		}
 		c.report.Counts[CountProcesses] += len(sample.Processes)
 		for _, process := range sample.Processes {
 			key, use := processKey{sample.Machine, process.PID}, uses[process.AppVersion]
 			if firstSampleTimes[key] < process.StartTime-int64(time.Second) { // The PID is new, or has been reused.
-				firstSampleTimes[key] = sample.Time
+				firstSampleTimes[key], minStartTimes[key] = sample.Time, max(process.StartTime, previousSampleTime)
 			}
 			isStopOverdue := time.Duration(sample.Time-firstSampleTimes[key]) > maxStopDuration && boots.countOverlaps(process.StartTime, sample.Time) == 0
-			age := time.Duration(sample.Time - process.StartTime)
+			age := time.Duration(sample.Time - minStartTimes[key])
 			if (age > ReleaseTimeout || isStopOverdue) && (use == nil || use.countOverlaps(sample.Time, sample.Time) == 0) {
 				c.report.addViolation(UnreleasedInstance, nil, "%s: process %d on %s has app version %q and is %s old",
 					formatTime(sample.Time), process.PID, sample.Machine, process.AppVersion, age.Round(time.Second))

@@ -33,3 +33,18 @@ func TestIdleServiceRunsOnlyAStopOrABoot(t *testing.T) {
 		require.Equal(t, test.expected, s.listViolations(t), name)
 	}
 }
+
+func TestProcessAgeExcludesTheTimeOfItsSandboxInThePool(t *testing.T) {
+	// The sandbox starts at 10, and has no app at 120. The service has been idle since 1.
+	for sampleTime, expected := range map[int64][]Rule{125: nil, 180: nil, 181: {UnreleasedInstance}} {
+		s := newScript()
+		s.addResponse(0, 1, history.Complete)
+		s.addFault(Fault{})
+		s.Observations = append(s.Observations, observe.Observation{Kind: observe.Sample, Time: convertTime(120)})
+		for _, time := range []int64{125, sampleTime} {
+			process := observe.Process{PID: 7, AppVersion: "app-0", StartTime: convertTime(10)}
+			s.Observations = append(s.Observations, observe.Observation{Kind: observe.Sample, Time: convertTime(time), Processes: []observe.Process{process}})
+		}
+		require.Equal(t, expected, s.listViolations(t), "sample at %d", sampleTime)
+	}
+}
