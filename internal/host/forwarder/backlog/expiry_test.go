@@ -47,3 +47,23 @@ func TestExpiredRequestsDoNotWaitForTheStartsOfOtherServices(t *testing.T) {
 		require.Equal(t, index >= floodCount-MaxStartsPerRound, <-events, "event %d", index)
 	}
 }
+
+func TestFirstRoundStartsTheOldestRequestsOfABurst(t *testing.T) {
+	const requestCount = 600
+	loops, err := reactor.NewGroup(1)
+	require.NoError(t, err)
+	defer loops.Close()
+	loop, results := loops.Loops()[0], make([]chan bool, requestCount)
+	queue := NewQueue(loop)
+	// Loop.Now is constant within an iteration, so no stall can make a request expire.
+	loop.Call(func() {
+		for index := range results {
+			results[index] = make(chan bool, 1)
+			queue.Push("burst", recordedRequest(results[index]))
+		}
+		queue.runRound()
+	})
+	for index, result := range results[:minStartsPerRound] {
+		require.True(t, <-result, "request %d was returned to the router", index)
+	}
+}
