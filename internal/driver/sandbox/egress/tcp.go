@@ -75,10 +75,11 @@ func (e *Endpoint) relayConnection(owner *assignment, pending *handshake, transf
 
 // discardUploads accepts pending, and reads from it until the sandbox exits or the endpoint closes.
 func (e *Endpoint) discardUploads(owner *assignment, pending *handshake, transfer *trackedTransfer) {
+	// accept can return after the restore that opened the connection has ended. A probe would attribute an event then to its request.
+	transfer.recordConnected(0)
 	if app := pending.accept(); app != nil {
 		defer app.Close()
 		defer context.AfterFunc(e.context, func() { resetConnection(app) })()
-		transfer.recordConnected(0)
 		_, _ = io.Copy(transfer.trackWrites(io.Discard, true), app) // a reset also ends the upload
 		<-owner.dialContext.Done()                                  // An app that has half-closed the connection still awaits a reply.
 	}
