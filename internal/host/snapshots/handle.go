@@ -56,8 +56,7 @@ func (s *Store) tryAcquire(key string, parsedKey binaryKey) *Handle {
 	defer s.mutex.Unlock()
 	found := s.verified[parsedKey]
 	if found == nil || err != nil || version != found.fileVersion {
-		s.forgetLocked(parsedKey)
-		return nil
+		return nil // found can be newer than version, so only load replaces it.
 	}
 	found.referenceCount++
 	return &Handle{
@@ -105,14 +104,21 @@ func (s *Store) openEntry(key string) (*entry, error) {
 	return loaded, nil
 }
 
+// load runs once at a time for each key. It keeps a current entry, which has the history of the snapshot's restores.
 func (s *Store) load(key string, parsedKey binaryKey) error {
+	if handle := s.tryAcquire(key, parsedKey); handle != nil { // Another load has ended since the caller's attempt.
+		handle.Release()
+		return nil
+	}
+	s.mutex.Lock()
+	s.forgetLocked(parsedKey)
+	s.mutex.Unlock()
 	loaded, err := s.openEntry(key)
 	if err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.forgetLocked(parsedKey)
 	s.verified[parsedKey] = loaded
 	return nil
 }

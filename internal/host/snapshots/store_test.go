@@ -59,6 +59,20 @@ func TestSnapshotIsVerifiedOnceUntilItsFileChanges(t *testing.T) {
 	}
 }
 
+func TestLateLoadKeepsTheVerifiedEntry(t *testing.T) {
+	verifier := &fakedriver.Driver{}
+	store := openTestStore(t, t.TempDir(), verifier)
+	createSnapshot(t, store, keyA)
+	first := acquireSnapshot(t, store, keyA)
+	first.HasLastRestoreFailed.Store(true)
+	first.Release()
+
+	// A concurrent Acquire found no entry before the first load ended, and starts its own afterwards.
+	require.NoError(t, store.load(keyA, first.binaryKey))
+	require.True(t, acquireSnapshot(t, store, keyA).HasLastRestoreFailed.Load())
+	require.EqualValues(t, 1, verifier.VerifyCount.Load())
+}
+
 func TestSnapshotSurvivesTransferOnlyUnderItsOwnKey(t *testing.T) {
 	source, target := openTestStore(t, t.TempDir(), &fakedriver.Driver{}), openTestStore(t, t.TempDir(), &fakedriver.Driver{})
 	createSnapshot(t, source, keyA, "hunter2", "line 1\nline 2")
