@@ -74,6 +74,7 @@ func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Ma
 
 func startPreviousRelease(t *testing.T) *testbed.Cluster {
 	t.Parallel()
+	testbed.SkipWithoutRoot(t)
 	released := harness.BuildRelease(t, harness.SecondRelease)
 	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
 }
@@ -115,6 +116,7 @@ func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {
 
 func TestUpgradeAcrossProtocolVersions(t *testing.T) {
 	t.Parallel()
+	testbed.SkipWithoutRoot(t)
 	released := harness.BuildRelease(t, harness.FirstRelease)
 	// The first release has no boot mode or suspension, and keeps the promises only to plain HTTP/1.1 clients.
 	description := loadUpgradeWorkload(t)

@@ -78,9 +78,7 @@ type Cluster struct {
 
 // Start runs a cluster, deploys the workload's services and starts its traffic, which lasts until Finish.
 func Start(t *testing.T, options Options) *Cluster {
-	if !isInPrivateNamespace {
-		t.Skip("the fault suite needs root, for network namespaces and loop devices")
-	}
+	SkipWithoutRoot(t)
 	acquireClusterSlot(t, options.IsLong)
 	c := &Cluster{t: t, options: options, executable: harness.BuildProgram(t, "cmd/cirrus")}
 	if options.BuildExecutable != nil {

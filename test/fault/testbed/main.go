@@ -45,6 +45,13 @@ func Main(m *testing.M) {
 	}
 }
 
+// SkipWithoutRoot must precede any build, for which Main then has no directory.
+func SkipWithoutRoot(t *testing.T) {
+	if !isInPrivateNamespace {
+		t.Skip("the fault suite needs root, for network namespaces and loop devices")
+	}
+}
+
 func runChild() error {
 	runtime.LockOSThread() // Pdeathsig follows the thread.
 	command := exec.Command("/proc/self/exe", os.Args[1:]...)
