@@ -188,6 +188,11 @@ func (c *Core) DivertWaiters(instance gate.InstanceID, now time.Duration) (diver
 
 // Receive handles a message from the authenticated host sender.
 func (c *Core) Receive(sender string, message escrow.Message, now time.Duration) {
+	if message.Kind == escrow.KindStart {
+		if service := c.escrow.FindService(message.StartingService); service != nil {
+			c.gate.StopUnusedResumes(service, now)
+		}
+	}
 	c.escrow.Receive(sender, message, now)
 	c.escrow.Flush(now)
 }

@@ -62,6 +62,22 @@ func (g *Gate) ReportResume(id InstanceID) {
 	}
 }
 
+// StopUnusedResumes follows a start of service on another host, which has probably taken the request that
+// caused a resume here. The resumed instance could hold a lock for which that start waits.
+func (g *Gate) StopUnusedResumes(service *Service, now time.Duration) {
+	if service.activity == nil {
+		return
+	}
+	for _, pool := range service.activity.pools {
+		for _, instance := range pool.instances {
+			if instance.state == Ready && instance.isResume && instance.requestCount == 0 {
+				g.stopInstance(instance)
+			}
+		}
+	}
+	g.updateService(service, now)
+}
+
 // FinishRestore reports the result of a restore: None, NoCapacity or RestoreFailed.
 // After a failure the instance is gone, and RemoveInstance is not needed.
 func (g *Gate) FinishRestore(id InstanceID, code failure.Code, now time.Duration) {

@@ -79,6 +79,26 @@ func TestNoSecondInstanceStartsBesideASlowResume(t *testing.T) {
 	require.Equal(t, Leased, f.takeDecisions()[0].Status)
 }
 
+func TestRemoteStartStopsOnlyAnUnusedResume(t *testing.T) {
+	for name, test := range map[string]struct {
+		isResume, isCanceled bool
+		expectedStopCount    int
+	}{"unused resume": {true, true, 1}, "used resume": {true, false, 0}, "unused clone": {false, true, 0}} {
+		f := newFixture(t, 100, 100)
+		pending := f.acquireOne()
+		if test.isResume {
+			f.ReportResume(f.output.Restores[0].Instance)
+		}
+		if test.isCanceled {
+			f.Release(pending.Lease, Aborted, f.now)
+		}
+		f.finishRestores(failure.None)
+		f.Release(pending.Lease, Completed, f.now)
+		f.StopUnusedResumes(f.service, f.now)
+		require.Len(t, f.output.Stops, test.expectedStopCount, name)
+	}
+}
+
 func TestRepeatedlyHungRestoresBackOff(t *testing.T) {
 	f := newFixture(t, 100, 100)
 	f.queueRequests(1)
