@@ -85,6 +85,9 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"shell that calls another port":    {`trap 'curl -s 127.0.0.1:9000; wait' TERM; node messages.js & wait`, flushed},
 		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
 		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"trap above a pipeline":            {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
+		"trap above a background job":      {`exec bash -c 'trap "kill %1" TERM; sleep 600 & node server.js; true'`, flushed},
+		"trap that ends a worker first":    {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
 		"restart loop":                     {"while true; do node server.js; done", flushed},
 		"pipeline":                         {"node server.js | cat", flushed},
 		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
@@ -100,7 +103,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 			spec.Log = output.writeChunk
 			restored := restoreSnapshot(t, d, spec)
 			require.Equal(t, "served", callApp(t, restored, "/", ""))
-			restored.Stop(2 * testTimeout)
+			restored.Stop(4 * testTimeout) // A wrapper that is given its half exceeds testTimeout.
 			require.NoError(t, waitForExit(t, restored))
 			require.True(t, strings.HasSuffix(output.String(), test.expectedOutput), "output: %q", output.String())
 		})
@@ -128,7 +131,7 @@ func TestWrapperBelowOneThatUsesItsWholeTimeCanStillForward(t *testing.T) {
 	directory := writeArtifact(t, "node", map[string]string{
 		"server.js":  slowShutdownServer,
 		"wrapper.js": `const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))`,
-		"start.sh":   "trap 'kill $!' TERM; sleep 600 & node wrapper.js",
+		"start.sh":   "trap 'wait $!' TERM; sleep 600 & node wrapper.js & wait $!",
 	})
 	var output outputTail
 	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})

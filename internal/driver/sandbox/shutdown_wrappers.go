@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -125,7 +126,7 @@ func (d *signalDelivery) waitForWrapper(wrapper processTree, wereAllSignaled boo
 			return true
 		}
 		blockedCount++
-		if !isSleeping || !isForwarded && !wrapper.isWaitingFor(d.stopped, d.inits) {
+		if !isSleeping || !isForwarded && !d.isBlockedByStoppedChild(wrapper) {
 			blockedCount = 0
 		}
 		return hasExited || blockedCount == blockedWrapperSampleCount
@@ -219,24 +220,40 @@ func (t processTree) isIdle() bool {
 	return !t.hasThreadOutside("S", "Z", "X")
 }
 
-// isWaitingFor reports whether every thread of t waits for a child, and all children are in
-// stopped or inits. A shell does so with a trap that it runs only after its foreground command.
-func (t processTree) isWaitingFor(stopped, inits processTree) bool {
-	for _, process := range t {
+// isBlockedByStoppedChild reports whether every thread of wrapper waits for a child, and either all children or
+// its foreground command are still to be released. A shell runs its trap only after that command.
+func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
+	for wrapperPID, process := range wrapper {
 		for _, directory := range process.listEntries("/task/*") {
 			number := readSystemCall(directory)
 			children, err := os.ReadFile(directory + "/children")
 			if err != nil || !slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, number) {
 				return false
 			}
+			areAllStopped, isForegroundStopped := true, false
 			for child := range strings.FieldsSeq(string(children)) {
-				if pid, _ := strconv.Atoi(child); stopped[pid].directory == "" && inits[pid].directory == "" {
-					return false
-				}
+				pid, _ := strconv.Atoi(child)
+				isStopped := d.stopped[pid].directory != "" || d.inits[pid].directory != ""
+				areAllStopped = areAllStopped && isStopped
+				isForegroundStopped = isForegroundStopped || isStopped && isForegroundCommand(d.hostPIDs[wrapperPID], d.hostPIDs[pid])
+			}
+			if !areAllStopped && !isForegroundStopped {
+				return false
 			}
 		}
 	}
 	return true
+}
+
+// isForegroundCommand takes pids of the host. A POSIX shell gives a background command
+// either a newly opened /dev/null as its standard input or, with job control, its own process group.
+func isForegroundCommand(shellPID, childPID int) bool {
+	const kcmpFile = 0
+	executable, _ := os.Readlink(procfs.FormatPath(shellPID, "exe")) // Each of these calls fails after an exit.
+	shellGroup, _ := unix.Getpgid(shellPID)
+	childGroup, _ := unix.Getpgid(childPID)
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(shellPID), uintptr(childPID), kcmpFile, uintptr(unix.Stdin), uintptr(unix.Stdin), 0)
+	return slices.Contains([]string{"bash", "dash", "sh"}, filepath.Base(executable)) && shellGroup == childGroup && errno == 0 && order == 0
 }
 
 // readSystemCall returns the number of the call in which the task is blocked, or -1.
