@@ -1,6 +1,7 @@
 package crashwatch
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"time"
@@ -88,6 +89,11 @@ func readExitStatus(pid int) (status unix.WaitStatus, isKnown bool) {
 // watchExit calls onExit once the process has ended. Before Linux 6.15, a reaped process has unknownStatus.
 func watchExit(pid int, onExit func(pid int, status unix.WaitStatus)) {
 	descriptor, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
+	if errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		const retryInterval = 10 * time.Millisecond
+		time.AfterFunc(retryInterval, func() { watchExit(pid, onExit) })
+		return
+	}
 	if err != nil {
 		onExit(pid, unknownStatus)
 		return

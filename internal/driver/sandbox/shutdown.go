@@ -18,7 +18,20 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-const shutdownPollInterval = 10 * time.Millisecond
+const (
+	shutdownPollInterval = 10 * time.Millisecond
+	// exhaustionTimeout bounds the wait of one step of a shutdown for a free descriptor.
+	exhaustionTimeout = 2 * time.Second
+)
+
+// retryWhileExhausted keeps a passing lack of descriptors from costing an app its signal.
+func retryWhileExhausted(step func() error) error {
+	for deadline := time.Now().Add(exhaustionTimeout); ; time.Sleep(time.Millisecond) {
+		if err := step(); !IsExhausted(err) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
 
 // appProcess is one process of an app. Pids of a sandbox are allocated cyclically
 // from their own namespace, so directory does not name another process for a long time.
@@ -102,15 +115,33 @@ func (s *Sandbox) openProcessTree() (tree processTree, initDirectory string, clo
 		unix.Close(root)
 		return nil, "", nil, err
 	}
-	directories, _ := filepath.Glob(fmt.Sprintf("/proc/self/fd/%d/[0-9]*", root)) // the pattern is well formed
-	tree = processTree{}
-	for _, directory := range directories {
-		pid, _ := strconv.Atoi(filepath.Base(directory))
-		if stat, err := readTaskStat(directory); err == nil && pid != image.InitPID {
-			tree[pid] = appProcess{directory: directory, parentPID: stat.getInteger(parentPIDField)}
-		}
+	if err := retryWhileExhausted(func() (err error) {
+		tree, err = readProcessTree("/proc/self/fd/" + strconv.Itoa(root))
+		return err
+	}); err != nil {
+		unix.Close(root)
+		return nil, "", nil, err
 	}
 	return tree, fmt.Sprintf("/proc/self/fd/%d/%d", root, image.InitPID), func() { unix.Close(root) }, nil
+}
+
+// readProcessTree omits a process only if that has exited.
+func readProcessTree(procDirectory string) (processTree, error) {
+	entries, err := os.ReadDir(procDirectory)
+	tree := processTree{}
+	for _, entry := range entries {
+		pid, _ := strconv.Atoi(entry.Name()) // zero for other entries
+		if pid <= image.InitPID {
+			continue
+		}
+		directory := filepath.Join(procDirectory, entry.Name())
+		if stat, err := readTaskStat(directory); err == nil {
+			tree[pid] = appProcess{directory: directory, parentPID: stat.getInteger(parentPIDField)}
+		} else if IsExhausted(err) {
+			return nil, err
+		}
+	}
+	return tree, err
 }
 
 // findServers returns the processes that have a listening socket on port and no
@@ -195,9 +226,13 @@ func (t processTree) hasThreadOutside(states ...string) bool {
 func (t processTree) sendSignal(signal unix.Signal) {
 	for _, pid := range slices.Sorted(maps.Keys(t)) {
 		// A descriptor of a process's directory is accepted as a pidfd.
-		if process, err := unix.Open(t[pid].directory, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
-			pidfd(process).sendSignal(signal)
-			unix.Close(process)
-		}
+		_ = retryWhileExhausted(func() error { // also fails if the process has exited
+			process, err := unix.Open(t[pid].directory, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+			if err == nil {
+				pidfd(process).sendSignal(signal)
+				unix.Close(process)
+			}
+			return err
+		})
 	}
 }

@@ -282,7 +282,11 @@ func (p appProcess) isInit() bool {
 
 // hasSignalInMask reports whether one of signals is in the mask that is named field in proc_pid_status(5).
 func (p appProcess) hasSignalInMask(field string, signals ...unix.Signal) bool {
-	status, _ := os.ReadFile(p.directory + "/status") // a process that has exited has none
+	var status []byte
+	_ = retryWhileExhausted(func() (err error) { // a process that has exited has no status
+		status, err = os.ReadFile(p.directory + "/status")
+		return err
+	})
 	mask := procfs.ParseFields(string(status)).GetNumber(field, 16)
 	return slices.ContainsFunc(signals, func(signal unix.Signal) bool { return mask&(1<<(signal-1)) != 0 })
 }

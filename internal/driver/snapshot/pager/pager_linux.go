@@ -121,10 +121,12 @@ func (p *Pager) Open(source Source, kill func()) (*Memory, error) {
 	return memory, nil
 }
 
-// WaitForStartup returns when the pages of the tier pagefile.Startup are loaded.
+// WaitForStartup returns when the pages of the tier pagefile.Startup are loaded, and the image's files are open.
+// A later lack of descriptors would kill a restore that has already taken a suspended instance's connections.
 func (m *Memory) WaitForStartup() error {
 	<-m.session.startupLoaded
-	return m.Err()
+	_, err := m.session.waitForReader()
+	return cmp.Or(m.Err(), err)
 }
 
 // Descriptor returns the read-only plain file, which is valid until Close. The pager's own process

@@ -328,3 +328,35 @@ func TestFUSEWorksInAUserNamespace(t *testing.T) {
 	require.True(t, p.HasFUSE())
 	checkPages(t, openMemory(t, p, source, func() {}), content, []int{0, firstHotPage, firstColdPage})
 }
+
+func TestStartupFailsIfTheBaseCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	base, _ := writeImage(t, 0)
+	reader, err := pagefile.Open(base.Path, base.Key)
+	require.NoError(t, err)
+	defer reader.Close()
+	source := Source{Path: base.Path + ".delta", Key: pagefile.Key{2}}
+	writer, err := pagefile.Create(source.Path, source.Key)
+	require.NoError(t, err)
+	writer.SetTier(pagefile.Startup)
+	require.NoError(t, writer.CopyFrom(reader, 0, pageSize))
+	writer.SetTier(pagefile.Cold)
+	require.NoError(t, errors.Join(writer.ShareFrom(reader, &pagefile.Sharing{}, pageSize, reader.Size()-pageSize), writer.Finish(nil)))
+	delta, err := pagefile.Open(source.Path, source.Key)
+	require.NoError(t, err)
+	source.ID = delta.ID()
+	// The open of a FIFO waits for a writer, so the base fails after the startup pages are loaded.
+	require.NoError(t, errors.Join(delta.Close(), os.Remove(base.Path), unix.Mkfifo(base.Path, 0o600)))
+
+	memory, err := startPager(t, true).Open(source, func() {})
+	require.NoError(t, err)
+	defer memory.Close()
+	results := make(chan error, 1)
+	go func() { results <- memory.WaitForStartup() }()
+	<-memory.session.startupLoaded
+	assert.Never(t, func() bool { return len(results) > 0 }, 100*time.Millisecond, pollInterval)
+	fifo, err := os.OpenFile(base.Path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { fifo.Close() })
+	require.ErrorIs(t, <-results, pagefile.ErrCorrupt)
+}
