@@ -8,4 +8,4 @@
 
 **Test.** `TestRollbackKeepsRemovalOfFirstRelease`.
 
-**Cost.** A deploy or change of traffic reads all retained specs. Those specs do not say which revisions had traffic, so a secret of a superseded preview also counts as removed; a rollback to it warns.
+**Cost.** A deploy or change of traffic reads all retained specs. The secret of a superseded preview also counted as removed, until [970](970-promotion-lost-a-secret-of-the-first-release.md).

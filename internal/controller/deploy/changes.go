@@ -87,7 +87,7 @@ func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, req
 	var err error
 	switch {
 	case !a.record.Deleted:
-		base, err = d.ReadSpec(ctx, a.record, FindPrimaryRevision(a.record.Traffic))
+		base, err = d.readBaseSpec(ctx, a.record)
 	case request.ArtifactDigest == "":
 		err = catalog.CheckLive(a.record.Key, a.record)
 	case request.NoTraffic:

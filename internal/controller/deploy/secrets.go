@@ -79,7 +79,7 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 	if err != nil {
 		return err
 	}
-	for name, version := range findFirstReleaseRemovals(specs, FindPrimaryRevision(a.record.Traffic)) {
+	for name, version := range findFirstReleaseRemovals(specs, a.record) {
 		current.SecretVersions[name] = cmp.Or(current.SecretVersions[name], version)
 	}
 	// The previous traffic counts too, because the first release stored no current secrets.
@@ -93,7 +93,7 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 	return nil
 }
 
-// readRetainedSpecs returns the specs as they are stored, by revision. A non-nil newSpec is that of record.LastRevision.
+// readRetainedSpecs returns the stored specs with the versions of their secrets, by revision. A non-nil newSpec is that of record.LastRevision.
 func (d *Deployer) readRetainedSpecs(ctx context.Context, record *clusterv1.ServiceRecord, newSpec *controllerv1.RevisionSpec) (_ map[uint64]*controllerv1.RevisionSpec, err error) {
 	specs := map[uint64]*controllerv1.RevisionSpec{}
 	for _, retained := range record.Revisions {
@@ -106,25 +106,61 @@ func (d *Deployer) readRetainedSpecs(ctx context.Context, record *clusterv1.Serv
 			return nil, err
 		}
 	}
+	assignFirstReleaseVersions(specs)
 	return specs, nil
+}
+
+// assignFirstReleaseVersions gives each secret of the first release the lowest revision with its
+// ciphertext as its version. That release copied an inherited secret, and encrypted any other anew.
+func assignFirstReleaseVersions(specs map[uint64]*controllerv1.RevisionSpec) {
+	versions := map[[2]string]uint64{}
+	for _, revision := range slices.Sorted(maps.Keys(specs)) {
+		spec := specs[revision]
+		if spec.ConfigFile != nil {
+			continue
+		}
+		spec.SecretVersions = map[string]uint64{}
+		for name, sealed := range spec.SealedSecrets {
+			key := [2]string{name, string(sealed)}
+			versions[key] = cmp.Or(versions[key], revision)
+			spec.SecretVersions[name] = versions[key]
+		}
+	}
+}
+
+// readBaseSpec returns the spec of the primary revision, from which a deploy starts.
+func (d *Deployer) readBaseSpec(ctx context.Context, record *clusterv1.ServiceRecord) (*controllerv1.RevisionSpec, error) {
+	primary := FindPrimaryRevision(record.Traffic)
+	base, err := d.ReadSpec(ctx, record, primary)
+	if err != nil || len(base.SealedSecrets) == 0 {
+		return base, err
+	}
+	specs, err := d.readRetainedSpecs(ctx, record, nil)
+	maps.Copy(base.SecretVersions, specs[primary].GetSecretVersions())
+	return base, err
 }
 
 // findFirstReleaseRemovals returns, by name, the revision that removed each secret that the primary
 // revision lacks. The first release recorded no removals. Only its specs have no config_file.
-func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, primaryRevision uint64) map[string]uint64 {
+// It derived each revision from the primary one, so only a former primary revision can have lost a secret.
+func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, record *clusterv1.ServiceRecord) map[string]uint64 {
 	removals := map[string]uint64{}
-	var previous *controllerv1.RevisionSpec
-	for _, revision := range slices.Sorted(maps.Keys(specs)) {
-		spec := specs[revision]
-		if spec.ConfigFile != nil || revision > primaryRevision {
+	primary := FindPrimaryRevision(record.Traffic)
+	history := slices.DeleteFunc(slices.Concat(record.RollbackStack, []uint64{primary}), func(revision uint64) bool {
+		return specs[revision] == nil || specs[revision].ConfigFile != nil
+	})
+	for index, revision := range history {
+		for _, base := range slices.Backward(history[:index]) {
+			if base > revision { // It did not exist yet.
+				continue
+			}
+			for name := range specs[base].SealedSecrets {
+				if specs[revision].SealedSecrets[name] == nil && specs[primary].GetSealedSecrets()[name] == nil {
+					removals[name] = max(removals[name], revision)
+				}
+			}
 			break
 		}
-		for name := range previous.GetSealedSecrets() {
-			if spec.SealedSecrets[name] == nil && specs[primaryRevision].SealedSecrets[name] == nil {
-				removals[name] = revision
-			}
-		}
-		previous = spec
 	}
 	return removals
 }

@@ -21,7 +21,7 @@ func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
 	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
 	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
 	// Every revision has traffic, so that a change of traffic needs no host. r4 is newer than the primary revision.
-	record, txn := &clusterv1.ServiceRecord{Key: "web"}, s.Begin()
+	record, txn := &clusterv1.ServiceRecord{Key: "web", RollbackStack: []uint64{1, 2}}, s.Begin()
 	for index, name := range []string{"REMOVED_BY_R2", "REMOVED_BY_R3", "KEPT", "ADDED_BY_R4"} {
 		spec := &controllerv1.RevisionSpec{Command: []string{"./app"}, Settings: newDefaultSettings(), SealedSecrets: map[string][]byte{"KEPT": {1}, name: {1}}}
 		revision := appendRevision(record, spec, fmt.Sprint(index))
@@ -37,4 +37,46 @@ func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
 	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
 	require.NoError(t, err)
 	require.Equal(t, []string{"ADDED_BY_R4", "KEPT"}, slices.Sorted(maps.Keys(next.SealedSecrets)))
+}
+
+func TestPromotionAppliesSecretOfFirstRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		ciphertexts   []string // of r1, r2 and so on; the last revision is the primary one
+		rollbackStack []uint64
+	}{
+		"preview before a hotfix":     {[]string{"", "new", ""}, []uint64{1}},
+		"rotation before a hotfix":    {[]string{"old", "new", "old"}, []uint64{1}},
+		"rollback past two revisions": {[]string{"", "new", "new", ""}, []uint64{2, 1}},
+		"rollback past a rotation":    {[]string{"old", "new", "old"}, []uint64{2, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := storetest.Open(t)
+			require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+			d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
+			record, txn := &clusterv1.ServiceRecord{Key: "web", RollbackStack: test.rollbackStack}, s.Begin()
+			for index, ciphertext := range test.ciphertexts {
+				spec := &controllerv1.RevisionSpec{Command: []string{"./app"}, Settings: newDefaultSettings()}
+				if ciphertext != "" {
+					spec.SealedSecrets = map[string][]byte{"SECRET": []byte(ciphertext)}
+				}
+				s.Specs.Put(txn, store.FormatSpecKey("web", appendRevision(record, spec, fmt.Sprint(index))), spec)
+			}
+			// r2 has traffic, so that its promotion needs no host.
+			record.Traffic = []*clusterv1.TrafficTarget{{Revision: 2, Percent: 10}, {Revision: record.LastRevision, Percent: 90}}
+			s.Services.Put(txn, "web", record)
+			_, err := txn.Commit(t.Context())
+			require.NoError(t, err)
+
+			// The second change keeps r2 and makes the last revision the base of a deploy again.
+			for _, percent := range []int32{90, 10} {
+				_, err := d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{
+					{Revision: "r2", Percent: percent}, {Revision: fmt.Sprint("r", record.LastRevision), Percent: 100 - percent},
+				}})
+				require.NoError(t, err)
+				next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+				require.NoError(t, err)
+				require.Equal(t, "new", string(next.SealedSecrets["SECRET"]))
+			}
+		})
+	}
 }
