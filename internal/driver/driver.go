@@ -74,6 +74,8 @@ type Snapshot interface {
 
 	// GetExtractedBytes returns the disk space of what the driver derived from the file.
 	GetExtractedBytes() int64
+	// GetExtractedInodes returns the number of those files and directories.
+	GetExtractedInodes() int64
 
 	// Close releases what the driver derived from the file, once the last
 	// instance of the snapshot has exited.

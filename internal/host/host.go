@@ -204,7 +204,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 		BeginBoot:    h.suspensions.BeginBoot,
 		Checker:      h.checker,
 		Disk: &provision.DiskConfig{
-			ReadSpace:     func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) },
+			ReadSpace:     func() (used, free provision.DiskSpace, err error) { return provision.ReadDiskSpace(h.config.DataDir) },
 			FetchManifest: h.controllers.FetchManifest,
 		},
 		Metrics: h.metrics,

@@ -16,7 +16,10 @@ import (
 const suspendedDiskDivisor, keptConnectionDivisor = 4, 8
 
 func (h *host) newSuspensionManager() (*suspension.Manager, error) {
-	readDiskSpace := func() (int64, int64, error) { return provision.ReadDiskSpace(h.config.DataDir) }
+	readDiskSpace := func() (int64, int64, error) {
+		used, free, err := provision.ReadDiskSpace(h.config.DataDir)
+		return used.Bytes, free.Bytes, err
+	}
 	var limit unix.Rlimit
 	usedBytes, freeBytes, err := readDiskSpace()
 	if err := errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)); err != nil {

@@ -47,6 +47,33 @@ func TestDriverStartsAndRestoresOnAFullDisk(t *testing.T) {
 	require.Equal(t, "intact", callApp(t, restoreSnapshot(t, d, spec), "/shell", "cat __pycache__/*"))
 }
 
+func TestDriverRestartsWithoutFreeInodes(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	config := Config{StateDirectory: t.TempDir(), AllowPartialIsolation: true}
+	require.NoError(t, syscall.Mount("disk", config.StateDirectory, "tmpfs", 0, "size=64m,nr_inodes=8192"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(config.StateDirectory, syscall.MNT_DETACH)) })
+	d, err := New(config)
+	require.NoError(t, err)
+	spec := buildAppWithBytecode(t, d)
+	require.EqualValues(t, 3, spec.Snapshot.GetExtractedInodes())
+	for range 3 { // The first start can use the inode of the disk reserve.
+		require.NoError(t, d.Close())
+		for err == nil {
+			_, err = os.MkdirTemp(config.StateDirectory, "")
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		d, err = New(config)
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() { require.NoError(t, d.Close()) })
+	spec.Snapshot, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
+	require.NoError(t, err)
+	require.Equal(t, "intact", callApp(t, restoreSnapshot(t, d, spec), "/shell", "cat __pycache__/*"))
+}
+
 func TestRepairOfExtractedFilesReachesARunningInstance(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})

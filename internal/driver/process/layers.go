@@ -32,10 +32,10 @@ type layerStore struct {
 // newLayerStore removes the layers of an earlier driver.
 func newLayerStore(stateDirectory string) (*layerStore, error) {
 	store := &layerStore{diskDirectory: filepath.Join(stateDirectory, "layers")}
-	if err := store.removeAll(); err != nil {
+	if err := os.MkdirAll(store.diskDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	return store, os.Mkdir(store.diskDirectory, 0o700)
+	return store, store.removeAll()
 }
 
 // extractToDisk returns a new directory with the content of archive.
@@ -50,6 +50,10 @@ func (s *layerStore) extractToDisk(archive io.Reader) (*extractedLayer, error) {
 		return nil, errors.Join(fmt.Errorf("extract the files written during boot: %w", err), os.RemoveAll(extracted.formatPath()))
 	}
 	extracted.diskBytes = math.MaxInt64 - counter.N
+	_ = filepath.WalkDir(extracted.formatPath(), func(string, fs.DirEntry, error) error { // The function returns no error.
+		extracted.inodeCount++
+		return nil
+	})
 	return extracted, nil
 }
 
@@ -58,7 +62,17 @@ func (s *layerStore) createTemporaryFile() (int, error) {
 	return unix.Open(s.diskDirectory, unix.O_TMPFILE|unix.O_RDWR|unix.O_CLOEXEC, 0o600)
 }
 
-func (s *layerStore) removeAll() error { return os.RemoveAll(s.diskDirectory) }
+// removeAll keeps diskDirectory, since another writer could take its inode before the next start.
+func (s *layerStore) removeAll() error {
+	entries, err := os.ReadDir(s.diskDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.diskDirectory, entry.Name())))
+	}
+	return err
+}
 
 // extractedLayer is a directory that exists until its snapshot is closed and has
 // no instance. The methods that count those accept nil.
@@ -66,7 +80,8 @@ type extractedLayer struct {
 	parent unique.Handle[string]
 	number uint64
 	// diskBytes is estimated as the size of the uncompressed archive.
-	diskBytes int64
+	diskBytes  int64
+	inodeCount int64
 
 	mutex         sync.Mutex
 	instanceCount int32 // includes suspended instances

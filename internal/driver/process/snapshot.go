@@ -213,6 +213,14 @@ func (s *snapshot) GetExtractedBytes() int64 {
 	return s.layer.diskBytes
 }
 
+// GetExtractedInodes implements driver.Snapshot.
+func (s *snapshot) GetExtractedInodes() int64 {
+	if s.layer == nil {
+		return 0
+	}
+	return s.layer.inodeCount
+}
+
 // RepairFiles implements snapshots.Repairer.
 func (s *snapshot) RepairFiles(intact driver.Snapshot) error {
 	if source := intact.(*snapshot).layer; source != nil && s.layer != nil {

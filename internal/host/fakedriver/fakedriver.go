@@ -70,6 +70,8 @@ type snapshot struct {
 
 func (snapshot) GetExtractedBytes() int64 { return 0 }
 
+func (snapshot) GetExtractedInodes() int64 { return 0 }
+
 func (s snapshot) ListSecrets() []string { return s.secrets }
 
 func (s snapshot) GetStartDecision() driver.StartDecision { return s.driver.Start }

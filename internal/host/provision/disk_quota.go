@@ -19,8 +19,8 @@ import (
 	"cirrus.example/cirrus/internal/util/quota"
 )
 
-// A project's artifacts and snapshots may take quota.Factor times the free space
-// of the disk. Usage is measured only on a disk that is full enough for that to matter.
+// A project's artifacts and snapshots may take quota.Factor times the free bytes and the free
+// inodes of the disk. Usage is measured only on a disk that is full enough for that to matter.
 const (
 	// committedDiskFactor applies to the files of acknowledged revisions, so that
 	// a project at its limit still wakes and fails over, and only its deploys fail.
@@ -29,19 +29,39 @@ const (
 	maxMeasurementAge = 30 * time.Second
 	// entryOverheadBytes bounds the unused part of a file's last block.
 	entryOverheadBytes = 4096
+	// unlimitedInodes does not overflow when it is multiplied by committedDiskFactor.
+	unlimitedInodes = 1 << 48
 )
+
+// DiskSpace is an amount of the two resources of a filesystem.
+type DiskSpace struct{ Bytes, Inodes int64 }
+
+func (s DiskSpace) add(other DiskSpace) DiskSpace {
+	return DiskSpace{s.Bytes + other.Bytes, s.Inodes + other.Inodes}
+}
+
+func (s DiskSpace) subtract(other DiskSpace) DiskSpace {
+	return DiskSpace{s.Bytes - other.Bytes, s.Inodes - other.Inodes}
+}
+
+func newDiskSpace(byteCount, inodeCount int64) DiskSpace { return DiskSpace{byteCount, inodeCount} }
 
 // DiskConfig enables the limit on each project's share of the disk.
 type DiskConfig struct {
-	ReadSpace     func() (usedBytes, freeBytes int64, err error)
+	ReadSpace     func() (used, free DiskSpace, err error)
 	FetchManifest func(ctx context.Context, project, digest string) (*artifact.Manifest, error)
 }
 
 // ReadDiskSpace describes the filesystem of directory.
-func ReadDiskSpace(directory string) (usedBytes, freeBytes int64, err error) {
+func ReadDiskSpace(directory string) (used, free DiskSpace, err error) {
 	var status unix.Statfs_t
 	err = unix.Statfs(directory, &status)
-	return int64(status.Blocks-status.Bfree) * status.Bsize, int64(status.Bavail) * status.Bsize, err
+	used.Bytes, free.Bytes = int64(status.Blocks-status.Bfree)*status.Bsize, int64(status.Bavail)*status.Bsize
+	free.Inodes = unlimitedInodes
+	if status.Files > status.Ffree { // A filesystem without a limit, such as btrfs, reports zeros.
+		used.Inodes, free.Inodes = int64(min(status.Files-status.Ffree, unlimitedInodes)), int64(min(status.Ffree, unlimitedInodes))
+	}
+	return used, free, err
 }
 
 // diskLedger attributes disk space to projects. The zero value is ready for use.
@@ -50,14 +70,14 @@ type diskLedger struct {
 
 	mutex    sync.Mutex
 	accounts map[string]*diskAccount
-	// reservedBytes is the sum over accounts.
-	reservedBytes int64
+	// reserved is the sum over accounts.
+	reserved DiskSpace
 }
 
 type diskAccount struct {
-	storedBytes     int64
+	stored          DiskSpace
 	measurementTime time.Time
-	reservedBytes   int64 // for artifacts that are being written
+	reserved        DiskSpace // for artifacts that are being written
 	// recentSnapshots has the creation time by key. It attributes snapshots that no record refers to.
 	recentSnapshots map[string]time.Time
 }
@@ -82,7 +102,7 @@ func (l *diskLedger) expireEntries(cutoff time.Time) {
 	maps.DeleteFunc(l.accounts, func(_ string, account *diskAccount) bool {
 		account.measurementTime = time.Time{}
 		maps.DeleteFunc(account.recentSnapshots, func(_ string, created time.Time) bool { return created.Before(cutoff) })
-		return len(account.recentSnapshots) == 0 && account.reservedBytes == 0
+		return len(account.recentSnapshots) == 0 && account.reserved == DiskSpace{}
 	})
 }
 
@@ -91,7 +111,7 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 		var snapshots map[string]time.Time
 		p.disk.updateAccount(project, func(account *diskAccount) {
 			if time.Since(account.measurementTime) > maxMeasurementAge {
-				snapshots, account.storedBytes = maps.Clone(account.recentSnapshots), 0
+				snapshots, account.stored = maps.Clone(account.recentSnapshots), DiskSpace{}
 			}
 		})
 		if snapshots == nil {
@@ -102,12 +122,12 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 				snapshots[settings.SnapshotKey] = time.Time{}
 			}
 		})
-		total := p.config.Artifacts.MeasureDiskUsage(project + ".")
+		total := newDiskSpace(p.config.Artifacts.MeasureDiskUsage(project + "."))
 		for key := range snapshots {
-			total += p.config.Snapshots.MeasureDiskUsage(key)
+			total = total.add(newDiskSpace(p.config.Snapshots.MeasureDiskUsage(key)))
 		}
 		p.disk.updateAccount(project, func(account *diskAccount) {
-			account.storedBytes += total
+			account.stored = account.stored.add(total)
 			account.measurementTime = time.Now()
 		})
 		return nil, nil
@@ -115,9 +135,9 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 }
 
 // reserveDisk returns an error that satisfies IsDiskFull if the project of request has
-// no room for size further bytes. Otherwise the caller calls release after it has written them.
-func (p *Provisioner) reserveDisk(request Request, size int64) (release func(), err error) {
-	usedBytes, freeBytes, err := p.config.Disk.ReadSpace()
+// no room for size in addition. Otherwise the caller calls release after it has written its files.
+func (p *Provisioner) reserveDisk(request Request, size DiskSpace) (release func(), err error) {
+	used, free, err := p.config.Disk.ReadSpace()
 	if err != nil {
 		return nil, err
 	}
@@ -126,17 +146,20 @@ func (p *Provisioner) reserveDisk(request Request, size int64) (release func(), 
 	if request.Spec == nil && request.Revision != 0 {
 		factor = committedDiskFactor
 	}
-	var projectBytes int64
+	var needed DiskSpace
+	var hasBytes bool
 	tryReserve := func(isMeasured bool) (isReserved bool) {
 		p.disk.updateAccount(project, func(account *diskAccount) {
-			projectBytes = usedBytes + account.reservedBytes + size // an upper bound
+			needed = used.add(account.reserved).add(size) // an upper bound
 			if isMeasured {
-				projectBytes = account.storedBytes + account.reservedBytes + size
+				needed = account.stored.add(account.reserved).add(size)
 			}
-			isReserved = projectBytes <= factor*(freeBytes-p.disk.reservedBytes-size)
+			remaining := free.subtract(p.disk.reserved).subtract(size)
+			hasBytes = needed.Bytes <= factor*remaining.Bytes
+			isReserved = hasBytes && needed.Inodes <= factor*remaining.Inodes
 			if isReserved {
-				account.reservedBytes += size
-				p.disk.reservedBytes += size
+				account.reserved = account.reserved.add(size)
+				p.disk.reserved = p.disk.reserved.add(size)
 			}
 		})
 		return isReserved
@@ -144,15 +167,19 @@ func (p *Provisioner) reserveDisk(request Request, size int64) (release func(), 
 	if !tryReserve(false) {
 		p.refreshDiskUsage(project)
 		if !tryReserve(true) {
+			neededText, freeText := humanize.IBytes(uint64(needed.Bytes)), humanize.IBytes(uint64(free.Bytes))
+			if hasBytes {
+				neededText, freeText = fmt.Sprint(needed.Inodes, " inodes"), fmt.Sprint(free.Inodes, " inodes")
+			}
 			return nil, fmt.Errorf("project %q needs %s for artifacts and snapshots, above its share of a disk with %s free: %w",
-				project, humanize.IBytes(uint64(projectBytes)), humanize.IBytes(uint64(freeBytes)), syscall.EDQUOT)
+				project, neededText, freeText, syscall.EDQUOT)
 		}
 	}
 	return func() {
 		p.disk.updateAccount(project, func(account *diskAccount) {
-			account.storedBytes += size
-			account.reservedBytes -= size
-			p.disk.reservedBytes -= size
+			account.stored = account.stored.add(size)
+			account.reserved = account.reserved.subtract(size)
+			p.disk.reserved = p.disk.reserved.subtract(size)
 		})
 	}, nil
 }
@@ -167,7 +194,8 @@ func (p *Provisioner) reserveArtifactSpace(request Request) (release func(), err
 	if err != nil {
 		return nil, fmt.Errorf("fetch the manifest of artifact %s: %w", request.ArtifactDigest, err)
 	}
-	return p.reserveDisk(request, manifest.ComputeSize()+int64(len(manifest.Entries))*entryOverheadBytes)
+	entryCount := int64(len(manifest.Entries))
+	return p.reserveDisk(request, DiskSpace{Bytes: manifest.ComputeSize() + entryCount*entryOverheadBytes, Inodes: entryCount + 1})
 }
 
 // storeWithinQuota calls store, which writes the snapshot of request, and deletes
@@ -176,7 +204,7 @@ func (p *Provisioner) storeWithinQuota(request Request, store func() error) erro
 	if p.config.Disk == nil {
 		return store()
 	}
-	if _, err := p.reserveDisk(request, 0); err != nil {
+	if _, err := p.reserveDisk(request, DiskSpace{}); err != nil {
 		return err
 	}
 	if err := store(); err != nil {
@@ -187,15 +215,15 @@ func (p *Provisioner) storeWithinQuota(request Request, store func() error) erro
 		return errors.Join(err, p.config.Snapshots.RemoveUnused(request.SnapshotKey))
 	}
 	project, _ := naming.SplitKey(request.ServiceKey)
-	size := p.config.Snapshots.MeasureDiskUsage(request.SnapshotKey)
+	size := newDiskSpace(p.config.Snapshots.MeasureDiskUsage(request.SnapshotKey))
 	p.disk.updateAccount(project, func(account *diskAccount) {
-		account.storedBytes += size
+		account.stored = account.stored.add(size)
 		account.recentSnapshots[request.SnapshotKey] = time.Now()
 	})
-	_, err := p.reserveDisk(request, 0)
+	_, err := p.reserveDisk(request, DiskSpace{})
 	if err != nil {
 		err = errors.Join(err, p.config.Snapshots.RemoveUnused(request.SnapshotKey))
-		p.disk.updateAccount(project, func(account *diskAccount) { account.storedBytes -= size })
+		p.disk.updateAccount(project, func(account *diskAccount) { account.stored = account.stored.subtract(size) })
 	}
 	return err
 }

@@ -2,9 +2,11 @@ package provision
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +20,9 @@ func TestProjectIsLimitedToItsShareOfTheDisk(t *testing.T) {
 	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
 	var artifactBytes int64
 	provisioner.config.Disk = &DiskConfig{
-		ReadSpace: func() (int64, int64, error) { return 1 << 30, 1 << 20, nil },
+		ReadSpace: func() (used, free DiskSpace, err error) {
+			return DiskSpace{Bytes: 1 << 30}, DiskSpace{Bytes: 1 << 20, Inodes: unlimitedInodes}, nil
+		},
 		FetchManifest: func(context.Context, string, string) (*artifact.Manifest, error) {
 			return &artifact.Manifest{Entries: []artifact.Entry{{Type: artifact.TypeFile, Size: artifactBytes}}, Blobs: []artifact.Blob{{Size: artifactBytes}}}, nil
 		},
@@ -47,4 +51,34 @@ func TestProjectIsLimitedToItsShareOfTheDisk(t *testing.T) {
 
 	artifactBytes = 1 << 30
 	require.ErrorContains(t, deployService("web.other"), `project "other" needs 1.0 GiB`)
+}
+
+func TestProjectIsLimitedToItsShareOfTheInodes(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	entryCount := 0
+	provisioner.config.Disk = &DiskConfig{
+		ReadSpace: func() (used, free DiskSpace, err error) {
+			return DiskSpace{Inodes: 1000}, DiskSpace{Bytes: 1 << 30, Inodes: 30}, nil
+		},
+		FetchManifest: func(context.Context, string, string) (*artifact.Manifest, error) {
+			return &artifact.Manifest{Entries: slices.Repeat([]artifact.Entry{{Type: artifact.TypeDirectory}}, entryCount)}, nil
+		},
+	}
+	stored, err := provisioner.config.Artifacts.GetOrFill(t.Context(), formatArtifactKey("web", "earlier"), func(directory string) (err error) {
+		for index := range 100 {
+			err = errors.Join(err, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), nil, 0o644))
+		}
+		return err
+	})
+	require.NoError(t, err)
+	defer stored.Release()
+
+	err = provisioner.PrefetchArtifact(t.Context(), "web", fmt.Sprintf("%064x", 1))
+	require.ErrorContains(t, err, `project "default" needs 102 inodes`)
+	require.True(t, IsDiskFull(err))
+	require.NoError(t, provisioner.PrefetchArtifact(t.Context(), "web.other", fmt.Sprintf("%064x", 2)))
+	acquireAndRelease(t, provisioner) // a committed revision of the same project
+
+	entryCount = 25
+	require.ErrorContains(t, provisioner.PrefetchArtifact(t.Context(), "web.third", fmt.Sprintf("%064x", 3)), `project "third" needs 26 inodes`)
 }

@@ -12,15 +12,19 @@ func (s *Store) ReadFileSize(key string) int64 {
 }
 
 // MeasureDiskUsage is ReadFileSize plus what the driver has extracted from the file, which can be far more.
-func (s *Store) MeasureDiskUsage(key string) int64 {
-	total := s.ReadFileSize(key)
+func (s *Store) MeasureDiskUsage(key string) (byteCount, inodeCount int64) {
+	byteCount = s.ReadFileSize(key)
+	if byteCount > 0 {
+		inodeCount = 1
+	}
 	parsedKey, _ := parseKey(key) // An invalid key has no entry.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if found := s.verified[parsedKey]; found != nil {
-		total += found.Snapshot.GetExtractedBytes()
+		byteCount += found.Snapshot.GetExtractedBytes()
+		inodeCount += found.Snapshot.GetExtractedInodes()
 	}
-	return total
+	return byteCount, inodeCount
 }
 
 // RemoveUnused deletes the snapshot of key, unless a handle to it is open.

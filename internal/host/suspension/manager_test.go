@@ -44,6 +44,7 @@ type fakeSnapshot struct {
 }
 
 func (s fakeSnapshot) GetStartDecision() driver.StartDecision { return s.app.start }
+func (fakeSnapshot) GetExtractedInodes() int64                { return 0 }
 func (fakeSnapshot) GetExtractedBytes() int64                 { return 0 }
 func (fakeSnapshot) ListSecrets() []string                    { return []string{"hunter2"} }
 
