@@ -22,7 +22,7 @@ import (
 // A project's artifacts and snapshots may take quota.Factor times the free bytes and the free
 // inodes of the disk. Usage is measured only on a disk that is full enough for that to matter.
 const (
-	// committedDiskFactor applies to the files of acknowledged revisions, so that
+	// committedDiskFactor applies to the artifacts of acknowledged revisions, so that
 	// a project at its limit still wakes and fails over, and only its deploys fail.
 	committedDiskFactor = 3 * quota.Factor
 	// maxMeasurementAge is how long a project's usage is extrapolated from its additions.
@@ -134,6 +134,9 @@ func (p *Provisioner) refreshDiskUsage(project string) {
 	})
 }
 
+// isCommitted reports whether the request is for an acknowledged revision.
+func (r Request) isCommitted() bool { return r.Spec == nil && r.Revision != 0 }
+
 // reserveDisk returns an error that satisfies IsDiskFull if the project of request has
 // no room for size in addition. Otherwise the caller calls release after it has written its files.
 func (p *Provisioner) reserveDisk(request Request, size DiskSpace) (release func(), err error) {
@@ -143,7 +146,7 @@ func (p *Provisioner) reserveDisk(request Request, size DiskSpace) (release func
 	}
 	project, _ := naming.SplitKey(request.ServiceKey)
 	factor := int64(quota.Factor)
-	if request.Spec == nil && request.Revision != 0 {
+	if request.isCommitted() {
 		factor = committedDiskFactor
 	}
 	var needed DiskSpace
@@ -200,11 +203,18 @@ func (p *Provisioner) reserveArtifactSpace(request Request) (release func(), err
 
 // storeWithinQuota calls store, which writes the snapshot of request, and deletes
 // the result if it exceeds the project's share. Its size is not known in advance.
+// The snapshot of an acknowledged revision counts, but is never refused: other writers may have taken the free space since its deploy.
 func (p *Provisioner) storeWithinQuota(request Request, store func() error) error {
 	if p.config.Disk == nil {
 		return store()
 	}
-	if _, err := p.reserveDisk(request, DiskSpace{}); err != nil {
+	checkShare := func() (err error) {
+		if !request.isCommitted() {
+			_, err = p.reserveDisk(request, DiskSpace{})
+		}
+		return err
+	}
+	if err := checkShare(); err != nil {
 		return err
 	}
 	if err := store(); err != nil {
@@ -220,7 +230,7 @@ func (p *Provisioner) storeWithinQuota(request Request, store func() error) erro
 		account.stored = account.stored.add(size)
 		account.recentSnapshots[request.SnapshotKey] = time.Now()
 	})
-	_, err := p.reserveDisk(request, DiskSpace{})
+	err := checkShare()
 	if err != nil {
 		err = errors.Join(err, p.config.Snapshots.RemoveUnused(request.SnapshotKey))
 		p.disk.updateAccount(project, func(account *diskAccount) { account.stored = account.stored.subtract(size) })

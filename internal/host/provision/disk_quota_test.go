@@ -82,3 +82,19 @@ func TestProjectIsLimitedToItsShareOfTheInodes(t *testing.T) {
 	entryCount = 25
 	require.ErrorContains(t, provisioner.PrefetchArtifact(t.Context(), "web.third", fmt.Sprintf("%064x", 3)), `project "third" needs 26 inodes`)
 }
+
+func TestShareDoesNotRefuseTheSnapshotOfAnAcknowledgedRevision(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	acquireAndRelease(t, provisioner)
+	require.NoError(t, provisioner.config.Snapshots.RemoveUnused(testRequest.SnapshotKey))
+	provisioner.config.Disk = &DiskConfig{ReadSpace: func() (used, free DiskSpace, err error) {
+		return DiskSpace{Bytes: 1 << 30}, DiskSpace{Inodes: unlimitedInodes}, nil
+	}}
+	deploy := testRequest
+	deploy.Spec = &hostv1.BootSpec{}
+	acquireAndRelease(t, provisioner)
+
+	deploy.SnapshotKey = fmt.Sprintf("%064x", 1)
+	_, err := provisioner.Acquire(t.Context(), deploy)
+	require.ErrorContains(t, err, "above its share")
+}
