@@ -49,7 +49,8 @@ func findEventLoopMonitor(ctx context.Context, processes []checkpoint.StoppedPro
 }
 
 // findLoadShedding returns a hazard if a first request for one of paths fails only after a sleep.
-func (t sleepTrial) findLoadShedding(ctx context.Context, paths []string) (hazard, err error) {
+// wallOffset is that of the trial that the app has passed.
+func (t sleepTrial) findLoadShedding(ctx context.Context, wallOffset time.Duration, paths []string) (hazard, err error) {
 	probePaths := func(monotonicOffset, wallOffset time.Duration) (statuses []statusError, err error) {
 		err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(app *instance) {
 			for _, path := range paths {
@@ -58,7 +59,7 @@ func (t sleepTrial) findLoadShedding(ctx context.Context, paths []string) (hazar
 		})
 		return statuses, err
 	}
-	statuses, err := probePaths(trialTimeAsleep, trialTimeAsleep)
+	statuses, err := probePaths(trialTimeAsleep, wallOffset)
 	if err != nil || slices.Max(statuses) == 0 {
 		return nil, err
 	}

@@ -138,9 +138,11 @@ func TestPlainAppsDoNotWaitForTimers(t *testing.T) {
 func TestTrialWithAnUnchangedWallClockRulesOutNoTimerIO(t *testing.T) {
 	t.Parallel()
 	const script = `let expiry = Date.now() + 3600e3;
+		const heartbeat = fs.openSync("/tmp/heartbeat", "w");
+		fs.unlinkSync("/tmp/heartbeat");
 		setInterval(() => {
-			fs.writeFileSync("/tmp/heartbeat", "");
-			if (Date.now() - fs.statSync("/tmp/heartbeat").mtimeMs > 3600e3) process.exit(1);
+			fs.fchmodSync(heartbeat, 0o600);
+			if (Date.now() - fs.fstatSync(heartbeat).ctimeMs > 3600e3) process.exit(1);
 			if (Date.now() > expiry) fs.readFile("data/file", () => expiry = Date.now() + 3600e3);
 		}, 60e3);
 		http.createServer((_, response) => response.end()).listen(8080)`

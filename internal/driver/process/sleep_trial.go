@@ -112,7 +112,7 @@ func (b *build) findSleepHazard(ctx context.Context, path string) (hazard, err e
 	result, err := trial.findTimerHazard(ctx)
 	hazard, b.plan.HasTimerIO = result.hazard, result.hasTimerIO
 	if hazard == nil && err == nil {
-		hazard, err = trial.findLoadShedding(ctx, []string{unroutedProbePath, listRecordedRequests(&b.spec)[0][0]})
+		hazard, err = trial.findLoadShedding(ctx, result.wallOffset, []string{unroutedProbePath, listRecordedRequests(&b.spec)[0][0]})
 	}
 	b.plan.FailsAfterSleep = b.plan.FailsAfterSleep || hazard != nil
 	return hazard, err
@@ -123,8 +123,13 @@ func (t sleepTrial) findTimerHazard(ctx context.Context) (wakeObservation, error
 	result, err := t.observeWake(ctx, trialTimeAsleep, trialTimeAsleep)
 	if err == nil && errors.Is(result.hazard, errExitsAfterSleep) {
 		// File times do not follow the trial's wall clock, so a supervisor such as gunicorn 20 sees stale heartbeats.
-		result, err = t.observeWake(ctx, trialTimeAsleep, 0)
-		result.hasTimerIO = true // A timer that compares the wall clock with an expiry does nothing in this trial.
+		// That excuses only an app with such a file. Another, such as Puma, also loses the process after a real sleep.
+		var repeated wakeObservation
+		repeated, err = t.observeWake(ctx, trialTimeAsleep, 0)
+		if repeated.hasHeartbeatFile {
+			result = repeated
+			result.hasTimerIO = true // A timer that compares the wall clock with an expiry does nothing in this trial.
+		}
 	}
 	if result.hazard == nil || err != nil {
 		return result, err
@@ -153,6 +158,10 @@ type wakeObservation struct {
 	hasTimerIO bool
 	// hasStartedIO is the result of instance.hasStartedIO.
 	hasStartedIO bool
+	// hasHeartbeatFile is the result of Sandbox.HasHeartbeatFile.
+	hasHeartbeatFile bool
+	// wallOffset is how far the trial's wall clock was ahead.
+	wallOffset time.Duration
 }
 
 // isWorseThan compares the amounts of work if the app is busy even without a sleep, as with a timer of 1 ms.
@@ -198,8 +207,10 @@ func (t sleepTrial) inspectWake(ctx context.Context, monotonicOffset, wallOffset
 }
 
 func (t sleepTrial) observeWake(ctx context.Context, monotonicOffset, wallOffset time.Duration) (result wakeObservation, err error) {
+	result.wallOffset = wallOffset
 	err = t.inspectWake(ctx, monotonicOffset, wallOffset, func(trial *instance) {
 		result.hazard = trial.findWakeHazard(ctx)
+		result.hasHeartbeatFile = trial.sandbox.HasHeartbeatFile()
 		result.hasStartedIO = trial.hasStartedIO()
 		result.hasTimerIO = result.hasStartedIO || trial.mayHaveDelegatedWork()
 		if result.hazard == nil && trial.HasOutboundConnection() {

@@ -69,6 +69,51 @@ func TestAppThatCatchesUpByTheWallClockIsNotCloned(t *testing.T) {
 	}
 }
 
+// The supervisor is like that of Puma. The trial whose wall clock is unchanged excuses only gunicorn 20.
+func TestSupervisorThatKillsByTheWallClockIsNotRestored(t *testing.T) {
+	t.Parallel()
+	const script = `
+import http.server, os, time
+server = http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler)
+if (worker := os.fork()) == 0:
+    server.serve_forever()
+while True:
+    last_check = time.time()
+    time.sleep(60)
+    if time.time() - last_check > 3600:
+        os.kill(worker, 9)`
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}})
+	requireBootReason(t, built, errExitsAfterSleep.Error())
+	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+}
+
+func TestDistributionsGunicornSurvivesTheTrial(t *testing.T) {
+	t.Parallel()
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"gunicorn", "--workers", "2", "wsgiref.simple_server:demo_app"}})
+	require.False(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+}
+
+// The app is like nginx above gunicorn 20, whose workers die only because file times do not follow the trial's wall clock.
+func TestStaleHeartbeatOfATrialIsNotTakenForOverload(t *testing.T) {
+	t.Parallel()
+	const script = `
+import http.server, os, time
+heartbeat = os.open("/tmp/heartbeat", os.O_CREAT)
+os.unlink("/tmp/heartbeat")
+def is_stale():
+    os.fchmod(heartbeat, 0o600)
+    return time.time() - os.fstat(heartbeat).st_ctime > 3600
+if os.fork() == 0:
+    while not is_stale():
+        time.sleep(60)
+    os._exit(0)
+class Proxy(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.send_error(502 if is_stale() else 404)
+http.server.HTTPServer(("", 8080), Proxy).serve_forever()`
+	requireBootReason(t, buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}}), "")
+}
+
 func TestSuspendedInstanceGetsATrialOfItsNewTimers(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
@@ -115,13 +160,13 @@ func TestAppThatIsNeverIdleIsJudgedByItsWork(t *testing.T) {
 		afterSleep, baseline wakeObservation
 		isWorse              bool
 	}{
-		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false, false}, wakeObservation{nil, small, 2000, false, false}, true},
-		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
-		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, false},
-		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, false},
-		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
-		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false, false}, wakeObservation{errReplaysTicks, large, 2000, false, false}, false},
-		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false, false}, wakeObservation{errReplaysTicks, small, 2000, false, false}, true},
+		"busy only after a sleep":     {wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, wakeObservation{nil, small, 2000, false, false, false, 0}, true},
+		"fast timer, fixed rate":      {wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
+		"fast timer, fixed delay":     {wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, false},
+		"fast timer and a collection": {wakeObservation{errReplaysTicks, 5 * small, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, false},
+		"replay with sleep(0)":        {wakeObservation{errReplaysTicks, 2 * small, 30000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
+		"busy loop":                   {wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, large, 2000, false, false, false, 0}, false},
+		"exit only after a sleep":     {wakeObservation{errExitsAfterSleep, 0, 2000, false, false, false, 0}, wakeObservation{errReplaysTicks, small, 2000, false, false, false, 0}, true},
 	} {
 		require.Equal(t, test.isWorse, test.afterSleep.isWorseThan(test.baseline), name)
 	}
