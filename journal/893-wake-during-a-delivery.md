@@ -6,7 +6,7 @@ It was open since [851](851-wake-during-a-delivery-has-lagging-clocks.md).
 
 **Fix.** That save is not aborted. The wake waits for it and resumes the image, which counts the sleep.
 
-**Open.** A job that arrives during a shutdown for a close still misses the sleep (`TestJobDuringAShutdownSeesTheTimeAsleep`). The clocks of a running process cannot be moved.
+**Open.** A job that arrives while the instance handles the close still misses the sleep (`TestJobDuringAShutdownSeesTheTimeAsleep`). The clocks of a running process cannot be moved.
 
 **Test.** `TestWakeDuringADeliverySeesTheTimeAsleep`.
 

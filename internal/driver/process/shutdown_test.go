@@ -147,7 +147,10 @@ func TestServerFinishesItsShutdownAfterItsGroupIsContinued(t *testing.T) {
 	d := startDriver(t, Config{})
 	for name, command := range map[string][]string{
 		"GNU timeout above a forwarding wrapper": {"timeout", "1d", "node", "wrapper.js"},
-		"orphaned process group":                 {"python3", "init.py", "python3", "-c", `import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)`},
+		"short timeout below an init": {"python3", "init.py", "node", "-e", `const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"});
+const isStopped = () => /State:.T/.test(require("fs").readFileSync("/proc/" + child.pid + "/status"));
+process.on("SIGTERM", () => child.kill() && setTimeout(() => isStopped() && child.kill("SIGKILL"), 15))`},
+		"orphaned process group": {"python3", "init.py", "python3", "-c", `import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -115,20 +115,25 @@ func (m *Manager) completeEntryLocked(row *service, e *entry, suspended driver.S
 	close(e.saved)
 }
 
-func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
+// suspendInSaveSlot waits for a slot only until queueCtx ends.
+func (m *Manager) suspendInSaveSlot(ctx, queueCtx context.Context, process driver.Suspender, spec driver.SuspendSpec) (driver.Suspended, error) {
 	if err := m.checkFreeSpace(); err != nil {
 		return nil, err
 	}
-	queued, cancel := context.WithTimeout(e.ctx, saveQueueTimeout)
+	queued, cancel := context.WithTimeout(queueCtx, saveQueueTimeout)
 	defer cancel()
 	if m.saveSlots.Acquire(queued, 1) == nil {
 		defer m.saveSlots.Release(1)
 	}
+	return process.Suspend(ctx, spec)
+}
+
+func (m *Manager) suspendProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
 	ctx := e.ctx
 	if e.hasLaggingClocks {
 		ctx = context.WithoutCancel(ctx)
 	}
-	suspended, err := process.Suspend(ctx, driver.SuspendSpec{
+	suspended, err := m.suspendInSaveSlot(ctx, e.ctx, process, driver.SuspendSpec{
 		Admit: func(cost driver.SuspensionCost) error {
 			err := m.acquireBudget(e.spec.Project, cost)
 			if err == nil {

@@ -21,7 +21,7 @@ func TestSleepHazard(t *testing.T) {
 		require.False(f, endIdleInstance(f.startInstance()))
 		require.Equal(f, "the app replays ticks", f.getReason())
 		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
-		require.True(f, f.app.omitsSleep)
+		require.Equal(f, []bool{true}, f.app.sleepOmissions)
 	})
 	runTest(t, "without a result stops only this instance", func(f *fixture) {
 		instance := f.startInstance()

@@ -30,7 +30,8 @@ type fakeApp struct {
 	start                     driver.StartDecision
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
-	omitsSleep, hasPeerData   bool
+	hasPeerData               bool
+	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
 
 	mutex                sync.Mutex
@@ -89,7 +90,7 @@ func (a *fakeApp) HasPeerData() bool       { return a.hasPeerData }
 func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.omitsSleep = omitsSleep
+	a.sleepOmissions = append(a.sleepOmissions, omitsSleep)
 }
 
 func (*fakeApp) Discard() {}

@@ -11,6 +11,11 @@ import (
 
 var errNotSavedAgain = errors.New("it could not be saved again after a peer's event")
 
+// peerCloseError is a pausedTimersError whose pause ends when the app has handled the close.
+type peerCloseError struct{ pausedTimersError }
+
+func (e peerCloseError) Unwrap() error { return e.pausedTimersError }
+
 // isHTTPServer reports whether address has a port of HTTP. Those servers close idle connections
 // routinely, and every client handles that. An app may never reopen any other connection.
 func isHTTPServer(address string) bool {
@@ -31,7 +36,7 @@ func (m *Manager) handlePeerEvent(e *entry, address string) {
 		if !isHTTPServer(address) || allowedCount == 0 || e.commitTimer != nil || time.Since(e.idleTime) > maxDeliveryDelay {
 			cause := errors.New(address + " sent data or closed its connection")
 			if e.suspended != nil && !e.suspended.HasPeerData() {
-				cause = pausedTimersError(cause.Error())
+				cause = peerCloseError{pausedTimersError(cause.Error())}
 			}
 			m.stopEntryLocked(row, cause)
 			return

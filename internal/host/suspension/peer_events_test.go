@@ -31,10 +31,11 @@ func TestPeerEventLeavesNoTimerOverdue(t *testing.T) {
 	}
 }
 
+// hasOmittedSleep describes the first resume without requests.
 func (f *fixture) hasOmittedSleep() bool {
 	f.app.mutex.Lock()
 	defer f.app.mutex.Unlock()
-	return f.app.omitsSleep
+	return f.app.sleepOmissions[0]
 }
 
 func TestPeerDataSeesTheTimeAsleep(t *testing.T) {
@@ -59,6 +60,16 @@ func TestWakeDuringADeliverySeesTheTimeAsleep(t *testing.T) {
 	})
 }
 
+func TestShutdownAfterACloseSeesTheTimeAsleep(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.sendPeerEvent("192.0.2.1:5432")
+		time.Sleep(time.Second)
+		f.requireCalls("start", "suspend", "resume", "deliver", "suspend", "resume", "deliver", "stop within 1s")
+		require.Equal(f, []bool{true, false}, f.app.sleepOmissions)
+	})
+}
+
 func TestJobDuringAShutdownSeesTheTimeAsleep(t *testing.T) {
 	runTest(t, "close", func(f *fixture) {
 		f.app.cost.ConnectionCount = 2 // The second connection can still deliver a job.
@@ -74,7 +85,7 @@ func TestJobDuringAShutdownSeesTheTimeAsleep(t *testing.T) {
 }
 
 func TestPeerEvent(t *testing.T) {
-	start, delivery, stop := []string{"start", "suspend"}, []string{"resume", "deliver", "suspend"}, []string{"resume", "deliver", "stop within 1s"}
+	start, delivery, stop := []string{"start", "suspend"}, []string{"resume", "deliver", "suspend"}, []string{"resume", "deliver", "suspend", "resume", "deliver", "stop within 1s"}
 	deliveryAndStop := []string{"resume", "deliver", "deliver", "stop within 1s"}
 	for name, test := range map[string]struct {
 		sendEvents    func(*fixture)

@@ -166,7 +166,8 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 			if _, omitsSleep := errors.AsType[pausedTimersError](cause); e.suspended != nil {
 				e.suspended.PrepareIdleResume(omitsSleep)
 			}
-			m.stopInstance(e)
+			_, isPeerClose := errors.AsType[peerCloseError](cause)
+			m.stopInstance(e, isPeerClose)
 			m.releaseEntry(e)
 		}
 		m.updateService(e.ServiceKey, func(row *service) {
@@ -176,7 +177,7 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 }
 
 // stopInstance resumes the instance without requests, so that it gets its peers' data and then SIGTERM.
-func (m *Manager) stopInstance(e *entry) {
+func (m *Manager) stopInstance(e *entry, isPeerClose bool) {
 	process := e.running
 	if process == nil {
 		if m.stopSlots.Acquire(m.ctx, 1) != nil {
@@ -185,23 +186,52 @@ func (m *Manager) stopInstance(e *entry) {
 		releaseSlot := sync.OnceFunc(func() { m.stopSlots.Release(1) })
 		defer releaseSlot()
 		var err error
-		if process, err = m.resumeWithRetries(e); err != nil {
+		if process, err = m.resumeWithRetries(e.suspended, e.spec); err != nil {
 			m.recordLoss(e, err)
 			return
 		}
 		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
 	}
-	ctx, cancel := context.WithTimeout(m.ctx, deliveryTimeout)
-	defer cancel()
-	process.WaitUntilIdle(ctx)
+	m.waitForDelivery(process)
+	if isPeerClose {
+		var err error
+		if process, err = m.addOmittedSleep(e, process); err != nil {
+			m.recordLoss(e, err)
+			return
+		}
+	}
 	process.Stop(e.ShutdownTimeout)
 	<-process.Exited()
 	m.countEvent("stopped")
 }
 
-func (m *Manager) resumeWithRetries(e *entry) (driver.Suspender, error) {
+func (m *Manager) waitForDelivery(process driver.Suspender) {
+	ctx, cancel := context.WithTimeout(m.ctx, deliveryTimeout)
+	defer cancel()
+	process.WaitUntilIdle(ctx)
+}
+
+// addOmittedSleep saves and resumes process, because the clocks of a running one cannot be moved.
+// It returns process itself if that cannot be saved. The budgets of e cover the brief suspension.
+func (m *Manager) addOmittedSleep(e *entry, process driver.Suspender) (driver.Suspender, error) {
+	suspended, err := m.suspendInSaveSlot(m.ctx, m.ctx, process, driver.SuspendSpec{
+		Admit: func(driver.SuspensionCost) error { return nil }, OnPeerEvent: func(string) {}, IgnoresHazards: m.isSuspensionForced(e.ServiceKey, e.Revision),
+	})
+	if err != nil {
+		m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("the monotonic clocks of instance %s omit its sleep: %s", e.Name, e.formatError(err)))
+		return process, nil
+	}
+	defer suspended.Discard()
+	suspended.PrepareIdleResume(false)
+	if process, err = m.resumeWithRetries(suspended, e.spec); err == nil {
+		m.waitForDelivery(process)
+	}
+	return process, err
+}
+
+func (m *Manager) resumeWithRetries(suspended driver.Suspended, spec driver.RestoreSpec) (driver.Suspender, error) {
 	for deadline := time.Now().Add(capacityTimeout); ; time.Sleep(capacityRetryInterval) {
-		process, err := e.suspended.Resume(m.ctx, e.spec)
+		process, err := suspended.Resume(m.ctx, spec)
 		if !errors.Is(err, driver.ErrNoCapacity) || time.Now().After(deadline) || m.ctx.Err() != nil {
 			return process, err
 		}
