@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -42,6 +43,8 @@ type Mount struct {
 	// Device is a descriptor of /dev/fuse, and Root one of the root directory. The caller closes them.
 	Device, Root int
 	sentinel     *sentinel
+	// lookupMutex is held for reading while a stub of OpenEntry may hold the kernel's lock of the root directory.
+	lookupMutex sync.RWMutex
 }
 
 // AbortConnection fails all requests, and returns when the sentinel has exited.

@@ -6,7 +6,6 @@ package artifactfs
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -96,11 +95,7 @@ func (f *Filesystem) OpenArtifact(directory string) (int, error) {
 	name := FormatSubdirectoryName(directory)
 	f.countOpening(name, directory, 1)
 	defer f.countOpening(name, directory, -1)
-	for {
-		if descriptor, err := unix.Openat(f.mount.Root, name, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
-			return descriptor, err
-		}
-	}
+	return f.mount.OpenEntry(name, unix.O_PATH|unix.O_DIRECTORY)
 }
 
 func (f *Filesystem) countOpening(name, directory string, change int) {
@@ -127,6 +122,6 @@ func (f *Filesystem) findOpening(name string) (directory string, isFound bool) {
 // evictNodes makes the kernel drop, and then forget, the files of directories that no instance has open.
 func (f *Filesystem) evictNodes(directories []string) {
 	for _, directory := range directories {
-		f.server.EntryNotify(fuse.FUSE_ROOT_ID, FormatSubdirectoryName(directory))
+		f.mount.InvalidateEntry(f.server, FormatSubdirectoryName(directory))
 	}
 }

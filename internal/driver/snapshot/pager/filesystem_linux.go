@@ -2,7 +2,6 @@ package pager
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -25,6 +24,8 @@ const (
 	nodeSize = 1 << 40
 	// attributeTimeout, in seconds, keeps the kernel from asking for attributes again.
 	attributeTimeout = math.MaxInt32
+	// lookupBatchSize is the number of consecutive sessions that share the cost of one stub process in openNode.
+	lookupBatchSize = 16
 )
 
 // filesystem is a read-only FUSE file system with one file for each session. Node
@@ -107,11 +108,11 @@ func (f *filesystem) close() {
 func formatNodeName(nodeID uint64) string { return strconv.FormatUint(nodeID, 10) }
 
 func (f *filesystem) openNode(nodeID uint64) (int, error) {
-	for {
-		if descriptor, err := unix.Openat(f.mount.Root, formatNodeName(nodeID), unix.O_RDONLY|unix.O_CLOEXEC, 0); !errors.Is(err, unix.EINTR) {
-			return descriptor, err
-		}
+	nextNames := make([]string, lookupBatchSize-1)
+	for index := range nextNames {
+		nextNames[index] = formatNodeName(nodeID + 1 + uint64(index))
 	}
+	return f.mount.OpenEntry(formatNodeName(nodeID), unix.O_RDONLY, nextNames...)
 }
 
 // storePages inserts content into the page cache. It blocks, unkillably, on a page for
@@ -140,7 +141,7 @@ func (f *filesystem) storePages(nodeID uint64, offset int64, content []byte) (er
 func (f *filesystem) removeNode(nodeID uint64) {
 	f.sessions.Delete(nodeID)
 	f.server.InodeNotify(nodeID, 0, 0)
-	f.server.EntryNotify(fuse.FUSE_ROOT_ID, formatNodeName(nodeID))
+	f.mount.InvalidateEntry(f.server, formatNodeName(nodeID))
 }
 
 func (f *filesystem) answerLookup(requestID uint64, name string) {

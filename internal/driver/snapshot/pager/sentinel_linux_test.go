@@ -2,10 +2,13 @@ package pager
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -14,8 +17,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/fusemount/fusemounttest"
 	"cirrus.example/cirrus/internal/driver/snapshot/pagefile"
 	"cirrus.example/cirrus/internal/driver/syscallvm/helpertest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // watchedPIDVariable makes the test binary a host whose pager has read requests that it never answers.
@@ -101,6 +106,35 @@ func TestKilledHostExitsAlthoughItsOwnThreadWaitsForThePager(t *testing.T) {
 	hostPidfd := openPidfd(t, host.Pid)
 	require.NoError(t, host.Kill())
 	requireExit(t, hostPidfd)
+	requireExit(t, app)
+}
+
+func TestHostThatIsKilledWithItsSentinelDuringALookupExits(t *testing.T) {
+	t.Parallel()
+	fusemounttest.SkipWithoutMount(t, false)
+	host := fusemounttest.StartHost(t, func() {
+		f, isStalled := startPager(t, true).filesystem, make(chan struct{})
+		f.firstLookup = sync.Once{}
+		go f.firstLookup.Do(func() { // Each further lookup waits for this call.
+			close(isStalled)
+			select {}
+		})
+		<-isStalled
+		go func() { _, _ = f.openNode(1 << 20) }()
+		require.Eventually(t, func() bool {
+			stacks := make([]byte, 1<<20)
+			return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte(".answerLookup("))
+		}, testTimeout, pollInterval)
+		go f.removeNode(f.lastNodeID.Load())
+	})
+	require.NoError(t, fusemounttest.KillWithSentinel(t, host, fusemounttest.ExitTimeout))
+}
+
+func TestHostThatIsKilledWithItsSentinelWhileItWaitsForAPageExits(t *testing.T) {
+	t.Parallel()
+	fusemounttest.SkipWithoutMount(t, false)
+	host, _, app := startStalledHost(t)
+	knownbug.ExpectIntermittent(t, "a killed host does not exit", fusemounttest.KillWithSentinel(t, host, 2*time.Second))
 	requireExit(t, app)
 }
 
