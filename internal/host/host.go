@@ -164,7 +164,7 @@ func (h *host) openArtifacts(ctx context.Context) (err error) {
 	h.checker = artifactcheck.New(ctx, artifactcheck.Config{
 		Artifacts:         h.artifacts,
 		ManifestDirectory: filepath.Join(h.config.DataDir, "manifests-v1"),
-		ChecksumDirectory: filepath.Join(h.config.DataDir, "checksums-v1"),
+		ChecksumDirectory: filepath.Join(h.config.DataDir, "checksums-v2"),
 		FetchBlob:         h.controllers.FetchBlob,
 		Metrics:           h.metrics,
 	})
