@@ -60,12 +60,13 @@ type SuspensionCost struct {
 // the image is unreadable once this process ends. Its methods are safe for concurrent use.
 type Suspended interface {
 	// Resume returns the instance once it runs. It ignores the snapshot fields of spec.
-	// After an error that wraps ErrNoCapacity, a later call may succeed.
+	// After an error that wraps ErrNoCapacity or ErrSurvivalExpired, a later call may succeed.
 	// At most one call ever lets the app run.
 	Resume(ctx context.Context, spec RestoreSpec) (Suspender, error)
 
 	// PrepareIdleResume precedes a Resume for the app's shutdown or a peer's event. With omitsSleep, the monotonic
 	// clocks count the time asleep only after a further suspension, so that no timer of the app is overdue.
+	// That Resume may use half of the memory reserve.
 	PrepareIdleResume(omitsSleep bool)
 
 	// HasPeerData reports whether the peer of any kept connection has sent more than its close.
@@ -73,6 +74,9 @@ type Suspended interface {
 
 	// ListConnections returns the remote addresses of the kept connections.
 	ListConnections() []string
+
+	// ShutDownConnections makes the peers release the app's locks. A resumed app reads what they had sent, and then a close.
+	ShutDownConnections()
 
 	// Discard deletes the image and closes the connections, unless Resume has taken them.
 	Discard()

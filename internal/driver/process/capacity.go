@@ -51,8 +51,11 @@ func newCapacityMonitor() *capacityMonitor {
 
 func (m *capacityMonitor) takeSample() driver.Memory {
 	total, available := m.readBytes()
-	reserve := max(total/memoryReserveDivisor, minimumMemoryReserve)
-	return driver.Memory{TotalBytes: total, HeadroomBytes: max(available-reserve, 0)}
+	return driver.Memory{TotalBytes: total, HeadroomBytes: max(available-computeMemoryReserve(total), 0)}
+}
+
+func computeMemoryReserve(totalBytes int64) int64 {
+	return max(totalBytes/memoryReserveDivisor, minimumMemoryReserve)
 }
 
 func (m *capacityMonitor) readMemory() driver.Memory {
@@ -70,13 +73,28 @@ func (m *capacityMonitor) reserveMemory(footprintBytes int64) (release func(), e
 	if freeBytes := m.memory.HeadroomBytes - m.reservedBytes; freeBytes < footprintBytes {
 		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
 	}
+	return m.chargeLocked(footprintBytes), nil
+}
+
+// borrowFromReserve is reserveMemory for an instance that runs only briefly. It leaves half of the reserve.
+func (m *capacityMonitor) borrowFromReserve(footprintBytes int64) (release func(), err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	total, available := m.readBytes()
+	if freeBytes := available - computeMemoryReserve(total)/2 - m.reservedBytes; freeBytes < footprintBytes {
+		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above half of the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
+	}
+	return m.chargeLocked(footprintBytes), nil
+}
+
+func (m *capacityMonitor) chargeLocked(footprintBytes int64) (release func()) {
 	m.reservedBytes += footprintBytes
 	return func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.reservedBytes -= footprintBytes
 		m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-footprintBytes, 0)
-	}, nil
+	}
 }
 
 // refreshLocked waits for a new sample only if the last is very old, or would refuse requiredBytes.

@@ -84,6 +84,7 @@ type Driver struct {
 	// suspendedTrialSlots bounds the concurrent sleep trials of suspended instances.
 	suspendedTrialSlots   *semaphore.Weighted
 	suspendedTrialTimeout time.Duration
+	checkpointTimeout     time.Duration
 
 	// poolMutex serializes the writers of the fields below; a wake only loads them.
 	poolMutex        sync.Mutex
@@ -101,6 +102,7 @@ func New(config Config) (*Driver, error) {
 	ctx, stopResidency := context.WithCancel(context.Background())
 	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
 	d.suspendedTrialSlots = semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4)))
+	d.checkpointTimeout = defaultCheckpointTimeout
 	if err := d.initialize(config); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}

@@ -71,6 +71,9 @@ func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec)
 		return nil, driver.ErrOutdated
 	}
 	releaseMemory, err := s.driver.capacity.reserveMemory(s.snapshot.manifest.FootprintBytes)
+	if err != nil && s.isIdleResume {
+		releaseMemory, err = s.driver.capacity.borrowFromReserve(s.snapshot.manifest.FootprintBytes)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +87,11 @@ func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec)
 }
 
 func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
-	box, err := s.driver.acquireSandbox(ctx, spec.Limits)
+	pool, err := s.driver.getPool() // admitSandbox would refuse the result of borrowFromReserve
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	box, err := pool.Acquire(ctx, applyDefaultLimits(spec.Limits))
 	if err != nil {
 		return nil, classifyError(err)
 	}
@@ -167,6 +174,9 @@ func (s *suspendedInstance) ListConnections() (addresses []string) {
 	}
 	return addresses
 }
+
+// ShutDownConnections implements driver.Suspended.
+func (s *suspendedInstance) ShutDownConnections() { s.connections.ShutDown() }
 
 // Discard implements driver.Suspended.
 func (s *suspendedInstance) Discard() {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/netip"
 	"slices"
@@ -27,8 +28,8 @@ const (
 	suspensionIdleTimeout = 2 * time.Second
 	// suspensionRetryDelay is half of the kernel's delay of an acknowledgment.
 	suspensionRetryDelay = 20 * time.Millisecond
-	// checkpointTimeout kills an app whose threads cannot be stopped.
-	checkpointTimeout = time.Minute
+	// defaultCheckpointTimeout fails a slow save, after which the app continues. See also killIfUnstoppable.
+	defaultCheckpointTimeout = time.Minute
 	// maxSuspendedMemoryPercent of the memory limit also ends a leak, which a boot would have reset.
 	maxSuspendedMemoryPercent = 80
 )
@@ -62,7 +63,7 @@ func (i *instance) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver
 		if idleCount < shortIdleSampleCount {
 			continue
 		}
-		attempt := &suspension{instance: i, ctx: ctx, spec: spec}
+		attempt := &suspension{instance: i, ctx: ctx, spec: spec, startTime: time.Now()}
 		if err = attempt.saveInstance(); err == nil {
 			return attempt.result, nil
 		}
@@ -93,9 +94,10 @@ func (i *instance) WaitUntilIdle(ctx context.Context) {
 
 // suspension is one attempt to save an instance.
 type suspension struct {
-	instance *instance
-	ctx      context.Context
-	spec     driver.SuspendSpec
+	instance  *instance
+	ctx       context.Context
+	spec      driver.SuspendSpec
+	startTime time.Time
 
 	pause    *egress.Pause
 	manifest manifest
@@ -122,8 +124,9 @@ func (s *suspension) saveInstance() (err error) {
 	if parent != nil {
 		defer closeParent(parent)
 	}
-	killContext, cancel := context.WithTimeout(context.Background(), checkpointTimeout)
-	defer cancel()
+	killContext, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	go killIfUnstoppable(killContext, box, s.result.driver.checkpointTimeout, cancel)
 	options := &checkpoint.Suspension{
 		Parent: parent, CheckAbort: s.checkAbort, Awaited: s.ctx.Done(), Commit: s.commitImage,
 		VerifyConnection: func(source, destination netip.AddrPort, unreadData []byte) error {
@@ -175,6 +178,9 @@ func (s *suspension) checkAbort() error {
 	if s.ctx.Err() != nil {
 		return driver.ErrSuspensionAborted
 	}
+	if timeout := s.result.driver.checkpointTimeout; time.Since(s.startTime) > timeout {
+		return fmt.Errorf("the checkpoint took longer than %v", timeout)
+	}
 	return nil
 }
 
@@ -195,6 +201,7 @@ func (s *suspension) inspectStoppedApp(processes []checkpoint.StoppedProcess) ([
 func (s *suspension) pauseConnections(processes []checkpoint.StoppedProcess) error {
 	s.manifest = *s.instance.snapshot.manifest
 	s.manifest.Version, s.manifest.ConnectionCount = sandboxVersion, len(s.instance.sandbox.ReadEgressActivity().Destinations)
+	s.manifest.FootprintBytes = max(s.manifest.FootprintBytes, measureFootprint(s.instance.sandbox))
 	s.manifest.HasTimerIO = s.instance.snapshot.hasTimerIO()
 	s.manifest.PIDs = slices.DeleteFunc(slices.Clone(s.manifest.PIDs), func(pid int) bool {
 		return !slices.ContainsFunc(processes, func(process checkpoint.StoppedProcess) bool { return process.PID == pid })

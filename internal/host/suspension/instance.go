@@ -140,7 +140,7 @@ func (m *Manager) resumeSuspended(e *entry, spec driver.RestoreSpec) driver.Susp
 	// A wake that is canceled must not kill the app before it has had its SIGTERM.
 	process, err := e.suspended.Resume(m.ctx, spec)
 	switch {
-	case errors.Is(err, driver.ErrNoCapacity), errors.Is(err, driver.ErrOutdated):
+	case isResumeRetryable(err), errors.Is(err, driver.ErrOutdated):
 		m.updateService(e.ServiceKey, func(row *service) { m.startStopLocked(row, e, err) })
 	case err != nil:
 		m.recordLoss(e, err)

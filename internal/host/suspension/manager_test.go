@@ -79,7 +79,10 @@ func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance,
 }
 
 func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Suspender, error) {
-	if err := errors.Join(a.resumeError, ctx.Err()); err != nil {
+	a.mutex.Lock()
+	err := errors.Join(a.resumeError, ctx.Err())
+	a.mutex.Unlock()
+	if err != nil {
 		return nil, err
 	}
 	return a.startProcess("resume"), nil
@@ -94,6 +97,8 @@ func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 }
 
 func (*fakeApp) Discard() {}
+
+func (a *fakeApp) ShutDownConnections() { a.recordCall("disconnect") }
 
 func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
 	time.Sleep(100 * time.Millisecond)

@@ -27,7 +27,7 @@ func (m *Manager) BeginBoot(key string) (endBoot func()) {
 		m.stopEntryLocked(row, errBooting)
 		stopping = slices.Clone(row.stopping)
 	})
-	waitForStops(m.ctx, stopping)
+	waitForLocks(m.ctx, stopping)
 	m.startNotices(key)
 	return func() {
 		m.updateService(key, func(row *service) { row.bootCount-- })

@@ -17,9 +17,12 @@ const (
 	deliveryTimeout = time.Second
 	// stopSlotTimeout keeps apps that exit slowly from delaying the stops of others.
 	stopSlotTimeout = 250 * time.Millisecond
-	// A stop waits up to capacityTimeout for the memory to resume.
-	capacityTimeout       = time.Minute
-	capacityRetryInterval = 250 * time.Millisecond
+	// While a stop cannot resume its instance, capacityTimeout bounds how long that keeps
+	// its connections, and how long it delays a draining host on which no instance runs.
+	capacityTimeout = time.Minute
+	// The delay between the attempts to resume doubles from minResumeRetryDelay to maxResumeRetryDelay.
+	minResumeRetryDelay = 250 * time.Millisecond
+	maxResumeRetryDelay = 4 * time.Second
 )
 
 // ApplyUpdate follows catalog.Catalog.Apply. It stops the instances that the records no longer allow.
@@ -97,7 +100,12 @@ func (m *Manager) Drain(ctx context.Context) {
 	m.isDraining = true
 	stopping := m.stopAllLocked(errDraining)
 	m.mutex.Unlock()
-	waitForStops(ctx, stopping)
+	for _, e := range stopping {
+		select {
+		case <-e.stopped:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Close is Drain without a timeout, and then ends the manager's goroutines.
@@ -107,10 +115,12 @@ func (m *Manager) Close() {
 	m.admissionTimer.Stop()
 }
 
-func waitForStops(ctx context.Context, entries []*entry) {
+// waitForLocks returns when none of the stopping entries can hold a lock on a server, or ctx ends.
+func waitForLocks(ctx context.Context, entries []*entry) {
 	for _, e := range entries {
 		select {
 		case <-e.stopped:
+		case <-e.disconnected:
 		case <-ctx.Done():
 		}
 	}
@@ -127,7 +137,7 @@ func (m *Manager) waitForConnections(ctx context.Context, key string) {
 	})
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	waitForStops(ctx, connected)
+	waitForLocks(ctx, connected)
 	if idleProcess != nil && idleProcess.HasOutboundConnection() {
 		select {
 		case <-idleProcess.Exited():
@@ -180,16 +190,13 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 func (m *Manager) stopInstance(e *entry, isPeerClose bool) {
 	process := e.running
 	if process == nil {
-		if m.stopSlots.Acquire(m.ctx, 1) != nil {
+		var err error
+		if process, err = m.resumeWithRetries(e, e.suspended); err != nil {
+			m.recordLoss(e, err)
 			return
 		}
 		releaseSlot := sync.OnceFunc(func() { m.stopSlots.Release(1) })
 		defer releaseSlot()
-		var err error
-		if process, err = m.resumeWithRetries(e.suspended, e.spec); err != nil {
-			m.recordLoss(e, err)
-			return
-		}
 		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
 	}
 	m.waitForDelivery(process)
@@ -223,17 +230,62 @@ func (m *Manager) addOmittedSleep(e *entry, process driver.Suspender) (driver.Su
 	}
 	defer suspended.Discard()
 	suspended.PrepareIdleResume(false)
-	if process, err = m.resumeWithRetries(suspended, e.spec); err == nil {
+	if process, err = m.resumeWithRetries(e, suspended); err == nil {
+		m.stopSlots.Release(1)
 		m.waitForDelivery(process)
 	}
 	return process, err
 }
 
-func (m *Manager) resumeWithRetries(suspended driver.Suspended, spec driver.RestoreSpec) (driver.Suspender, error) {
-	for deadline := time.Now().Add(capacityTimeout); ; time.Sleep(capacityRetryInterval) {
-		process, err := suspended.Resume(m.ctx, spec)
-		if !errors.Is(err, driver.ErrNoCapacity) || time.Now().After(deadline) || m.ctx.Err() != nil {
-			return process, err
+// isResumeRetryable reports whether err leaves the suspended instance intact, until the host has capacity or a new lease.
+func isResumeRetryable(err error) bool {
+	return errors.Is(err, driver.ErrNoCapacity) || errors.Is(err, driver.ErrSurvivalExpired)
+}
+
+// resumeWithRetries holds one of stopSlots after a success, which the caller releases.
+func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended) (driver.Suspender, error) {
+	disconnect := sync.OnceFunc(func() {
+		suspended.ShutDownConnections()
+		select {
+		case <-e.disconnected: // by the call before addOmittedSleep
+		default:
+			close(e.disconnected)
+		}
+	})
+	startTime, timeoutStartTime := time.Now(), time.Now()
+	for delay := minResumeRetryDelay; ; delay = min(2*delay, maxResumeRetryDelay) {
+		if err := m.stopSlots.Acquire(m.ctx, 1); err != nil {
+			return nil, err
+		}
+		process, err := suspended.Resume(m.ctx, e.spec)
+		if err == nil {
+			return process, nil
+		}
+		m.stopSlots.Release(1)
+		if !m.isDrainedOfRunningInstances() {
+			timeoutStartTime = time.Now()
+		}
+		if !isResumeRetryable(err) || time.Since(timeoutStartTime) > capacityTimeout || time.Since(startTime) > maxSleep {
+			return nil, err
+		}
+		if time.Since(startTime) > capacityTimeout || errors.Is(err, driver.ErrSurvivalExpired) {
+			disconnect()
+		}
+		time.Sleep(delay)
+	}
+}
+
+// isDrainedOfRunningInstances reports whether the host drains, and has no running instance whose exit could free memory.
+func (m *Manager) isDrainedOfRunningInstances() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if !m.isDraining {
+		return false
+	}
+	for _, row := range m.services {
+		if row.runningCount > 0 {
+			return false
 		}
 	}
+	return true
 }

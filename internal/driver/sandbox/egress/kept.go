@@ -123,6 +123,17 @@ func (k *KeptConnections) StopWatching() {
 	}
 }
 
+// ShutDown ends the connections for their peers, as the watchdog does. They can still be resumed, and received data stays readable.
+func (k *KeptConnections) ShutDown() {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, connection := range k.connections {
+		controlSocket(connection.TCPConn, func(descriptor int) {
+			_ = unix.Shutdown(descriptor, unix.SHUT_RDWR) // fails if the peer has reset the connection
+		})
+	}
+}
+
 // Close closes the connections that no relay has resumed. It follows the end of a restore,
 // until which the resumed relays forward no reset.
 func (k *KeptConnections) Close() {

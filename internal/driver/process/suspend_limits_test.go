@@ -1,0 +1,111 @@
+//go:build linux
+
+package process
+
+import (
+	"context"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+)
+
+// setAvailableMemory waits for a refresh in progress, which reads readBytes without the mutex.
+func setAvailableMemory(t *testing.T, monitor *capacityMonitor, availableBytes int64) {
+	require.Eventually(t, func() bool {
+		monitor.mutex.Lock()
+		defer monitor.mutex.Unlock()
+		if monitor.isRefreshing || monitor.reservedBytes != 0 {
+			return false
+		}
+		monitor.readBytes, monitor.sampledAt = func() (int64, int64) { return 1 << 30, availableBytes }, time.Time{}
+		return true
+	}, testTimeout, pollInterval)
+}
+
+func TestResumeOfABootedInstanceIsChargedItsFootprint(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	suspended := app.suspendInstance()
+	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve+footprintUnit/2)
+	_, err := suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrNoCapacity)
+	suspended.Discard()
+}
+
+func TestResumeForAStopMayUseHalfOfTheReserve(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	suspended := app.suspendInstance()
+	suspended.PrepareIdleResume(false)
+	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve/2)
+	_, err := suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrNoCapacity)
+	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve)
+	app.resumeInstance(suspended)
+	app.verifyAndStop()
+}
+
+func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.T) {
+	t.Parallel()
+	if !sandboxtest.EnterPrivateNetwork(t) {
+		return
+	}
+	server := sandboxtest.StartLockServer(t)
+	app := startStatefulApp(t, driver.StartAuto, "SERVER_ADDRESS="+sandboxtest.LockServerAddress)
+	suspended := app.suspendInstance()
+	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()))
+	require.Eventually(t, app.driver.pool.Load().HasFailed, testTimeout, pollInterval)
+	_, err := suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrSurvivalExpired)
+	require.True(t, server.GetState().IsLocked)
+	suspended.ShutDownConnections()
+	require.Eventually(t, func() bool { return !server.GetState().IsLocked }, testTimeout, pollInterval)
+
+	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()+time.Hour))
+	app.resumeInstance(suspended)
+	app.instance.Stop(0)
+	_ = waitForExit(t, app.instance) // The app also exits when it reads the close.
+}
+
+func TestSlowCheckpointLeavesTheAppRunning(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	app.driver.checkpointTimeout = 4 * time.Second
+	ctx := &abortingContext{Context: context.Background(), remainingCount: math.MaxInt}
+	ctx.onCheck = func() {
+		if math.MaxInt-ctx.remainingCount == 10 { // The app is stopped by then.
+			time.Sleep(app.driver.checkpointTimeout + time.Second)
+		}
+	}
+	_, err := app.trySuspend(ctx)
+	require.ErrorContains(t, err, "took longer than 4s")
+	app.verifyAndStop()
+}
+
+func TestCheckpointKillsAnAppWhoseThreadCannotStop(t *testing.T) {
+	t.Parallel()
+	// The parent of posix_spawn cannot stop before its child executes, and the child blocks in the open of a FIFO.
+	const script = `import http.server, os, time
+os.mkfifo("/tmp/fifo")
+if os.fork() == 0:
+    while not os.path.exists("/tmp/start"): time.sleep(0.1)
+    os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "/tmp/fifo", os.O_RDONLY, 0)])
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path.startswith("/block"): open("/tmp/start", "w").close()
+        self.send_response(200); self.end_headers()
+http.server.HTTPServer(("", 8080), Handler).serve_forever()`
+	d := startDriver(t, Config{})
+	d.checkpointTimeout = time.Second
+	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartBoot})).(*instance)
+	processCount := len(app.sandbox.ListProcesses())
+	callApp(t, app, "/block", "")
+	require.Eventually(t, func() bool { return len(app.sandbox.ListProcesses()) > processCount }, testTimeout, pollInterval)
+	attempt := &suspension{instance: app, ctx: t.Context(), startTime: time.Now().Add(testTimeout)}
+	require.ErrorContains(t, attempt.saveInstance(), "did not stop within 1s")
+}

@@ -1,0 +1,44 @@
+package suspension
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+func (a *fakeApp) setResumeError(err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.resumeError = err
+}
+
+func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
+	for cause, expectedLockDuration := range map[error]time.Duration{driver.ErrNoCapacity: capacityTimeout, driver.ErrSurvivalExpired: 0} {
+		runTest(t, cause.Error(), func(f *fixture) {
+			require.True(f, endIdleInstance(f.startInstance()))
+			f.app.setResumeError(cause)
+			startTime := time.Now()
+			f.BeginBoot(serviceKey)()
+			require.WithinRange(f, time.Now(), startTime.Add(expectedLockDuration), startTime.Add(expectedLockDuration+maxResumeRetryDelay))
+			time.Sleep(time.Hour)
+			f.app.setResumeError(nil)
+			time.Sleep(maxResumeRetryDelay)
+			f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
+		})
+	}
+}
+
+func TestDrainGivesUpAResumeOnlyAfterTheLastRunningInstance(t *testing.T) {
+	runTest(t, "no capacity", func(f *fixture) {
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.setResumeError(driver.ErrNoCapacity)
+		running, startTime := f.startInstance(), time.Now()
+		time.AfterFunc(time.Hour, func() { running.End(func() {}) })
+		f.Drain(f.Context())
+		require.WithinDuration(f, startTime.Add(time.Hour+capacityTimeout), time.Now(), maxResumeRetryDelay)
+		require.Contains(f, f.getReason(), "could not be resumed")
+	})
+}
