@@ -537,7 +537,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 845 [A first removal during a partition of the controllers doubled the cap](845-removal-in-a-partition-doubled-the-cap.md)
 - 846 [A dead host that stayed a recorder blocked deploys](846-dead-recorder-blocked-deploys.md)
 - 850 [A job ran with stopped monotonic clocks](850-job-saw-stopped-clocks.md)
-- 851 [A wake during a delivery keeps lagging clocks (open)](851-wake-during-a-delivery-has-lagging-clocks.md)
+- 851 [A wake during a delivery keeps lagging clocks](851-wake-during-a-delivery-has-lagging-clocks.md)
 - 852 [The platform's `PYTHONPATH` still hides a default (open)](852-pythonpath-still-hides-a-default.md)
 - 855 [A server below an init and npm still got two SIGTERMs](855-second-sigterm-below-any-init.md)
 - 856 [Others can continue a server that the host has stopped](856-stopped-server-is-continued-by-others.md)
@@ -548,3 +548,57 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 866 [A request that waited for a hung restore got `unavailable`](866-hung-restore-gave-unavailable.md)
 - 867 [Two tests counted requests on one of two instances](867-tests-counted-on-one-of-two-instances.md)
 - 868 [A test needed a session handshake within 200 ms](868-wait-timeout-included-a-handshake.md)
+- 870 [Clones repeated values from `vm` contexts, exited workers and `ssl.RAND_bytes`](870-entropy-in-vm-contexts-workers-and-ssl.md)
+- 871 [The Python preload no longer sets `PYTHONPATH`](871-python-preload-without-a-variable.md)
+- 872 [A trial with an unchanged wall clock ruled out timer I/O](872-trial-with-an-unchanged-wall-clock.md)
+- 873 [One 503 delays every boot of an app that polls (open)](873-one-503-delays-an-app-that-polls.md)
+- 874 [An app's after-restore hook no longer ran at each wake](874-hook-no-longer-ran-at-each-wake.md)
+- 890 [A canceled restore killed a clone that had just started](890-canceled-restore-killed-a-running-clone.md)
+- 891 [Repairs misled or stalled the reads of deployed files](891-repairs-and-reads-of-deployed-files.md)
+- 892 [An instance that accepted late was killed without SIGTERM](892-late-accept-got-sigkill.md)
+- 893 [A wake during a delivery got lagging clocks](893-wake-during-a-delivery.md)
+- 894 [An upgrade and a full disk lost a suspended instance](894-upgrade-on-a-full-disk.md)
+- 895 [A home that accepted no connections kept a suspended instance's lock](895-home-without-inbound-connections.md)
+- 896 [Wrappers' messages went unseen, and workers got two SIGTERMs](896-shutdown-messages-and-workers.md)
+- 897 [A shell's trap halved the server's shutdown timeout](897-trap-halved-the-shutdown-timeout.md)
+- 898 [A resumed instance without a request kept its lock from a replica](898-resume-beside-a-failover.md)
+- 899 [A brief lack of descriptors lost suspended instances](899-descriptor-shortage-lost-instances.md)
+- 900 [A shutdown after a peer's close used an expired token](900-shutdown-after-a-close-had-lagging-clocks.md)
+- 901 [A snapshot stays in the page cache while its host is dead (open)](901-snapshot-stays-cached-after-a-crash.md)
+- 910 [A downgrade looked like a rollback](910-downgrade-looked-like-a-rollback.md)
+- 911 [A bucket that had lost everything blocked all backups](911-empty-bucket-blocked-backups.md)
+- 912 [One corrupt read from the bucket counted as a loss](912-one-corrupt-read-counted-as-a-loss.md)
+- 913 [A stalled bucket blocked the downloads from a controller's disk](913-stalled-bucket-blocked-downloads-from-disk.md)
+- 914 [A replacement that joined during a removal was revoked](914-join-during-a-removal-was-revoked.md)
+- 915 [A node died when the reader of its log exited](915-closed-log-killed-a-node.md)
+- 916 [A stalled log froze a node](916-stalled-log-froze-a-node.md)
+- 917 [A router with a full disk never moved to a restored cluster](917-full-disk-blocked-a-move.md)
+- 918 [Closing the terminal of `cirrus dev` killed the apps](918-hangup-killed-apps.md)
+- 919 [A restore hid log lines that were intact](919-restore-hid-logs.md)
+- 920 [A host that was upgraded on a full disk did not start](920-upgrade-on-a-full-disk-stopped-a-host.md)
+- 921 [A refusal to move was not stored after a failed write](921-refusal-was-not-stored-after-a-failed-write.md)
+- 930 [A stall of 100 ms changed the code of a late wake](930-stall-changed-the-code-of-a-late-wake.md)
+- 931 [A request that never got its 100 response kept its slot](931-withheld-body-kept-its-slot.md)
+- 932 [A Java request that crossed a GOAWAY got 503](932-request-that-crossed-a-goaway-got-503.md)
+- 933 [Other apps' connections removed the protection of a buffered upload](933-other-apps-used-up-lingering-connections.md)
+- 934 [Lost process events reset healthy responses, and hid a first worker's crash (partly open)](934-lost-process-events.md)
+- 935 [A request behind failing restores got `unavailable`](935-router-refused-before-the-host-named-the-cause.md)
+- 936 [Leads and known issues of the proxy that led to no change of code](936-leads-and-known-issues-of-the-proxy.md)
+- 937 [Requests above the cap got `unavailable` beside a slow wake](937-slot-timeout-beside-a-slow-wake.md)
+- 950 [The checker counted a sandbox's time in the pool as an instance's age](950-age-of-a-pooled-sandbox.md)
+- 951 [A restored connection canceled the probe for an app that is still loading](951-late-handshake-cancels-the-loading-probe.md)
+- 952 [A second load replaced a verified snapshot, and lost its failed restore](952-snapshot-loaded-twice.md)
+- 953 [The upgrade tests failed without root](953-upgrade-tests-without-root.md)
+- 954 [Restoring the starvation test and an assertion](954-restored-assertions.md)
+- 970 [A deploy dropped the secret of a promoted preview of the first release](970-promotion-lost-a-secret-of-the-first-release.md)
+- 971 [One project took all inodes of a host's disk](971-one-project-took-all-inodes.md)
+- 972 [A host without free inodes did not start](972-host-without-inodes-did-not-start.md)
+- 973 [The disk share refused every rebuild of the largest project](973-disk-share-refused-rebuilds.md)
+- 974 [Puma killed a worker at the wake](974-puma-killed-a-worker-at-the-wake.md)
+- 975 [A trial's stale heartbeat looked like overload](975-stale-heartbeat-looked-like-overload.md)
+- 990 [A host that was killed together with `cirrus-pager` never exited](990-host-killed-with-its-sentinel.md)
+- 1000 [A full host lost a suspended instance without SIGTERM](1000-full-memory-lost-suspended-instance.md)
+- 1001 [A pause of over 30 s lost a host's suspended instances](1001-long-pause-lost-suspended-instances.md)
+- 1002 [The resume of a booted app reserved no memory](1002-resume-of-a-booted-app-reserved-no-memory.md)
+- 1003 [A checkpoint that took over 60 s killed the app](1003-slow-checkpoint-killed-the-app.md)
+- 1004 [An earlier build misread the checksums of artifacts](1004-downgrade-misread-checksums.md)
