@@ -42,6 +42,7 @@ func newDevCommand() *cobra.Command {
 			for role, arguments := range extraArguments {
 				config.ExtraArguments[role] = *arguments
 			}
+			handleSIGPIPE()
 			config.Output = command.ErrOrStderr()
 			config.OnReady = func(ctx context.Context, cluster *clusterfile.Cluster) error {
 				output := command.OutOrStdout()

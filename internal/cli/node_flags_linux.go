@@ -59,8 +59,7 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 	if err != nil {
 		return err
 	}
-	// Go would end the process at a write to a closed standard output or error. Children would inherit signal.Ignore.
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	handleSIGPIPE()
 	logOutput := logqueue.New(os.Stderr)
 	command.Root().SetErr(logOutput) // Execute flushes it.
 	slog.SetDefault(slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})).With("node", config.Name))
@@ -74,3 +73,6 @@ func runNode(command *cobra.Command, config *node.Config, role pki.Role, run fun
 	}
 	return errors.Join(run(command.Context()), unlock())
 }
+
+// handleSIGPIPE keeps Go from ending the process at a write to a closed standard output or error. Children would inherit signal.Ignore.
+func handleSIGPIPE() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
