@@ -72,8 +72,8 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 			assignTraffic(a.record, newFullTraffic(revision), spec.Settings)
 		}
 		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(key, revision), spec)
-		for _, pruned := range pruneRevisions(a.record) {
-			d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(key, pruned))
+		if err := d.pruneSpecs(ctx, a, spec); err != nil {
+			return 0, err
 		}
 		return revision, d.config.Repository.AddReference(a.txn, projectID, spec.ArtifactDigest)
 	})

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
@@ -119,13 +121,46 @@ func assignFirstReleaseVersions(specs map[uint64]*controllerv1.RevisionSpec) {
 		if spec.ConfigFile != nil {
 			continue
 		}
+		storedVersions := spec.SecretVersions // from pruneSpecs
 		spec.SecretVersions = map[string]uint64{}
 		for name, sealed := range spec.SealedSecrets {
 			key := [2]string{name, string(sealed)}
-			versions[key] = cmp.Or(versions[key], revision)
+			versions[key] = cmp.Or(versions[key], storedVersions[name], revision)
 			spec.SecretVersions[name] = versions[key]
 		}
 	}
+}
+
+// pruneSpecs prunes the revisions of a.record, whose last one has newSpec. The version of a
+// secret of the first release is stored in the next spec with its ciphertext, since it would otherwise rise.
+func (d *Deployer) pruneSpecs(ctx context.Context, a *attempt, newSpec *controllerv1.RevisionSpec) error {
+	if len(pruneRevisions(proto.CloneOf(a.record))) == 0 {
+		return nil
+	}
+	specs, err := d.readRetainedSpecs(ctx, a.record, newSpec)
+	if err != nil {
+		return err
+	}
+	successors := map[uint64]bool{}
+	for _, pruned := range pruneRevisions(a.record) {
+		d.config.Store.Specs.Delete(a.txn, store.FormatSpecKey(a.record.Key, pruned))
+		for name, sealed := range specs[pruned].SealedSecrets {
+			index := slices.IndexFunc(a.record.Revisions, func(retained *clusterv1.RevisionRecord) bool {
+				return hasFirstReleaseSecret(specs[retained.Revision], name, sealed)
+			})
+			if index >= 0 {
+				successors[a.record.Revisions[index].Revision] = true
+			}
+		}
+	}
+	for revision := range successors {
+		d.config.Store.Specs.Put(a.txn, store.FormatSpecKey(a.record.Key, revision), specs[revision])
+	}
+	return nil
+}
+
+func hasFirstReleaseSecret(spec *controllerv1.RevisionSpec, name string, sealed []byte) bool {
+	return spec.ConfigFile == nil && bytes.Equal(spec.SealedSecrets[name], sealed)
 }
 
 // readBaseSpec returns the spec of the primary revision, from which a deploy starts.
@@ -150,19 +185,31 @@ func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, recor
 		return specs[revision] == nil || specs[revision].ConfigFile != nil
 	})
 	for index, revision := range history {
-		for _, base := range slices.Backward(history[:index]) {
-			if base > revision { // It did not exist yet.
-				continue
+		for _, name := range listBaseSecrets(specs, history[:index], revision) {
+			if specs[revision].SealedSecrets[name] == nil && specs[primary].GetSealedSecrets()[name] == nil {
+				removals[name] = max(removals[name], revision)
 			}
-			for name := range specs[base].SealedSecrets {
-				if specs[revision].SealedSecrets[name] == nil && specs[primary].GetSealedSecrets()[name] == nil {
-					removals[name] = max(removals[name], revision)
-				}
-			}
-			break
 		}
 	}
 	return removals
+}
+
+// listBaseSecrets returns the names of the secrets in the last of formerPrimaries that predates revision. If all those are
+// pruned, it returns the names whose ciphertext two earlier revisions share, since only a primary revision passed one on.
+func listBaseSecrets(specs map[uint64]*controllerv1.RevisionSpec, formerPrimaries []uint64, revision uint64) (names []string) {
+	for _, base := range slices.Backward(formerPrimaries) {
+		if base < revision {
+			return slices.Collect(maps.Keys(specs[base].SealedSecrets))
+		}
+	}
+	for earlier, spec := range specs {
+		for name, version := range spec.SecretVersions {
+			if version < earlier && earlier < revision && spec.SealedSecrets[name] != nil { // see assignFirstReleaseVersions
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 // pruneSecretVersions deletes the versions of the secrets that target has removed, unless a spec in retained has that secret.

@@ -80,3 +80,49 @@ func TestPromotionAppliesSecretOfFirstRelease(t *testing.T) {
 		})
 	}
 }
+
+// newFirstReleaseRecord stores one spec for each ciphertext, from r2 on. An empty one means that the secret is not set.
+func newFirstReleaseRecord(t *testing.T, s *store.Store, ciphertexts ...string) *clusterv1.ServiceRecord {
+	record, txn := &clusterv1.ServiceRecord{Key: "web", LastRevision: 1}, s.Begin()
+	for index, ciphertext := range ciphertexts {
+		spec := &controllerv1.RevisionSpec{Command: []string{"./app"}, Settings: newDefaultSettings()}
+		if ciphertext != "" {
+			spec.SealedSecrets = map[string][]byte{"SECRET": []byte(ciphertext)}
+		}
+		s.Specs.Put(txn, store.FormatSpecKey("web", appendRevision(record, spec, fmt.Sprint(index))), spec)
+	}
+	record.Traffic = newFullTraffic(record.LastRevision)
+	_, err := txn.Commit(t.Context())
+	require.NoError(t, err)
+	return record
+}
+
+func TestRemovalOfFirstReleaseIsFoundWithoutItsBase(t *testing.T) {
+	for secondCiphertext, expected := range map[string]map[string]uint64{"inherited": {"SECRET": 4}, "set by the preview": {}} {
+		s := storetest.Open(t)
+		require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+		record := newFirstReleaseRecord(t, s, "inherited", secondCiphertext, "", "")
+		record.RollbackStack = []uint64{4}
+		specs, err := New(Config{Store: s, Metrics: prometheus.NewRegistry()}).readRetainedSpecs(t.Context(), record, nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, findFirstReleaseRemovals(specs, record))
+	}
+}
+
+func TestPruningKeepsSecretVersionsOfFirstRelease(t *testing.T) {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
+	record := newFirstReleaseRecord(t, s, "old", "new", "old", "old", "old")
+	for range 2 * retainedRevisionCount {
+		a, spec := &attempt{record: record, txn: s.Begin()}, initializeSpec(&controllerv1.RevisionSpec{Settings: newDefaultSettings()}, 0)
+		s.Specs.Put(a.txn, store.FormatSpecKey("web", appendRevision(record, spec, "")), spec)
+		require.NoError(t, d.pruneSpecs(t.Context(), a, spec))
+		_, err := a.txn.Commit(t.Context())
+		require.NoError(t, err)
+	}
+	specs, err := d.readRetainedSpecs(t.Context(), record, nil)
+	require.NoError(t, err)
+	require.NotContains(t, specs, uint64(5))
+	require.Equal(t, map[string]uint64{"SECRET": 2}, specs[6].SecretVersions)
+}
