@@ -2,6 +2,8 @@ package reseed
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -122,17 +124,35 @@ func hasGoFunction(space *memory.Space, name string) bool {
 // findGoSources reports a source from math/rand.NewSource, whose seed is often the time.
 // It is two indexes at a constant distance, followed by 607 random words.
 func findGoSources(space *memory.Space) {
-	const length, distance = 607, 334
+	const length, distance, minSeededWordCount = 607, 334, 36
 	for address := range space.FindWords(func(word uint64) bool { return word < length }) {
 		for _, source := range []uint64{address, address - memory.WordSize} { // FindWords skips an index of zero
 			tap, feed := space.ReadWord(source), space.ReadWord(source+memory.WordSize)
-			if tap < length && feed == (tap+distance)%length &&
-				(hasOnlyRandomWords(space, source+2*memory.WordSize) || hasOnlyRandomWords(space, source+length/2*memory.WordSize)) {
+			wordCount := length
+			if tap == 0 {
+				wordCount = minSeededWordCount // Seed sets the indexes first, and may still be running.
+			}
+			if tap < length && feed == (tap+distance)%length && isRandomData(space.ReadBytes(source+2*memory.WordSize, wordCount*memory.WordSize)) {
 				space.ReportHazard("the app created a source of math/rand during boot")
 				return
 			}
 		}
 	}
+}
+
+// isRandomData rejects data with over four pointers or small integers, and text or filler, in which under a quarter or over
+// three quarters of the bytes have the top bit. It rejects 36 to 607 random words with a probability below 1e-12.
+func isRandomData(data []byte) bool {
+	const maxSmallWordCount = 4
+	smallWordCount, topBitCount := 0, 0
+	for encoded := range slices.Chunk(data, memory.WordSize) {
+		word := binary.LittleEndian.Uint64(encoded)
+		topBitCount += bits.OnesCount64(word & 0x8080808080808080)
+		if word>>48 == 0 {
+			smallWordCount++
+		}
+	}
+	return smallWordCount <= maxSmallWordCount && topBitCount >= len(data)/4 && topBitCount <= len(data)*3/4
 }
 
 // hasOnlyRandomWords rejects a state that contains a pointer or a small integer, whose top 16 bits are zero.

@@ -95,6 +95,8 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Go first use in a request":     {"./stripped-server crypto", "", ""},
 		"Go rand.Read":                  {"./server read", "", ""},
 		"Go source":                     {"./server source", "a source of math/rand", ""},
+		"Go used source":                {"./server used-source", "a source of math/rand", ""},
+		"Go text after two indexes":     {"./server text", "", ""},
 		"Go ChaCha8":                    {"./server chacha8", "a ChaCha8 generator", ""},
 		"Go PCG":                        {"./pcg-server pcg", "a PCG generator", ""},
 		"Go exited threads":             {"./server threads", "", ""},

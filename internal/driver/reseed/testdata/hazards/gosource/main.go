@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 )
@@ -27,6 +28,18 @@ var constructors = map[string]func() func() uint64{
 		}
 		readValue()
 		return readValue
+	},
+	"text": func() func() uint64 {
+		// The first two words are valid indexes of a source, and the others are "aaaaaaaa".
+		words := slices.Concat([]uint64{273, 0}, slices.Repeat([]uint64{0x6161616161616161}, 607))
+		return func() uint64 { return rand.Uint64() + words[rand.IntN(len(words))] }
+	},
+	"used-source": func() func() uint64 {
+		generator := oldrand.New(oldrand.NewSource(time.Now().UnixNano()))
+		for range 334 { // leaves the indexes at 273 and 0
+			generator.Uint64()
+		}
+		return generator.Uint64
 	},
 	"crypto": func() func() uint64 { return readEntropy },
 	"prefix": func() func() uint64 {
