@@ -590,6 +590,8 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 952 [A second load replaced a verified snapshot, and lost its failed restore](952-snapshot-loaded-twice.md)
 - 953 [The upgrade tests failed without root](953-upgrade-tests-without-root.md)
 - 954 [Restoring the starvation test and an assertion](954-restored-assertions.md)
+- 955 [Text and digests were taken for a source of math/rand](955-text-taken-for-a-go-source.md)
+- 956 [A test's Python wrapper missed a SIGTERM right after its restore](956-python-wrapper-misses-an-early-signal.md)
 - 970 [A deploy dropped the secret of a promoted preview of the first release](970-promotion-lost-a-secret-of-the-first-release.md)
 - 971 [One project took all inodes of a host's disk](971-one-project-took-all-inodes.md)
 - 972 [A host without free inodes did not start](972-host-without-inodes-did-not-start.md)
@@ -602,3 +604,6 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1002 [The resume of a booted app reserved no memory](1002-resume-of-a-booted-app-reserved-no-memory.md)
 - 1003 [A checkpoint that took over 60 s killed the app](1003-slow-checkpoint-killed-the-app.md)
 - 1004 [An earlier build misread the checksums of artifacts](1004-downgrade-misread-checksums.md)
+- 1005 [A canary revived a secret that the first release had removed](1005-canary-revived-a-removed-secret.md)
+- 1006 [Pruning let a rollback undo a secret's rotation](1006-pruning-undid-a-secret-rotation.md)
+- 1007 [`cirrus dev` died when its output was closed](1007-closed-output-killed-the-local-cluster.md)
