@@ -4,7 +4,7 @@
 
 **Cause.** The resume omits the sleep, so that the app sees the close before its timers run. Nothing added it before SIGTERM.
 
-**Fix.** When the app has handled the close, the host saves it and resumes it with the full time. If it cannot be saved, the service's log says that the clocks lag.
+**Fix.** When the app has handled the close, the host saves it and resumes it with the full time. If it cannot be saved, the service's log says that the clocks lag. [1010](1010-idle-app-had-not-read-the-close.md) limits this to apps that close their end.
 
 **Test.** `TestShutdownAfterACloseSeesTheTimeAsleep`.
 

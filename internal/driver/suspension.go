@@ -30,6 +30,9 @@ type Suspender interface {
 	// HasOutboundConnection reports whether the app has one open.
 	HasOutboundConnection() bool
 
+	// MayHoldClosedConnection is false only if the app has closed its end of each outbound connection that a peer has closed.
+	MayHoldClosedConnection() bool
+
 	// WaitUntilIdle returns when the app has handled all its input and awaits no reply, or ctx ends.
 	WaitUntilIdle(ctx context.Context)
 }

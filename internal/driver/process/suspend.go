@@ -84,6 +84,9 @@ func (i *instance) Reassign(spec driver.RestoreSpec) {
 // HasOutboundConnection implements driver.Suspender.
 func (i *instance) HasOutboundConnection() bool { return findOpenConnection(i.sandbox) != nil }
 
+// MayHoldClosedConnection implements driver.Suspender.
+func (i *instance) MayHoldClosedConnection() bool { return i.sandbox.MayHoldClosedConnection() }
+
 // WaitUntilIdle implements driver.Suspender.
 func (i *instance) WaitUntilIdle(ctx context.Context) {
 	if i.sandbox.Memory() != nil {

@@ -31,6 +31,7 @@ type fakeApp struct {
 	cost                      driver.SuspensionCost
 	suspendError, resumeError error
 	hasPeerData               bool
+	holdsClosedConnection     bool
 	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
 
@@ -123,6 +124,7 @@ func (p *fakeProcess) Stop(gracePeriod time.Duration) {
 func (p *fakeProcess) Reassign(driver.RestoreSpec)   { p.app.recordCall("reassign") }
 func (p *fakeProcess) WaitUntilIdle(context.Context) { p.app.recordCall("deliver") }
 func (p *fakeProcess) HasOutboundConnection() bool   { return p.app.cost.ConnectionCount > 0 }
+func (p *fakeProcess) MayHoldClosedConnection() bool { return p.app.holdsClosedConnection }
 func (p *fakeProcess) Exited() <-chan struct{}       { return p.exited }
 func (p *fakeProcess) ReadCPUTime() time.Duration    { return time.Since(p.startTime) }
 

@@ -70,6 +70,49 @@ func TestShutdownAfterACloseSeesTheTimeAsleep(t *testing.T) {
 	})
 }
 
+// closeUnreadConnection suspends an app that does not read its idle connection to address, and lets the peer close it.
+func (f *fixture) closeUnreadConnection(address string) {
+	f.app.cost.ConnectionCount, f.app.holdsClosedConnection = 1, true
+	require.True(f, endIdleInstance(f.startInstance()))
+	f.sendPeerEvent(address)
+	time.Sleep(time.Second)
+}
+
+func TestUnreadCloseLeavesNoTimerOverdue(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.closeUnreadConnection("192.0.2.1:5432")
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s")
+		require.Equal(f, []bool{true}, f.app.sleepOmissions)
+	})
+}
+
+func TestShutdownAfterAnUnreadCloseSeesTheTimeAsleep(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.closeUnreadConnection("192.0.2.1:5432")
+		f.app.mutex.Lock()
+		defer f.app.mutex.Unlock()
+		var violation error
+		if !slices.Contains(f.app.sleepOmissions, false) {
+			violation = errors.New("the last resume before SIGTERM had omitsSleep")
+		}
+		knownbug.Expect(f, "a shutdown after an unread close sees lagging monotonic clocks", violation)
+	})
+}
+
+func TestWakeResumesNoInstanceWithAnUnreadClose(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.closeUnreadConnection(httpServerAddress)
+		f.startInstance().process.Stop(0)
+		f.app.mutex.Lock()
+		defer f.app.mutex.Unlock()
+		var violation error
+		if !slices.Contains(f.app.calls, "stop within 1s") {
+			violation = errors.New("the wake resumed an instance that holds a closed connection")
+		}
+		knownbug.Expect(f, "an overdue timer writes to an HTTP connection whose close the app has not read", violation)
+	})
+}
+
 func TestJobDuringAShutdownSeesTheTimeAsleep(t *testing.T) {
 	runTest(t, "close", func(f *fixture) {
 		f.app.cost.ConnectionCount = 2 // The second connection can still deliver a job.

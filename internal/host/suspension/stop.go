@@ -219,13 +219,21 @@ func (m *Manager) waitForDelivery(process driver.Suspender) {
 }
 
 // addOmittedSleep saves and resumes process, because the clocks of a running one cannot be moved.
-// It returns process itself if that cannot be saved. The budgets of e cover the brief suspension.
+// It returns process itself if that cannot be saved, or if an overdue timer could write to a closed
+// connection: a blocking client does not read an idle one. The budgets of e cover the brief suspension.
 func (m *Manager) addOmittedSleep(e *entry, process driver.Suspender) (driver.Suspender, error) {
+	logOmission := func(reason string) {
+		m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("the monotonic clocks of instance %s omit its sleep: %s", e.Name, reason))
+	}
+	if process.MayHoldClosedConnection() {
+		logOmission("it may still hold a connection that its peer has closed")
+		return process, nil
+	}
 	suspended, err := m.suspendInSaveSlot(m.ctx, m.ctx, process, driver.SuspendSpec{
 		Admit: func(driver.SuspensionCost) error { return nil }, OnPeerEvent: func(string) {}, IgnoresHazards: m.isSuspensionForced(e.ServiceKey, e.Revision),
 	})
 	if err != nil {
-		m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("the monotonic clocks of instance %s omit its sleep: %s", e.Name, e.formatError(err)))
+		logOmission(e.formatError(err))
 		return process, nil
 	}
 	defer suspended.Discard()

@@ -73,6 +73,19 @@ func (r *relay) resetBoth() {
 	}
 }
 
+// MayHoldClosedConnection is false only if the app has closed its end of each connection that a peer has closed.
+// A reset ends the relay, which leaves unknown whether the app still has its socket.
+func (e *Endpoint) MayHoldClosedConnection() bool {
+	var establishedCount int64
+	for _, value := range e.relays.Range {
+		if readTCPInfo(value.(*relay).remote).State == unix.BPF_TCP_ESTABLISHED {
+			establishedCount++
+		}
+	}
+	owner := e.assignment.Load()
+	return e.transferCount.Load() != establishedCount || owner != nil && owner.hasRemoteFailure.Load()
+}
+
 // hasUnacknowledgedData is false for a connection that has failed or is closed.
 func hasUnacknowledgedData(connection *net.TCPConn) bool {
 	var length int
