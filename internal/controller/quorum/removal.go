@@ -62,7 +62,19 @@ func (m *Member) CheckMajorityWithout(ctx context.Context, member *controllerv1.
 	return nil
 }
 
+// listRunningVoters repeats its poll while no majority answers, because a busy controller can miss pollTimeout.
 func (m *Member) listRunningVoters(ctx context.Context, excluded *controllerv1.Member) (running []*controllerv1.Member, voterCount int) {
+	const maxPollCount = 4
+	for pollCount := 1; ; pollCount++ {
+		running, voterCount = m.pollRunningVoters(ctx, excluded)
+		if 2*len(running) > voterCount || pollCount == maxPollCount || ctx.Err() != nil {
+			return running, voterCount
+		}
+		time.Sleep(pollInterval)
+	}
+}
+
+func (m *Member) pollRunningVoters(ctx context.Context, excluded *controllerv1.Member) (running []*controllerv1.Member, voterCount int) {
 	statuses := m.PollPeers(ctx, false)
 	for _, member := range m.ListMembers() {
 		if member.IsLearner || member.Id == excluded.Id {
