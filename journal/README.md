@@ -428,6 +428,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 680 [`tsx` killed its server before the shutdown](680-tsx-killed-a-stopped-server.md)
 - 681 [An answered HTTP/2 upload kept its slot beyond a minute](681-answered-upload-that-the-client-has-not-finished.md)
 - 682 [The stub crashed at its start](682-stub-crashes-at-its-start.md)
+- 683 [One missed poll refused a controller's removal](683-one-missed-poll-refused-a-removal.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 
@@ -607,3 +608,4 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1005 [A canary revived a secret that the first release had removed](1005-canary-revived-a-removed-secret.md)
 - 1006 [Pruning let a rollback undo a secret's rotation](1006-pruning-undid-a-secret-rotation.md)
 - 1007 [`cirrus dev` died when its output was closed](1007-closed-output-killed-the-local-cluster.md)
+- 1010 [An overdue timer wrote to a closed connection again](1010-idle-app-had-not-read-the-close.md)
