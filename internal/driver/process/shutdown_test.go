@@ -51,6 +51,15 @@ require("net").createServer(flush).listen(9000);
 require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
 `
 
+// oneShotServer keeps listening during its flush, confirms SIGTERM through IPC, and dies of a second one.
+const oneShotServer = `
+require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
+process.once("SIGTERM", () => {
+  setTimeout(() => process.send("flushing"), 50);
+  setTimeout(() => { console.log("flushed null"); process.exit(); }, 1000);
+});
+`
+
 // slowWorker outlasts the shutdown of slowShutdownServer, and dies of a second SIGTERM unless its argument is "on".
 const slowWorker = `
 let signalCount = 0;
@@ -62,6 +71,7 @@ setInterval(() => {}, 1e6);
 func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	d := startDriver(t, Config{})
 	const flushed, waitForWorker = "flushed null\n", "until [ -e started ]; do sleep 0.01; done; "
+	const cat = `(trap "" TERM; exec cat)` // It gets SIGTERM at the server's exit, and may not have copied the last line.
 	for name, test := range map[string]struct{ script, expectedOutput string }{
 		"none":                             {"exec node server.js", flushed},
 		"npm":                              {"exec npm start --no-update-notifier", flushed},
@@ -86,8 +96,14 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
 		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
 		"trap above a pipeline":            {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
-		"trap above a background job":      {`exec bash -c 'trap "kill %1" TERM; sleep 600 & node server.js; true'`, flushed},
+		"trap above a background job":      {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
 		"trap that ends a worker first":    {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
+		"trap above a background pipeline": {`exec bash -c 'trap "sleep 0.3; kill \$(jobs -p); wait" TERM; node server.js | ` + cat + ` & wait'`, flushed},
+		"trap that waits for a worker":     {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js <&0 & wait'`, "worker 1\n" + flushed},
+		"script that waits for a worker":   {"exec bash -c 'trap : TERM; node worker.js on & worker=$!; " + waitForWorker + "node server.js <&0 &\nwait $!\nkill $worker\nwait $worker\nkill $!\nwait'", "worker 1\n" + flushed},
+		"bash that polls":                  {`exec bash -c 'trap "kill \$(jobs -p); wait; exit" TERM; node server.js | ` + cat + ` & while true; do sleep 1; done'`, flushed},
+		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
+		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
 		"restart loop":                     {"while true; do node server.js; done", flushed},
 		"pipeline":                         {"node server.js | cat", flushed},
 		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
@@ -96,7 +112,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 			t.Parallel()
 			directory := writeArtifact(t, "npm", map[string]string{
 				"server.js": slowShutdownServer, "start.sh": test.script, "package.json": `{"scripts": {"start": "node server.js"}}`,
-				"init.py": groupInit, "wrapper.js": forwardingWrapper, "messages.js": messageServer, "worker.js": slowWorker,
+				"init.py": groupInit, "wrapper.js": forwardingWrapper, "messages.js": messageServer, "worker.js": slowWorker, "once.js": oneShotServer,
 			})
 			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
@@ -169,4 +185,25 @@ process.on("SIGTERM", () => child.kill() && setTimeout(() => isStopped() && chil
 			knownbug.ExpectIntermittent(t, name, violation)
 		})
 	}
+}
+
+func TestPermanentHandlerGetsOneSIGTERMAfterAMessage(t *testing.T) {
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"server.js": oneShotServer + `let signalCount = 0; process.on("SIGTERM", () => signalCount++ && process.exit(1));`,
+		"wrapper.js": `const child = require("child_process").fork("server.js").on("message", () => process.exit());
+process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })`,
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"node", "wrapper.js"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(2 * testTimeout)
+	require.NoError(t, waitForExit(t, restored))
+	var violation error
+	if !strings.Contains(output.String(), "flushed") {
+		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+	}
+	knownbug.ExpectIntermittent(t, "second SIGTERM after a message", violation)
 }

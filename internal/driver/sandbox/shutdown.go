@@ -69,8 +69,7 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
 	}
 	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
-	handlers := maps.Clone(tree)
-	maps.DeleteFunc(handlers, func(_ int, process appProcess) bool { return !process.hasSignalInMask("SigCgt", unix.SIGTERM) })
+	handlers := tree.selectHandlers()
 	delivery := &signalDelivery{initDirectory: initDirectory, port: port, hostPIDs: map[int]int{}, killTime: time.Now().Add(gracePeriod)}
 	if initPID, err := s.ReadInitPID(); err == nil && len(wrappers) > 0 {
 		mapHostPIDs(initPID, delivery.hostPIDs)
@@ -93,7 +92,7 @@ func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree)
 	d.renewDeadline()
 	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
 	for pid, process := range handlers {
-		if !process.hasSignalInMask("SigCgt", unix.SIGTERM) { // A one-shot handler has run, and a further signal would kill it.
+		if !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
 			delete(others, pid)
 		}
 	}

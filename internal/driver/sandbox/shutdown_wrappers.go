@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,8 +32,9 @@ type signalDelivery struct {
 	// they would forward their SIGCONT, and so continue the processes below them.
 	inits processTree
 	// signaled has the stopped processes on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
-	signaled map[int]bool
-	killTime time.Time
+	signaled      map[int]bool
+	initialStacks map[int]string // see recordShellStacks
+	killTime      time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
 	// A signal that it forwards later is the server's second.
 	deadline time.Time
@@ -58,7 +58,10 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 		}
 	}
 	d.renewDeadline()
+	d.initialStacks = map[int]string{}
+	d.recordShellStacks(wrappers) // A shell may stop in its handler for the SIGCHLD of a stopped child.
 	d.stopProcesses()
+	d.recordShellStacks(wrappers) // for those that were running
 	released := processTree{}
 	for _, pid := range wrapperPIDs {
 		wereAllSignaled := len(d.stopped) > 0 && d.areAllSignaled()
@@ -189,14 +192,18 @@ func (d *signalDelivery) detectForwarding() (isForwarded bool) {
 }
 
 // waitForServerCall lets the server answer a request that wrapper sends instead of the signal, or before it forwards the
-// signal. The only evidence of that signal is then that the server no longer listens.
+// signal. The only evidence of that signal is then that the server no longer listens, or that its one-shot handler is gone.
 func (d *signalDelivery) waitForServerCall(wrapper processTree) {
+	handlers := d.stopped.selectHandlers()
 	d.stopped.sendSignal(unix.SIGCONT)
 	d.pollUntil(shutdownPollInterval, func() bool { return !wrapper.hasThreadOutside("Z", "X") })
 	if len(listListeners(d.initDirectory, d.port)) == 0 {
 		clear(d.stopped)
 	}
 	d.stopProcesses()
+	for pid, process := range handlers {
+		d.signaled[pid] = d.signaled[pid] || !process.catchesSIGTERM()
+	}
 }
 
 func (d *signalDelivery) countQueuedConnections() (count uint64) {
@@ -230,14 +237,8 @@ func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
 			if err != nil || !slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, number) {
 				return false
 			}
-			areAllStopped, isForegroundStopped := true, false
-			for child := range strings.FieldsSeq(string(children)) {
-				pid, _ := strconv.Atoi(child)
-				isStopped := d.stopped[pid].directory != "" || d.inits[pid].directory != ""
-				areAllStopped = areAllStopped && isStopped
-				isForegroundStopped = isForegroundStopped || isStopped && isForegroundCommand(d.hostPIDs[wrapperPID], d.hostPIDs[pid])
-			}
-			if !areAllStopped && !isForegroundStopped {
+			childPIDs := parsePIDs(string(children))
+			if slices.ContainsFunc(childPIDs, func(pid int) bool { return !d.isHeld(pid) }) && !d.isForegroundJobHeld(wrapperPID, process, childPIDs) {
 				return false
 			}
 		}
@@ -245,15 +246,17 @@ func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
 	return true
 }
 
-// isForegroundCommand takes pids of the host. A POSIX shell gives a background command
-// either a newly opened /dev/null as its standard input or, with job control, its own process group.
-func isForegroundCommand(shellPID, childPID int) bool {
-	const kcmpFile = 0
-	executable, _ := os.Readlink(procfs.FormatPath(shellPID, "exe")) // Each of these calls fails after an exit.
-	shellGroup, _ := unix.Getpgid(shellPID)
-	childGroup, _ := unix.Getpgid(childPID)
-	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(shellPID), uintptr(childPID), kcmpFile, uintptr(unix.Stdin), uintptr(unix.Stdin), 0)
-	return slices.Contains([]string{"bash", "dash", "sh"}, filepath.Base(executable)) && shellGroup == childGroup && errno == 0 && order == 0
+// isHeld reports whether pid is still to be released.
+func (d *signalDelivery) isHeld(pid int) bool {
+	return d.stopped[pid].directory != "" || d.inits[pid].directory != ""
+}
+
+func parsePIDs(list string) (pids []int) {
+	for field := range strings.FieldsSeq(list) {
+		pid, _ := strconv.Atoi(field) // the kernel writes only numbers
+		pids = append(pids, pid)
+	}
+	return pids
 }
 
 // readSystemCall returns the number of the call in which the task is blocked, or -1.
@@ -278,6 +281,15 @@ func (p appProcess) hasStoppedThread() bool {
 // One that reads a signalfd has it blocked; sigtimedwait unblocks it for the time of the call.
 func (p appProcess) isInit() bool {
 	return readSystemCall(p.directory) == unix.SYS_RT_SIGTIMEDWAIT || p.hasSignalInMask("SigBlk", unix.SIGCONT)
+}
+
+func (p appProcess) catchesSIGTERM() bool { return p.hasSignalInMask("SigCgt", unix.SIGTERM) }
+
+// selectHandlers returns the processes of t that catch SIGTERM.
+func (t processTree) selectHandlers() processTree {
+	handlers := maps.Clone(t)
+	maps.DeleteFunc(handlers, func(_ int, process appProcess) bool { return !process.catchesSIGTERM() })
+	return handlers
 }
 
 // hasSignalInMask reports whether one of signals is in the mask that is named field in proc_pid_status(5).
