@@ -207,3 +207,23 @@ process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill()
 	}
 	knownbug.ExpectIntermittent(t, "second SIGTERM after a message", violation)
 }
+
+func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) {
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"server.js": slowShutdownServer, "worker.js": slowWorker,
+		"start.sh": "trap 'kill $!; wait' TERM; node worker.js on & until [ -e started ]; do sleep 0.01; done; node server.js & wait",
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(3 * time.Second) // The server needs 0.3 s, and the worker 2 s.
+	_ = waitForExit(t, restored)   // The status depends on whether the worker was killed.
+	var violation error
+	if !strings.Contains(output.String(), "worker 1\n") {
+		violation = fmt.Errorf("output = %q, expected the worker's shutdown", output.String())
+	}
+	knownbug.ExpectIntermittent(t, "worker gets half of the timeout", violation)
+}
