@@ -609,3 +609,6 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1006 [Pruning let a rollback undo a secret's rotation](1006-pruning-undid-a-secret-rotation.md)
 - 1007 [`cirrus dev` died when its output was closed](1007-closed-output-killed-the-local-cluster.md)
 - 1010 [An overdue timer wrote to a closed connection again](1010-idle-app-had-not-read-the-close.md)
+- 1015 [A background server of bash got two SIGTERMs](1015-background-server-got-two-sigterms.md)
+- 1016 [A wrapper's message caused a second SIGTERM](1016-message-caused-a-second-sigterm.md)
+- 1017 [A worker that its wrapper does not signal gets half of the timeout](1017-unsignalled-worker-gets-half-of-the-timeout.md)
