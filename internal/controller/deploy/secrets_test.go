@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRollbackKeepsRemovalOfFirstRelease(t *testing.T) {
@@ -107,6 +109,21 @@ func TestRemovalOfFirstReleaseIsFoundWithoutItsBase(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, findFirstReleaseRemovals(specs, record))
 	}
+}
+
+// r2 is a preview that inherited the secret from the pruned r1, and r3 removed the secret.
+func TestRemovalOfFirstReleaseIsFoundBesideOnePreview(t *testing.T) {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	record := newFirstReleaseRecord(t, s, "inherited", "", "")
+	record.RollbackStack = []uint64{3}
+	specs, err := New(Config{Store: s, Metrics: prometheus.NewRegistry()}).readRetainedSpecs(t.Context(), record, nil)
+	require.NoError(t, err)
+	var violation error
+	if len(findFirstReleaseRemovals(specs, record)) == 0 {
+		violation = errors.New("no removal was found")
+	}
+	knownbug.Expect(t, "the first release stored no base revision, so some removals of secrets cannot be derived", violation)
 }
 
 func TestPruningKeepsSecretVersionsOfFirstRelease(t *testing.T) {

@@ -3,6 +3,7 @@
 package process
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
@@ -69,10 +71,8 @@ func TestAppThatCatchesUpByTheWallClockIsNotCloned(t *testing.T) {
 	}
 }
 
-// The supervisor is like that of Puma. The trial whose wall clock is unchanged excuses only gunicorn 20.
-func TestSupervisorThatKillsByTheWallClockIsNotRestored(t *testing.T) {
-	t.Parallel()
-	const script = `
+// wallClockSupervisor is like that of Puma.
+const wallClockSupervisor = `
 import http.server, os, time
 server = http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler)
 if (worker := os.fork()) == 0:
@@ -82,9 +82,24 @@ while True:
     time.sleep(60)
     if time.time() - last_check > 3600:
         os.kill(worker, 9)`
-	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}})
+
+// The trial whose wall clock is unchanged excuses only gunicorn 20.
+func TestSupervisorThatKillsByTheWallClockIsNotRestored(t *testing.T) {
+	t.Parallel()
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", wallClockSupervisor}})
 	requireBootReason(t, built, errExitsAfterSleep.Error())
 	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+}
+
+func TestUnrelatedUnlinkedFileExcusesNoLostWorker(t *testing.T) {
+	t.Parallel()
+	const script = `import os; os.open("/tmp/scratch", os.O_CREAT); os.unlink("/tmp/scratch")` + wallClockSupervisor
+	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}})
+	var violation error
+	if !built.Snapshot.GetStartDecision().FailsAfterSleep {
+		violation = errors.New("FailsAfterSleep is false")
+	}
+	knownbug.Expect(t, "an empty, unlinked file is taken for gunicorn's heartbeat file", violation)
 }
 
 func TestDistributionsGunicornSurvivesTheTrial(t *testing.T) {
