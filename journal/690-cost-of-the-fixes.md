@@ -38,4 +38,34 @@ So a warm request costs twice as much as before. The cause of the higher p99 was
 Apps with a database pay most: Next.js went from 36, 43 and 41 ms to 89, 80 and 80, and Go from 13, 12 and 13 to 31, 22 and 22. A cloned Go app went from 8, 9 and 10 to 17, 15 and 15.
 
 An earlier comparison on another VM had the wait for overdue timers ([635](635-first-request-overtook-a-timer.md)) but not yet the verified reads ([645](645-corrupt-app-file-served.md)) or the entropy rules. It gave a p50 of 22.2, 24.1 and 22.5 against 21.1, 20.5 and 20.0.
-Next.js with a database was at 76, 75 and 72 already, and the cloned Go app still at 8. No run isolates one change, and the fixes after 3511250 were not timed.
+Next.js with a database was at 76, 75 and 72 already, and the cloned Go app still at 8. No run isolates one change.
+
+## After the later fixes
+
+The same two commands, each on a new VM. No wake failed, and no warm request.
+
+| Single wakes | p50 | p99 | Host's CPUs busy |
+| --- | --- | --- | --- |
+| 2161006 | 21.2, 20.6, 22.0 | 83, 101, 101 | 50, 50, 51% |
+| 235c1b9 | 34.5, 43.9, 43.5 | 130, 132, 127 | 55, 56, 59% |
+
+| p50 of | 2161006 | 235c1b9 | 2161006, with a database | 235c1b9, with a database |
+| --- | --- | --- | --- | --- |
+| Go | 9, 8, 9 | 12, 16, 17 | 11, 12, 13 | 18, 21, 20 |
+| Express | 12, 15, 13 | 12, 15, 16 | 15, 20, 20 | 34, 34, 34 |
+| Next.js | 33, 31, 33 | 33, 32, 37 | 41, 40, 34 | 76, 75, 80 |
+| FastAPI | 19, 21, 17 | 49, 54, 53 | 22, 23, 22 | 57, 55, 57 |
+| Django | 19, 16, 23 | 64, 66, 72 | 20, 18, 21 | 60, 69, 67 |
+| Java | 27, 26, 27 | 24, 24, 31 | 30, 27, 30 | 42, 50, 59 |
+
+So the median wake takes twice as long as with 2161006. The rise since 3511250 is Python's: without a database, FastAPI had a median of 25 ms there and Django 22.
+[872](872-trial-with-an-unchanged-wall-clock.md) delays most gunicorn 20 services by about as much as Django lost. No run isolates that change, and FastAPI's rise was not investigated.
+
+| Warm requests | CPU per request, µs | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 2161006 | 65, 62, 64 | 1.39, 1.21, 1.36 | 10.9, 3.8, 8.8 |
+| c60e16e | 129, 122, 115 | 1.09, 1.07, 1.07 | 63.3, 77.6, 64.5 |
+| nginx, beside c60e16e | 155, 156, 161 | 0.92, 1.17, 0.98 | 4.7, 5.0, 4.6 |
+| HAProxy, beside c60e16e | 184, 193, 190 | 0.94, 0.99, 1.00 | 4.2, 4.3, 4.6 |
+
+With c60e16e the p90 was 31, 34 and 38 ms, against 2.7, 2.1 and 2.6. Latency includes the generator's lag, whose p99 was 53, 68 and 54 ms with c60e16e and at most 2.9 in every other run. The cause was not investigated.

@@ -8,4 +8,6 @@
 
 **Test.** `TestTrialWithAnUnchangedWallClockRulesOutNoTimerIO` checks the flag, and `TestFirstRequestFollowsTheWorkOfOverdueTimers` its effect.
 
-**Cost.** Each wake of such an app waits for quiescence, which takes at least three samples of 2 ms.
+**Cost.** Most gunicorn 20 services wake about 45 ms later, as clones and as resumed instances. The `shutdowns` tester deployed a minimal WSGI app ten times with `gunicorn -w 2`, at a load average of about 50, and took each service's median of seven wakes.
+At 2f223eb, eight services took 57 to 67 ms and two took 19 and 20, against 15 to 19 at 2c3da80 and 16 to 23 at 2161006. This fix's commit slowed nine of ten services, and its parent none of ten, though one of 17 in another count.
+Such a wake waits for `Sandbox.Resumed` and for quiescence; which of them takes the time was not measured. Equal deploys differ, so the first trial probably sees the lost worker only some of the time. If so, this fix misses the fast services.
