@@ -4,6 +4,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // setAvailableMemory waits for a refresh in progress, which reads readBytes without the mutex.
@@ -48,6 +50,25 @@ func TestResumeForAStopMayUseHalfOfTheReserve(t *testing.T) {
 	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve)
 	app.resumeInstance(suspended)
 	app.verifyAndStop()
+}
+
+func TestResumeForAStopReservesMemoryUntilTheExit(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	suspended, monitor := app.suspendInstance(), app.driver.capacity
+	suspended.PrepareIdleResume(false)
+	setAvailableMemory(t, monitor, minimumMemoryReserve)
+	app.resumeInstance(suspended)
+	var violation error
+	for deadline := time.Now().Add(testTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		monitor.mutex.Lock()
+		if monitor.reservedBytes == 0 {
+			violation = errors.New("reservedBytes is 0 before the instance has received SIGTERM")
+		}
+		monitor.mutex.Unlock()
+	}
+	app.verifyAndStop()
+	knownbug.Expect(t, "a mass stop of suspended instances exhausts the host's memory", violation)
 }
 
 func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.T) {

@@ -1,12 +1,14 @@
 package suspension
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func (a *fakeApp) setResumeError(err error) {
@@ -27,6 +29,26 @@ func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
 			f.app.setResumeError(nil)
 			time.Sleep(maxResumeRetryDelay)
 			f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
+		})
+	}
+}
+
+func TestCloseByTheHostLeavesNoTimerOverdue(t *testing.T) {
+	for _, cause := range []error{driver.ErrNoCapacity, driver.ErrSurvivalExpired} {
+		runTest(t, cause.Error(), func(f *fixture) {
+			require.True(f, endIdleInstance(f.startInstance()))
+			f.app.holdsClosedConnection = true
+			f.app.setResumeError(cause)
+			f.SetAdmissionDeadline(time.Second, false)
+			time.Sleep(2 * capacityTimeout)
+			f.app.setResumeError(nil)
+			time.Sleep(maxResumeRetryDelay)
+			f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
+			var violation error
+			if omissions := f.app.sleepOmissions; !omissions[len(omissions)-1] {
+				violation = errors.New("the resume after ShutDownConnections did not have omitsSleep")
+			}
+			knownbug.Expect(f, "an overdue timer writes to a connection that the host has closed", violation)
 		})
 	}
 }
