@@ -96,6 +96,8 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
 		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
 		"trap above a pipeline":            {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
+		"pipeline of standard error":       {"trap 'echo cleaned' TERM; node server.js 2>&1 > access.log | " + cat + "; cat access.log; rm access.log", "cleaned\n" + flushed},
+		"pipeline of another descriptor":   {`exec bash -c 'trap "echo cleaned" TERM; node server.js 3>&1 > access.log | ` + cat + `; cat access.log; rm access.log'`, "cleaned\n" + flushed},
 		"trap above a background job":      {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
 		"trap that ends a worker first":    {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
 		"trap above a background pipeline": {`exec bash -c 'trap "sleep 0.3; kill \$(jobs -p); wait" TERM; node server.js | ` + cat + ` & wait'`, flushed},

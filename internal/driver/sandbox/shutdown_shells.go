@@ -64,11 +64,20 @@ func (p appProcess) readShellStack() string {
 	return string(stack)
 }
 
-// isPipedInto takes pids of the host.
+// isPipedInto takes pids of the host. Redirections can move the pipe to any descriptor of the writer.
 func isPipedInto(writerPID, readerPID int) bool {
-	output, _ := os.Readlink(procfs.FormatPath(writerPID, "fd/1")) // Both calls fail after an exit.
-	input, _ := os.Readlink(procfs.FormatPath(readerPID, "fd/0"))
-	return strings.HasPrefix(output, "pipe:") && output == input
+	input, _ := os.Readlink(procfs.FormatPath(readerPID, "fd/0")) // Each of these calls fails after an exit.
+	if !strings.HasPrefix(input, "pipe:") {
+		return false
+	}
+	paths, _ := filepath.Glob(procfs.FormatPath(writerPID, "fd/*"))
+	return slices.ContainsFunc(paths, func(path string) bool {
+		if output, _ := os.Readlink(path); output != input {
+			return false
+		}
+		link, err := os.Lstat(path) // Its mode tells the write end from an inherited read end.
+		return err == nil && link.Mode()&unix.S_IWUSR != 0
+	})
 }
 
 // canBeForegroundCommand takes pids of the host. It excludes most background commands, whose shell may repeat an equal wait
