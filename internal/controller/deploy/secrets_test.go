@@ -126,6 +126,29 @@ func TestRemovalOfFirstReleaseIsFoundBesideOnePreview(t *testing.T) {
 	knownbug.Expect(t, "the first release stored no base revision, so some removals of secrets cannot be derived", violation)
 }
 
+// r3 is a preview that removed the secret of r2, and becomes the primary revision after the upgrade.
+func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
+	record, txn := newFirstReleaseRecord(t, s, "removed", ""), s.Begin()
+	// r3 has traffic, so that its promotion needs no host.
+	record.Traffic = []*clusterv1.TrafficTarget{{Revision: 2, Percent: 90}, {Revision: 3, Percent: 10}}
+	s.Services.Put(txn, "web", record)
+	_, err := txn.Commit(t.Context())
+	require.NoError(t, err)
+
+	_, err = d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{{Revision: "r3", Percent: 100}}})
+	require.NoError(t, err)
+	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	require.NoError(t, err)
+	var violation error
+	if next.SealedSecrets["SECRET"] != nil {
+		violation = errors.New("the next revision has the removed secret")
+	}
+	knownbug.Expect(t, "the promotion of a preview of the first release does not record its removal of a secret", violation)
+}
+
 func TestPruningKeepsSecretVersionsOfFirstRelease(t *testing.T) {
 	s := storetest.Open(t)
 	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
