@@ -4,8 +4,10 @@
 
 **Cause.** The 64 slots of entry 721 were taken before the request was read, so all sources shared them.
 
-**Fix.** Blobs on the disk have 64 slots of their own.
+**Fix.** Blobs on the disk have 32 of the slots, and the other sources 32.
+
+**Failed attempt.** With 64 slots for each kind, the reproducer of 721 failed: 320 stalled downloads grew the controller by 627 and 643 MiB, against 550 and 573 before. With 32 they grew it by 326 and 343 MiB.
 
 **Test.** `TestStalledBucketBlocksNoDownloadFromDisk`.
 
-**Cost.** A controller that serves both kinds can hold 128 blobs in memory instead of 64.
+**Cost.** Half as many downloads of one kind run at once, so stalled hosts delay the others for longer.

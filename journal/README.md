@@ -612,3 +612,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1015 [A background server of bash got two SIGTERMs](1015-background-server-got-two-sigterms.md)
 - 1016 [A wrapper's message caused a second SIGTERM](1016-message-caused-a-second-sigterm.md)
 - 1017 [A worker that its wrapper does not signal gets half of the timeout](1017-unsignalled-worker-gets-half-of-the-timeout.md)
+- 1020 [A mass stop of suspended instances exhausts the host's memory](1020-mass-stop-exhausts-host-memory.md)
+- 1021 [An overdue timer writes to a connection that the host has closed](1021-timer-writes-to-a-connection-that-the-host-closed.md)
+- 1022 [A pipeline of standard error halved the shutdown timeout](1022-pipeline-of-standard-error-halved-the-shutdown-timeout.md)
+- 1023 [A deploy revives a secret that a promoted preview of the first release removed](1023-promoted-preview-revives-a-removed-secret.md)

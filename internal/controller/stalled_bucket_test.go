@@ -22,7 +22,7 @@ import (
 )
 
 func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
-	const downloadSlotCount = 64
+	const downloadSlotCount = 32
 	c := startCluster(t, clusterOptions{})
 	c.deployApp("web", "content")
 	var stalledCount atomic.Int32
@@ -52,7 +52,7 @@ func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
 	httpClient := node.NewRPCClient(c.hosts[0].Config.Identity, pki.RoleController, "")
 	defer httpClient.CloseIdleConnections()
 	client := clusterv1connect.NewClusterServiceClient(httpClient, node.FormatRPCURL(c.configs[0].ClusterListen))
-	for index := range 2 * downloadSlotCount {
+	for index := range 4 * downloadSlotCount {
 		downloads.Go(func() {
 			_, _ = client.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: "default", Digest: artifact.ComputeDigest(fmt.Append(nil, index))}))
 		})

@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxConcurrentDownloads bounds the local blobs in memory, and the remote ones. Further calls wait for a slot.
-	maxConcurrentDownloads = 64
+	maxConcurrentDownloads = 32
 	// A download that takes longer than chunkTimeout for downloadChunkSize bytes fails and frees its
 	// slot. At that rate, a large blob would miss the host's own timeout several times over.
 	downloadChunkSize = 64 << 10
