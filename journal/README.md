@@ -429,6 +429,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 681 [An answered HTTP/2 upload kept its slot beyond a minute](681-answered-upload-that-the-client-has-not-finished.md)
 - 682 [The stub crashed at its start](682-stub-crashes-at-its-start.md)
 - 683 [One missed poll refused a controller's removal](683-one-missed-poll-refused-a-removal.md)
+- 684 [The race detector stalled the controller's tests](684-race-detector-stalled-controller-tests.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 

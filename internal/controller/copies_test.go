@@ -29,6 +29,15 @@ func (c *testCluster) waitForReadiness(index int, text string) {
 	})
 }
 
+// waitForReportedState returns the controller's state in the first listing whose poll it has answered in time.
+func (c *testCluster) waitForReportedState(name string) (state string) {
+	harness.WaitUntil(c.t, name+" answers a poll", func() bool {
+		state = c.getNodeState(name)
+		return state != "unreachable"
+	})
+	return state
+}
+
 func (c *testCluster) restartWithFullDisk(index int, erasedDirectory string) {
 	c.stops[index]()
 	require.NoError(c.t, os.RemoveAll(filepath.Join(c.configs[index].DataDir, erasedDirectory)))
@@ -41,14 +50,14 @@ func TestReplacementWithoutSpaceForArtifactsStaysLearner(t *testing.T) {
 	c := startCluster(t, clusterOptions{controllerCount: 3, configure: enableAdminListener})
 	c.deployApp("web", "one")
 	c.restartWithFullDisk(2, ".")
-	require.Equal(t, "learner", c.getNodeState("controller-2"))
+	require.Equal(t, "learner", c.waitForReportedState("controller-2"))
 
 	c.stops[2]()
 	c.configs[2].ReservedDiskBytes = 0
 	c.startController(2)
 	c.waitForReadiness(2, "ok")
 	require.Len(t, c.listBlobPaths(2), 2)
-	require.Equal(t, "active", c.getNodeState("controller-2"))
+	require.Equal(t, "active", c.waitForReportedState("controller-2"))
 }
 
 func TestRemovalThatLeavesTooFewCopiesIsRefused(t *testing.T) {
@@ -56,7 +65,7 @@ func TestRemovalThatLeavesTooFewCopiesIsRefused(t *testing.T) {
 	c.deployApp("web", "one")
 	c.waitForBlobCount(2)
 	c.restartWithFullDisk(1, "blobs-v1")
-	require.Equal(t, "unhealthy", c.getNodeState("controller-1"))
+	require.Equal(t, "unhealthy", c.waitForReportedState("controller-1"))
 	c.stops[2]()
 	removeController := func(force bool) error {
 		return c.api.Retry(t.Context(), func() error {
@@ -102,5 +111,5 @@ func TestControllerWhoseBucketRefusesItIsUnhealthy(t *testing.T) {
 		config.BucketURL = bucket.URL + "/artifacts"
 	}})
 	c.waitForReadiness(0, "bucket artifacts is unusable: write: Access Denied")
-	require.Equal(t, "unhealthy", c.getNodeState("controller-0"))
+	require.Equal(t, "unhealthy", c.waitForReportedState("controller-0"))
 }
