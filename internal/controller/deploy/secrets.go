@@ -84,6 +84,10 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 	for name, version := range findFirstReleaseRemovals(specs, a.record) {
 		current.SecretVersions[name] = cmp.Or(current.SecretVersions[name], version)
 	}
+	provenRemovals := findProvenRemovals(specs, a.record)
+	for _, target := range traffic {
+		mergeSecrets(current, &controllerv1.RevisionSpec{SecretVersions: provenRemovals[target.Revision]})
+	}
 	// The previous traffic counts too, because the first release stored no current secrets.
 	for _, target := range slices.Concat(a.record.Traffic, traffic) {
 		mergeSecrets(current, initializeSpec(specs[target.Revision], target.Revision))
@@ -188,6 +192,36 @@ func findFirstReleaseRemovals(specs map[uint64]*controllerv1.RevisionSpec, recor
 		for _, name := range listBaseSecrets(specs, history[:index], revision) {
 			if specs[revision].SealedSecrets[name] == nil && specs[primary].GetSealedSecrets()[name] == nil {
 				removals[name] = max(removals[name], revision)
+			}
+		}
+	}
+	return removals
+}
+
+// findProvenRemovals returns, by revision of the first release and by name, a lower bound of the version of
+// each removal that the revision made or inherited, whichever earlier revision was its base.
+func findProvenRemovals(specs map[uint64]*controllerv1.RevisionSpec, record *clusterv1.ServiceRecord) map[uint64]map[string]uint64 {
+	removals := map[uint64]map[string]uint64{}
+	revisions := slices.Sorted(maps.Keys(specs))
+	for index, revision := range revisions {
+		// Only a deploy prunes revisions, and it retains its own base.
+		isBaseRetained := revision == uint64(index+1) || revision == record.LastRevision
+		if !isBaseRetained || specs[revision].ConfigFile != nil {
+			continue
+		}
+		removals[revision] = map[string]uint64{}
+		for name := range specs[revisions[0]].SealedSecrets {
+			if specs[revision].SealedSecrets[name] != nil {
+				continue
+			}
+			version := revision
+			for _, base := range revisions[:index] {
+				if specs[base].SealedSecrets[name] == nil {
+					version = min(version, removals[base][name])
+				}
+			}
+			if version > 0 {
+				removals[revision][name] = version
 			}
 		}
 	}

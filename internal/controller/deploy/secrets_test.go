@@ -126,27 +126,63 @@ func TestRemovalOfFirstReleaseIsFoundBesideOnePreview(t *testing.T) {
 	knownbug.Expect(t, "the first release stored no base revision, so some removals of secrets cannot be derived", violation)
 }
 
-// r3 is a preview that removed the secret of r2, and becomes the primary revision after the upgrade.
-func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
+// promoteFirstReleaseRevision stores a spec for each of ciphertexts, by revision, and moves the
+// traffic from primary to preview. It returns the ciphertext that the next deploy inherits.
+func promoteFirstReleaseRevision(t *testing.T, ciphertexts map[uint64]string, primary, preview uint64, rollbackStack ...uint64) string {
 	s := storetest.Open(t)
 	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
 	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
-	record, txn := newFirstReleaseRecord(t, s, "removed", ""), s.Begin()
-	// r3 has traffic, so that its promotion needs no host.
-	record.Traffic = []*clusterv1.TrafficTarget{{Revision: 2, Percent: 90}, {Revision: 3, Percent: 10}}
+	record, txn := &clusterv1.ServiceRecord{Key: "web", RollbackStack: rollbackStack}, s.Begin()
+	for _, revision := range slices.Sorted(maps.Keys(ciphertexts)) {
+		spec := &controllerv1.RevisionSpec{Command: []string{"./app"}, Settings: newDefaultSettings()}
+		if ciphertexts[revision] != "" {
+			spec.SealedSecrets = map[string][]byte{"SECRET": []byte(ciphertexts[revision])}
+		}
+		record.LastRevision = revision - 1
+		s.Specs.Put(txn, store.FormatSpecKey("web", appendRevision(record, spec, fmt.Sprint(revision))), spec)
+	}
+	// preview has traffic, so that its promotion needs no host.
+	record.Traffic = []*clusterv1.TrafficTarget{{Revision: primary, Percent: 90}, {Revision: preview, Percent: 10}}
 	s.Services.Put(txn, "web", record)
 	_, err := txn.Commit(t.Context())
 	require.NoError(t, err)
 
-	_, err = d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{{Revision: "r3", Percent: 100}}})
+	_, err = d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{{Revision: fmt.Sprint("r", preview), Percent: 100}}})
 	require.NoError(t, err)
 	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
 	require.NoError(t, err)
+	return string(next.SealedSecrets["SECRET"])
+}
+
+func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
+	for name, test := range map[string]struct {
+		ciphertexts      map[uint64]string
+		primary, preview uint64
+		rollbackStack    []uint64
+		expected         string
+	}{
+		"one preview":                     {map[uint64]string{1: "old", 2: ""}, 1, 2, nil, ""},
+		"second of two previews":          {map[uint64]string{1: "old", 2: "", 3: ""}, 1, 3, nil, ""},
+		"preview before a hotfix":         {map[uint64]string{1: "old", 2: "", 3: "old"}, 3, 2, []uint64{1}, ""},
+		"last revision after pruning":     {map[uint64]string{7: "old", 8: "new", 9: ""}, 8, 9, []uint64{7}, ""},
+		"preview before a rotation":       {map[uint64]string{1: "old", 2: "", 3: "new"}, 3, 2, []uint64{1}, "new"},
+		"inherited earlier removal":       {map[uint64]string{1: "old", 2: "", 3: "new", 4: ""}, 3, 4, []uint64{1, 2}, "new"},
+		"base predates the secret":        {map[uint64]string{1: "", 2: "new", 3: ""}, 2, 3, []uint64{1}, "new"},
+		"pruned base predates the secret": {map[uint64]string{2: "new", 3: "", 4: "new"}, 4, 3, []uint64{2}, "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, test.expected, promoteFirstReleaseRevision(t, test.ciphertexts, test.primary, test.preview, test.rollbackStack...))
+		})
+	}
+}
+
+// r2 added the secret, r3 inherited it, and the preview r4 removed it.
+func TestPromotionAppliesRemovalOfSecretThatAnOlderRevisionLacks(t *testing.T) {
 	var violation error
-	if next.SealedSecrets["SECRET"] != nil {
+	if promoteFirstReleaseRevision(t, map[uint64]string{1: "", 2: "old", 3: "old", 4: ""}, 3, 4, 1, 2) != "" {
 		violation = errors.New("the next revision has the removed secret")
 	}
-	knownbug.Expect(t, "the promotion of a preview of the first release does not record its removal of a secret", violation)
+	knownbug.Expect(t, "a preview of the first release that removed a secret looks like one whose base predates the secret", violation)
 }
 
 func TestPruningKeepsSecretVersionsOfFirstRelease(t *testing.T) {
