@@ -3,6 +3,7 @@
 package process
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -45,6 +46,44 @@ func TestDriverStartsAndRestoresOnAFullDisk(t *testing.T) {
 	spec.Snapshot, err = d.OpenSnapshot(spec.SnapshotPath, spec.EncryptionKey)
 	require.NoError(t, err)
 	require.Equal(t, "intact", callApp(t, restoreSnapshot(t, d, spec), "/shell", "cat __pycache__/*"))
+}
+
+func TestDriverRestartsWithoutReallocatingBlocks(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	mountPoint := t.TempDir()
+	require.NoError(t, syscall.Mount("disk", mountPoint, "tmpfs", 0, "size=64m"))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(mountPoint, syscall.MNT_DETACH)) })
+	config := Config{StateDirectory: mountPoint + "/state", AllowPartialIsolation: true}
+	d, err := New(config)
+	require.NoError(t, err)
+	require.NoError(t, d.Close())
+	// With a second link, a deletion frees no block, as if another writer had taken it.
+	require.NoError(t, filepath.WalkDir(config.StateDirectory, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		return os.Link(path, filepath.Join(mountPoint, rand.Text()))
+	}))
+	require.ErrorIs(t, os.WriteFile(mountPoint+"/filler", make([]byte, 64<<20), 0o600), syscall.ENOSPC)
+	d, err = New(config)
+	require.NoError(t, err)
+	require.NoError(t, d.Close())
+	reserve, err := os.Stat(config.StateDirectory + "/reserve")
+	require.NoError(t, err)
+	require.EqualValues(t, diskReserveBytes, reserve.Size())
+
+	// The missing file stands for one that an upgrade adds to the root.
+	require.NoError(t, os.Remove(d.poolConfig.RootDirectory+"/etc/passwd"))
+	d, err = New(config)
+	if err == nil {
+		require.NoError(t, d.Close())
+	} else {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+	}
+	knownbug.Expect(t, "a start that extends the sandbox root fails if another writer takes the disk reserve", err)
 }
 
 func TestDriverRestartsWithoutFreeInodes(t *testing.T) {

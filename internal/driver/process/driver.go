@@ -27,7 +27,6 @@ import (
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
 	"cirrus.example/cirrus/internal/driver/sandbox/egress"
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/util/quota"
@@ -99,6 +98,17 @@ var _ driver.Driver = (*Driver)(nil)
 // New starts a driver. It returns only when no instance of an earlier driver
 // with the same StateDirectory is running.
 func New(config Config) (*Driver, error) {
+	reservePath := filepath.Join(config.StateDirectory, "reserve")
+	defer allocateDiskReserve(reservePath)
+	d, err := createDriver(config)
+	// Another writer can take the freed blocks, so only a start that has failed deletes the reserve.
+	if (errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)) && os.Remove(reservePath) == nil {
+		return createDriver(config)
+	}
+	return d, err
+}
+
+func createDriver(config Config) (*Driver, error) {
 	ctx, stopResidency := context.WithCancel(context.Background())
 	d := &Driver{capacity: newCapacityMonitor(), stopResidency: stopResidency, suspendedTrialTimeout: defaultSuspendedTrialTimeout}
 	d.suspendedTrialSlots = semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/4)))
@@ -112,7 +122,6 @@ func New(config Config) (*Driver, error) {
 }
 
 func (d *Driver) initialize(config Config) error {
-	defer releaseDiskReserve(filepath.Join(config.StateDirectory, "reserve"))()
 	if err := d.prepareStateDirectory(config); err != nil {
 		return err
 	}
@@ -192,10 +201,7 @@ func (d *Driver) prepareStateDirectory(config Config) error {
 	files[sandbox.ReplacedFilesDirectory+"/.empty"] = nil
 	addNodeFiles(files)
 	addPythonFiles(files)
-	if d.poolConfig.BindPaths, err = rootfs.Build(d.poolConfig.RootDirectory, files); err != nil {
-		return err
-	}
-	if err := extendSiteCustomize(d.poolConfig.RootDirectory); err != nil {
+	if err := sandbox.BuildRoot(&d.poolConfig, files, listSiteCustomizeSuffixes()); err != nil {
 		return err
 	}
 	resolved, err := filepath.EvalSymlinks(directory)

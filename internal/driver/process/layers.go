@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+	"cirrus.example/cirrus/internal/util/inplace"
 )
 
 // layerStore holds the Python bytecode that apps have written, so that a wake mounts it instead
@@ -63,16 +64,7 @@ func (s *layerStore) createTemporaryFile() (int, error) {
 }
 
 // removeAll keeps diskDirectory, since another writer could take its inode before the next start.
-func (s *layerStore) removeAll() error {
-	entries, err := os.ReadDir(s.diskDirectory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(s.diskDirectory, entry.Name())))
-	}
-	return err
-}
+func (s *layerStore) removeAll() error { return inplace.EmptyDirectory(s.diskDirectory) }
 
 // extractedLayer is a directory that exists until its snapshot is closed and has
 // no instance. The methods that count those accept nil.

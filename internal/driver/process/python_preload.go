@@ -6,10 +6,10 @@ import (
 	"archive/tar"
 	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -32,25 +32,18 @@ func addPythonFiles(files map[string][]byte) {
 	files[pythonDirectory+"/"+pythonModuleName+".py"] = preload.PythonTracker
 }
 
-// extendSiteCustomize adds the preload to the sandboxes' copies of the module
-// that the interpreters of Debian and its derivatives load from /etc.
-func extendSiteCustomize(rootDirectory string) error {
-	root, err := os.OpenRoot(rootDirectory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	names, _ := fs.Glob(root.FS(), "etc/python3.*/sitecustomize.py") // The pattern is valid.
+// listSiteCustomizeSuffixes returns, by path, the text that adds the preload to the sandboxes'
+// copies of the module that the interpreters of Debian and its derivatives load from /etc.
+func listSiteCustomizeSuffixes() map[string]string {
+	suffixes := map[string]string{}
+	names, _ := filepath.Glob("/etc/python3.*/sitecustomize.py") // The pattern is valid.
 	for _, name := range names {
-		source, err := root.ReadFile(name)
-		if err != nil { // It is a link to a file outside rootDirectory.
-			continue
-		}
-		if err := root.WriteFile(name, append(source, "\n"+pythonImportLine...), 0o644); err != nil {
-			return fmt.Errorf("add the Python preload: %w", err)
+		suffixes[name] = "\n" + pythonImportLine
+		if target, err := filepath.EvalSymlinks(name); err == nil {
+			suffixes[target] = suffixes[name]
 		}
 	}
-	return nil
+	return suffixes
 }
 
 // createPythonPreloadLayer returns a layer with a .pth file for each virtual

@@ -30,7 +30,7 @@ var ErrPoolClosed = errors.New("the sandbox pool is closed")
 
 // Config configures a Pool.
 type Config struct {
-	// RootDirectory and BindPaths come from rootfs.Build.
+	// RootDirectory and BindPaths come from BuildRoot.
 	RootDirectory string
 	BindPaths     []string
 	// IdentityPath is the file to write for WaitForPredecessor.
@@ -102,9 +102,6 @@ func NewPool(config Config) (*Pool, error) {
 	host, err := resourceview.ReadHost()
 	if err != nil {
 		return nil, fmt.Errorf("read the machine's CPU description: %w", err)
-	}
-	if err := writeDefaultView(&config, host); err != nil {
-		return nil, err
 	}
 	supervisor, err := startSupervisor(context.Background(), config.IsPrivileged, config.RootDirectory, config.BindPaths)
 	if err != nil {

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sandbox/cgroup"
-	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
 )
 
@@ -31,9 +30,7 @@ func buildConfig(t *testing.T) Config {
 		CanGrowReserve:  func() bool { return true },
 		Logger:          slog.Default(),
 	}
-	var err error
-	config.BindPaths, err = rootfs.Build(config.RootDirectory, nil)
-	require.NoError(t, err)
+	require.NoError(t, BuildRoot(&config, nil, nil))
 	return config
 }
 

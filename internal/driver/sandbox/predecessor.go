@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"cirrus.example/cirrus/internal/util/inplace"
 )
 
 const predecessorTimeout = 30 * time.Second
@@ -37,7 +39,7 @@ func (s *supervisor) recordIdentity(path string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, []byte(identity), 0o600)
+	return inplace.WriteFile(path, []byte(identity), 0o600)
 }
 
 // WaitForPredecessor returns once the supervisor recorded at identityPath has

@@ -3,6 +3,8 @@
 package sandbox
 
 import (
+	"fmt"
+	"maps"
 	"path/filepath"
 	"strings"
 
@@ -13,14 +15,20 @@ import (
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
-// writeDefaultView stores the resource view of the default limits in the shared
-// root, so that most wakes create no file and no mount for it.
-func writeDefaultView(config *Config, host resourceview.Host) error {
+// BuildRoot calls rootfs.Build for config.RootDirectory, and sets config.BindPaths. It adds the
+// resource view of the default limits, so that most wakes create no file and no mount for it.
+func BuildRoot(config *Config, extraFiles map[string][]byte, suffixes map[string]string) error {
+	host, err := resourceview.ReadHost()
+	if err != nil {
+		return fmt.Errorf("read the machine's CPU description: %w", err)
+	}
 	files := map[string][]byte{}
 	for path, parts := range host.FormatFiles(resourceview.NewView(config.DefaultLimits)) {
 		files[path] = []byte(strings.Join(parts, ""))
 	}
-	return rootfs.AddFiles(config.RootDirectory, files)
+	maps.Copy(files, extraFiles)
+	config.BindPaths, err = rootfs.Build(config.RootDirectory, files, suffixes)
+	return err
 }
 
 func addReplaceProcFiles(program *syscallvm.Program) {

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"cirrus.example/cirrus/internal/util/atomicfile"
+	"cirrus.example/cirrus/internal/util/inplace"
 )
 
 // temporaryName is the subdirectory for entries that are being filled or removed.
@@ -48,7 +49,7 @@ type Handle struct {
 // unfinished.
 func Open(root string) (*Cache, error) {
 	temporary := filepath.Join(root, temporaryName)
-	if err := errors.Join(os.RemoveAll(temporary), atomicfile.MkdirAll(temporary, 0o700)); err != nil {
+	if err := errors.Join(inplace.EmptyDirectory(temporary), atomicfile.MkdirAll(temporary, 0o700)); err != nil {
 		return nil, fmt.Errorf("open cache %s: %w", root, err)
 	}
 	return &Cache{root: root, handleCounts: map[string]int{}}, nil

@@ -89,3 +89,20 @@ func TestKeyMustBeAFileName(t *testing.T) {
 		require.ErrorContains(t, err, "not a valid file name")
 	}
 }
+
+func TestOpenKeepsTheTemporaryDirectory(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.MkdirAll(filepath.Join(root, temporaryName, "unfinished"), 0o700))
+	directory, err := os.Open(filepath.Join(root, temporaryName)) // keeps the inode number from being reused
+	require.NoError(t, err)
+	defer directory.Close()
+	before, err := directory.Stat()
+	require.NoError(t, err)
+
+	_, err = Open(root)
+	require.NoError(t, err)
+	after, err := os.Stat(directory.Name())
+	require.NoError(t, err)
+	require.True(t, os.SameFile(before, after))
+	require.NoDirExists(t, filepath.Join(directory.Name(), "unfinished"))
+}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/model/systemfiles"
+	"cirrus.example/cirrus/internal/util/inplace"
 )
 
 // Paths and names inside a sandbox.
@@ -63,13 +64,11 @@ var symlinks = map[string]string{
 // every host, because a snapshot identifies an open file by its time and size.
 var GeneratedTime = time.Unix(1, 0)
 
-// Build replaces directory with a new root that also holds extraFiles, by
-// absolute path. It returns the host paths to bind at the same paths in it.
-func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, err error) {
-	if err := os.RemoveAll(directory); err != nil {
-		return nil, err
-	}
-	root := &builder{directory: directory, directories: map[string]bool{}}
+// Build makes directory a root that also holds extraFiles, and appends suffixes to its copies of the
+// host's files, both by absolute path. It returns the host paths to bind at the same paths in it.
+// It reuses the entries of an earlier root, which no sandbox may still use, so it needs no free block for them.
+func Build(directory string, extraFiles map[string][]byte, suffixes map[string]string) (bindPaths []string, err error) {
+	root := &builder{directory: directory, suffixes: suffixes, addedPaths: map[string]bool{}}
 	for _, path := range []string{AppDirectory, ScratchDirectory, "/proc"} {
 		root.addDirectory(path)
 	}
@@ -104,29 +103,19 @@ func Build(directory string, extraFiles map[string][]byte) (bindPaths []string, 
 	for path, target := range symlinks {
 		root.addSymlink(path, target)
 	}
+	root.removeStaleEntries("/")
 	if root.err != nil {
 		return nil, fmt.Errorf("build the sandbox root in %s: %w", directory, root.err)
 	}
 	return bindPaths, nil
 }
 
-// AddFiles writes files, by absolute path, to a root that Build created. It skips
-// those that exist, so a second call succeeds on a full disk.
-func AddFiles(directory string, files map[string][]byte) error {
-	root := &builder{directory: directory, directories: map[string]bool{}}
-	for path, contents := range files {
-		if _, err := os.Stat(filepath.Join(directory, path)); err != nil {
-			root.addFile(path, contents, GeneratedTime)
-		}
-	}
-	return root.err
-}
-
 // builder creates world-readable entries whatever the umask, and keeps the first error.
 type builder struct {
-	directory   string
-	directories map[string]bool
-	err         error
+	directory  string
+	suffixes   map[string]string
+	addedPaths map[string]bool
+	err        error
 }
 
 func (b *builder) recordError(err error) {
@@ -135,41 +124,77 @@ func (b *builder) recordError(err error) {
 	}
 }
 
-// prepareEntry creates the parents of path and returns its location on the host.
-func (b *builder) prepareEntry(path string) string {
+// prepareEntry creates the parents of path and returns its location on the host. It
+// returns the status of an existing entry of fileType that this user owns, and deletes any other entry.
+func (b *builder) prepareEntry(path string, fileType uint32) (location string, existing *unix.Stat_t) {
 	if path != "/" {
 		b.addDirectory(filepath.Dir(path))
 	}
-	return filepath.Join(b.directory, path)
+	b.addedPaths[path] = true
+	location = filepath.Join(b.directory, path)
+	var status unix.Stat_t
+	if unix.Lstat(location, &status) == nil && status.Mode&unix.S_IFMT == fileType && int(status.Uid) == os.Geteuid() {
+		return location, &status
+	}
+	b.recordError(os.RemoveAll(location))
+	return location, nil
+}
+
+// removeStaleEntries deletes the entries under the directory at path that only an earlier root had.
+func (b *builder) removeStaleEntries(path string) {
+	entries, err := os.ReadDir(filepath.Join(b.directory, path))
+	b.recordError(err)
+	for _, entry := range entries {
+		if child := filepath.Join(path, entry.Name()); !b.addedPaths[child] {
+			b.recordError(os.RemoveAll(filepath.Join(b.directory, child)))
+		} else if entry.IsDir() {
+			b.removeStaleEntries(child)
+		}
+	}
 }
 
 func (b *builder) addDirectory(path string) {
-	if !b.directories[path] {
-		b.directories[path] = true
-		location := b.prepareEntry(path)
+	if !b.addedPaths[path] {
+		location, _ := b.prepareEntry(path, unix.S_IFDIR)
 		b.recordError(os.MkdirAll(location, 0o755))
 		b.recordError(os.Chmod(location, 0o755))
 	}
 }
 
 func (b *builder) addFile(path string, contents []byte, modified time.Time) {
-	location := b.prepareEntry(path)
-	b.recordError(os.WriteFile(location, contents, 0o644))
+	location, _ := b.prepareEntry(path, unix.S_IFREG)
+	// On a copy-on-write filesystem, even an overwrite needs free blocks.
+	previous, err := os.ReadFile(location)
+	isUnchanged := err == nil && bytes.Equal(previous, contents)
+	if !isUnchanged && inplace.WriteFile(location, contents, 0o644) != nil {
+		b.recordError(os.RemoveAll(location)) // The file can be read-only or have a bad block.
+		b.recordError(os.WriteFile(location, contents, 0o644))
+	}
 	b.recordError(os.Chmod(location, 0o644))
 	b.recordError(os.Chtimes(location, modified, modified))
 }
 
 func (b *builder) addSymlink(path, target string) {
-	b.recordError(os.Symlink(target, b.prepareEntry(path)))
+	location, _ := b.prepareEntry(path, unix.S_IFLNK)
+	if previous, err := os.Readlink(location); err != nil || previous != target {
+		b.recordError(os.RemoveAll(location))
+		b.recordError(os.Symlink(target, location))
+	}
 }
 
 // copyDevice creates a node for the host's device at path, which saves a mount in
 // every sandbox. It returns false without CAP_MKNOD, or on a nodev filesystem.
 func (b *builder) copyDevice(path string) bool {
-	location := b.prepareEntry(path)
+	location, existing := b.prepareEntry(path, unix.S_IFCHR)
 	var status unix.Stat_t
-	if unix.Stat(path, &status) != nil || unix.Mknod(location, unix.S_IFCHR, int(status.Rdev)) != nil {
+	if unix.Stat(path, &status) != nil {
 		return false
+	}
+	if existing == nil || existing.Rdev != status.Rdev {
+		b.recordError(os.RemoveAll(location))
+		if unix.Mknod(location, unix.S_IFCHR, int(status.Rdev)) != nil {
+			return false
+		}
 	}
 	b.recordError(os.Chmod(location, 0o666))
 	device, err := os.Open(location)
@@ -200,7 +225,7 @@ func (b *builder) copyTree(source string) {
 		case info.Mode().IsRegular() && info.Mode()&0o004 != 0:
 			contents, err := os.ReadFile(path)
 			b.recordError(err)
-			b.addFile(path, contents, info.ModTime())
+			b.addFile(path, append(contents, b.suffixes[path]...), info.ModTime())
 		}
 		return nil
 	}))

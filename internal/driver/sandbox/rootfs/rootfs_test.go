@@ -3,33 +3,78 @@
 package rootfs
 
 import (
-	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"cirrus.example/cirrus/test/harness/knownbug"
+	"golang.org/x/sys/unix"
 )
 
 func TestRebuildFreesNoBlockThatAnotherWriterCouldTake(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "root")
-	_, err := Build(directory, nil)
+	_, err := Build(directory, nil, nil)
 	require.NoError(t, err)
-	file, err := os.Open(filepath.Join(directory, "etc/passwd")) // keeps the inode number from being reused
-	require.NoError(t, err)
-	defer file.Close()
-	before, err := file.Stat()
-	require.NoError(t, err)
-
-	_, err = Build(directory, nil)
-	require.NoError(t, err)
-	after, err := os.Stat(file.Name())
-	require.NoError(t, err)
-	var violation error
-	if !os.SameFile(before, after) {
-		violation = errors.New("an unchanged file was deleted and written again")
+	before := map[string]fs.FileInfo{}
+	for _, path := range []string{"/", "/etc", "/etc/passwd", "/etc/localtime"} {
+		file, err := os.OpenFile(directory+path, unix.O_PATH|unix.O_NOFOLLOW, 0) // keeps the inode number from being reused
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, file.Close()) })
+		before[path], err = file.Stat()
+		require.NoError(t, err)
 	}
-	knownbug.Expect(t, "a host does not start on a full disk beside an active writer", violation)
+
+	_, err = Build(directory, nil, nil)
+	require.NoError(t, err)
+	for path := range before {
+		after, err := os.Lstat(directory + path)
+		require.NoError(t, err)
+		require.True(t, os.SameFile(before[path], after), path)
+	}
+}
+
+// describeTree returns the mode and the content or target of each entry, by path in directory.
+func describeTree(t *testing.T, directory string) map[string]string {
+	entries := map[string]string{}
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+		require.NoError(t, err)
+		description, _ := os.Readlink(path)
+		if info.Mode().IsRegular() {
+			contents, err := os.ReadFile(path)
+			require.NoError(t, err)
+			description = info.ModTime().String() + string(contents)
+		}
+		entries[path[len(directory):]] = info.Mode().String() + description
+		return nil
+	}))
+	return entries
+}
+
+func TestRebuildEqualsFirstBuild(t *testing.T) {
+	directory, outsideDirectory := filepath.Join(t.TempDir(), "root"), t.TempDir()
+	files, suffixes := map[string][]byte{"/etc/cirrus/script": []byte("#!/bin/sh\n")}, map[string]string{"/etc/ld.so.conf": "# suffix\n"}
+	_, err := Build(directory, files, suffixes)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(outsideDirectory+"/file", []byte("outside"), 0o600))
+	expected, expectedOutside := describeTree(t, directory), describeTree(t, outsideDirectory)
+
+	for path, target := range map[string]string{"/etc/cirrus": outsideDirectory, "/etc/group": outsideDirectory + "/file", "/run": "/other", "/stale": outsideDirectory} {
+		require.NoError(t, os.RemoveAll(directory+path))
+		require.NoError(t, os.Symlink(target, directory+path))
+	}
+	for _, path := range []string{"/etc/hosts", "/dev/null", "/dev/fd", "/etc/stale"} {
+		require.NoError(t, os.RemoveAll(directory+path))
+		require.NoError(t, os.MkdirAll(directory+path+"/child", 0o700))
+	}
+	for _, path := range []string{"/etc/hostname", "/etc/passwd", "/app/stale"} {
+		require.NoError(t, os.WriteFile(directory+path, []byte("content of another length"), 0o600))
+	}
+	require.NoError(t, os.Chmod(directory+"/etc/passwd", 0o400))
+	require.NoError(t, os.Chmod(directory+"/etc", 0o700))
+
+	_, err = Build(directory, files, suffixes)
+	require.NoError(t, err)
+	require.Equal(t, expected, describeTree(t, directory))
+	require.Equal(t, expectedOutside, describeTree(t, outsideDirectory))
 }
