@@ -430,6 +430,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 682 [The stub crashed at its start](682-stub-crashes-at-its-start.md)
 - 683 [One missed poll refused a controller's removal](683-one-missed-poll-refused-a-removal.md)
 - 684 [The race detector stalled the controller's tests](684-race-detector-stalled-controller-tests.md)
+- 685 [Waiting uploads blocked their HTTP/2 connection](685-waiting-uploads-blocked-their-connection.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 
@@ -616,4 +617,5 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1020 [A mass stop of suspended instances exhausts the host's memory](1020-mass-stop-exhausts-host-memory.md)
 - 1021 [An overdue timer writes to a connection that the host has closed](1021-timer-writes-to-a-connection-that-the-host-closed.md)
 - 1022 [A pipeline of standard error halved the shutdown timeout](1022-pipeline-of-standard-error-halved-the-shutdown-timeout.md)
-- 1023 [A deploy revives a secret that a promoted preview of the first release removed](1023-promoted-preview-revives-a-removed-secret.md)
+- 1023 [A deploy revived a secret that a promoted preview of the first release removed](1023-promoted-preview-revives-a-removed-secret.md)
+- 1030 [A host did not start on a full disk beside an active writer](1030-active-writer-blocked-a-host-start.md)

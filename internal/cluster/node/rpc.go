@@ -22,6 +22,9 @@ const (
 	pingTimeout  = 10 * time.Second
 	// maxConcurrentCalls bounds the calls on one connection; clients open another beyond it.
 	maxConcurrentCalls = 2000
+	// maxPublicStreams and publicStreamWindowBytes bound the unread request bodies on a connection of ServeHTTP.
+	maxPublicStreams        = 250
+	publicStreamWindowBytes = 256 << 10
 )
 
 // ErrRemoved is why the controllers refuse a node that an operator has removed.
@@ -80,7 +83,11 @@ func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity
 
 // ServeHTTP serves handler until ctx ends, then closes listener and every connection and returns nil.
 func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	return runServer(ctx, listener, newServer(handler))
+	server := newServer(handler)
+	server.HTTP2.MaxConcurrentStreams, server.HTTP2.MaxReceiveBufferPerStream = maxPublicStreams, publicStreamWindowBytes
+	// With a smaller connection window, the bodies of waiting requests would block those of running ones.
+	server.HTTP2.MaxReceiveBufferPerConnection = maxPublicStreams * publicStreamWindowBytes
+	return runServer(ctx, listener, server)
 }
 
 func newServer(handler http.Handler) *http.Server {

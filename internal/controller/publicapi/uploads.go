@@ -17,21 +17,32 @@ import (
 	"cirrus.example/cirrus/internal/controller/rpcerror"
 	"cirrus.example/cirrus/internal/model/appconfig"
 	"cirrus.example/cirrus/internal/model/artifact"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 const (
 	maxProjectUploadCount = 32
 	// maxProjectArchiveCount is lower, because an import holds its whole list of files.
 	maxProjectArchiveCount = 4
-	uploadStallTimeout     = 30 * time.Second
+	// maxProjectStreamCount bounds the running and waiting HTTP/2 uploads, each of which has its receive window in memory.
+	maxProjectStreamCount = 512
+	uploadStallTimeout    = 30 * time.Second
 )
 
 // limitUploads bounds the request bodies that one project's tokens have in memory. Further uploads wait unread.
 // An upload that sends nothing for stallTimeout fails, and so releases its slot.
 func limitUploads(handler http.Handler, maxCount int64, stallTimeout time.Duration) http.Handler {
 	var semaphores sync.Map
+	var streams quota.Counter
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		value, _ := semaphores.LoadOrStore(access.GetPrincipal(r.Context()).Project, semaphore.NewWeighted(maxCount))
+		project := access.GetPrincipal(r.Context()).Project
+		var streamCharge quota.Charge
+		if r.ProtoMajor == 2 && !streamCharge.TryAcquire(&streams, project, maxProjectStreamCount) {
+			_ = connect.NewErrorWriter().Write(w, r, rpcerror.NewUnavailable("the project has %d unfinished uploads; repeat this one later", maxProjectStreamCount))
+			return
+		}
+		defer streamCharge.Release()
+		value, _ := semaphores.LoadOrStore(project, semaphore.NewWeighted(maxCount))
 		if uploads := value.(*semaphore.Weighted); uploads.Acquire(r.Context(), 1) == nil {
 			defer uploads.Release(1)
 			limited := *r // The server inspects the type of r.Body to decide whether to drain it.
@@ -106,6 +117,9 @@ func (s *Server) importArchive(r *http.Request) (*archiveResponse, error) {
 	})
 	if storeError != nil {
 		return nil, storeError
+	}
+	if connect.CodeOf(err) == connect.CodeUnavailable { // The upload stalled; the archive may be valid.
+		return nil, err
 	}
 	return &archiveResponse{digest, filter.ExcludedCredentials}, rpcerror.CheckArguments(err)
 }
