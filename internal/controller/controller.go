@@ -115,7 +115,7 @@ func (c *controller) serve(ctx context.Context, clusterListener, apiListener net
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return node.ServeRPC(ctx, clusterListener, c.config.Identity, mux) })
-	group.Go(func() error { return node.ServeHTTP(ctx, apiListener, &c.api) })
+	group.Go(func() error { return node.ServeAPI(ctx, apiListener, &c.api) })
 	group.Go(func() error { return c.config.ServeAdmin(ctx, c.metrics, c.checkReady) })
 	group.Go(func() error { return renewal.Run(ctx, c.config.Identity, signOwnKey) })
 	group.Go(func() error { return c.runStore(ctx) })

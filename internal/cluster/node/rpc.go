@@ -22,7 +22,7 @@ const (
 	pingTimeout  = 10 * time.Second
 	// maxConcurrentCalls bounds the calls on one connection; clients open another beyond it.
 	maxConcurrentCalls = 2000
-	// maxPublicStreams and publicStreamWindowBytes bound the unread request bodies on a connection of ServeHTTP.
+	// maxPublicStreams and publicStreamWindowBytes bound the unread request bodies on a connection of ServeAPI.
 	maxPublicStreams        = 250
 	publicStreamWindowBytes = 256 << 10
 )
@@ -83,6 +83,11 @@ func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity
 
 // ServeHTTP serves handler until ctx ends, then closes listener and every connection and returns nil.
 func ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	return runServer(ctx, listener, newServer(handler))
+}
+
+// ServeAPI is ServeHTTP for a handler that lets requests wait with their bodies unread.
+func ServeAPI(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := newServer(handler)
 	server.HTTP2.MaxConcurrentStreams, server.HTTP2.MaxReceiveBufferPerStream = maxPublicStreams, publicStreamWindowBytes
 	// With a smaller connection window, the bodies of waiting requests would block those of running ones.

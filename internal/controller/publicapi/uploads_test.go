@@ -31,7 +31,7 @@ func TestWaitingUploadsDoNotBlockTheirHTTP2Connection(t *testing.T) {
 			w.WriteHeader(http.StatusBadRequest)
 		}
 	}), 1, uploadStallTimeout)
-	go func() { _ = node.ServeHTTP(t.Context(), listener, handler) }()
+	go func() { _ = node.ServeAPI(t.Context(), listener, handler) }()
 
 	var uploads errgroup.Group
 	body := make([]byte, 4<<20)
