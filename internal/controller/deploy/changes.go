@@ -103,6 +103,7 @@ func (d *Deployer) planSpec(ctx context.Context, a *attempt, project string, req
 		return nil, err
 	}
 	mergeSecrets(base, secrets)
+	pruneSecretVersions(base) // The service's current secrets have the earlier removals.
 	applyConfigFile(a, base, request, defaults)
 	resetForcedCloning(a, base, request)
 	spec, err := d.mergeSpec(project, base, request, a.getNextRevision())

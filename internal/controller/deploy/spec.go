@@ -51,7 +51,6 @@ func (d *Deployer) mergeSpec(project string, base *controllerv1.RevisionSpec, re
 	spec.SnapshotScope = inheritSnapshotScope(base, spec)
 	maps.Copy(spec.Env, base.Env)
 	maps.Copy(spec.SealedSecrets, base.SealedSecrets)
-	pruneSecretVersions(spec) // The service's current secrets have the earlier removals.
 	for _, name := range request.UnsetEnv {
 		unsetVariable(spec, name, revision)
 	}
