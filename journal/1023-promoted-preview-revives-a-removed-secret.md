@@ -8,6 +8,8 @@
 
 Two alternatives were rejected without an implementation. Taking the base from the rollback stack drops a secret when two previews are promoted in order. A spec's store revision would show that its deploy was the service's last change, but the packing of specs erases it.
 
+**Regression.** The `reuse` tester showed that a rollback then dropped a secret whose removal an earlier rollback of the first release had undone. A rollback to an older revision now applies no such removal (`TestRollbackAppliesRemovalOfFirstReleaseOnlyForward`). `cirrus traffic` does, since that history equals a preview before a hotfix.
+
 **Still open.** The removal is lost if a retained revision predates the secret, or if an older revision is pruned and the preview is not the last one.
 
 **Test.** `TestPromotionAppliesRemovalOfFirstRelease`. `TestPromotionAppliesRemovalOfSecretThatAnOlderRevisionLacks` is marked as a known bug.

@@ -128,6 +128,7 @@ func (d *Deployer) Rollback(ctx context.Context, key string, request *cirrusv1.R
 			return 0, err
 		}
 		abandoned := a.record.Traffic
+		a.isRollback = revision < FindPrimaryRevision(abandoned)
 		err = d.planTraffic(ctx, a, newFullTraffic(revision))
 		// A second rollback goes further back, and does not return to an abandoned revision.
 		// A request that names a newer revision rolls forward, and abandons no older one.

@@ -87,6 +87,8 @@ type idempotentRequest interface {
 
 // attempt is one try to commit a change.
 type attempt struct {
+	// isRollback is set by a rollback to a revision older than the primary one.
+	isRollback bool
 	// record is a private copy. It is a tombstone if the service does not exist.
 	record   *clusterv1.ServiceRecord
 	txn      *store.Transaction

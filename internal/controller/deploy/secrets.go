@@ -84,9 +84,11 @@ func (d *Deployer) putCurrentSecrets(ctx context.Context, a *attempt, traffic []
 	for name, version := range findFirstReleaseRemovals(specs, a.record) {
 		current.SecretVersions[name] = cmp.Or(current.SecretVersions[name], version)
 	}
-	provenRemovals := findProvenRemovals(specs, a.record)
-	for _, target := range traffic {
-		mergeSecrets(current, &controllerv1.RevisionSpec{SecretVersions: provenRemovals[target.Revision]})
+	if !a.isRollback { // In the first release, an earlier rollback may have undone the removal.
+		provenRemovals := findProvenRemovals(specs, a.record)
+		for _, target := range traffic {
+			mergeSecrets(current, &controllerv1.RevisionSpec{SecretVersions: provenRemovals[target.Revision]})
+		}
 	}
 	// The previous traffic counts too, because the first release stored no current secrets.
 	for _, target := range slices.Concat(a.record.Traffic, traffic) {

@@ -126,9 +126,8 @@ func TestRemovalOfFirstReleaseIsFoundBesideOnePreview(t *testing.T) {
 	knownbug.Expect(t, "the first release stored no base revision, so some removals of secrets cannot be derived", violation)
 }
 
-// promoteFirstReleaseRevision stores a spec for each of ciphertexts, by revision, and moves the
-// traffic from primary to preview. It returns the ciphertext that the next deploy inherits.
-func promoteFirstReleaseRevision(t *testing.T, ciphertexts map[uint64]string, primary, preview uint64, rollbackStack ...uint64) string {
+// newFirstReleaseDeployer stores a spec for each of ciphertexts, by revision.
+func newFirstReleaseDeployer(t *testing.T, ciphertexts map[uint64]string, primary, preview uint64, rollbackStack ...uint64) *Deployer {
 	s := storetest.Open(t)
 	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
 	d := New(Config{Store: s, Metrics: prometheus.NewRegistry()})
@@ -146,12 +145,30 @@ func promoteFirstReleaseRevision(t *testing.T, ciphertexts map[uint64]string, pr
 	s.Services.Put(txn, "web", record)
 	_, err := txn.Commit(t.Context())
 	require.NoError(t, err)
+	return d
+}
 
-	_, err = d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{{Revision: fmt.Sprint("r", preview), Percent: 100}}})
+// promoteFirstReleaseRevision moves the traffic from primary to preview. It returns the ciphertext that the next deploy inherits.
+func promoteFirstReleaseRevision(t *testing.T, ciphertexts map[uint64]string, primary, preview uint64, rollbackStack ...uint64) string {
+	d := newFirstReleaseDeployer(t, ciphertexts, primary, preview, rollbackStack...)
+	_, err := d.SetTraffic(t.Context(), "web", &cirrusv1.SetTrafficRequest{Traffic: []*cirrusv1.TrafficTarget{{Revision: fmt.Sprint("r", preview), Percent: 100}}})
 	require.NoError(t, err)
-	next, err := d.planSpec(t.Context(), &attempt{record: s.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
+	return getInheritedCiphertext(t, d)
+}
+
+func getInheritedCiphertext(t *testing.T, d *Deployer) string {
+	next, err := d.planSpec(t.Context(), &attempt{record: d.config.Store.Services.Get("web")}, "default", &cirrusv1.DeployRequest{})
 	require.NoError(t, err)
 	return string(next.SealedSecrets["SECRET"])
+}
+
+func TestRollbackAppliesRemovalOfFirstReleaseOnlyForward(t *testing.T) {
+	for primary, expected := range map[uint64]string{1: "", 3: "old"} {
+		d := newFirstReleaseDeployer(t, map[uint64]string{1: "old", 2: "", 3: "old"}, primary, 2)
+		_, err := d.Rollback(t.Context(), "web", &cirrusv1.RollbackRequest{Revision: "r2"})
+		require.NoError(t, err)
+		require.Equal(t, expected, getInheritedCiphertext(t, d), "primary revision r%d", primary)
+	}
 }
 
 func TestPromotionAppliesRemovalOfFirstRelease(t *testing.T) {
