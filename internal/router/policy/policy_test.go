@@ -296,3 +296,15 @@ func TestRefusedWakeWaitsForAStalledReplica(t *testing.T) {
 	request.rejectStream(failure.NoCapacity, session.RetryElsewhere)
 	require.Equal(t, failure.NoCapacity, request.code)
 }
+
+func TestLateSubmissionIsRefusedAtItsDeadlineDespiteYoungerRequests(t *testing.T) {
+	for _, remainingTime := range []time.Duration{0, time.Second} {
+		f := newFixture()
+		younger := f.submitRequests(3 * initialWindowSize)
+		older := &fakeRequest{fixture: f}
+		f.scheduler.Submit(&older.Request, "app", older, f.now-DefaultWaitTimeout+remainingTime)
+		f.advanceClock(remainingTime + tickInterval)
+		require.Equal(t, failure.Unavailable, older.code)
+		require.Zero(t, younger[len(younger)-1].code)
+	}
+}

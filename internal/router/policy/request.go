@@ -195,11 +195,19 @@ func (r *Request) detach() {
 	}
 }
 
+// isOlderThan orders requests by arrivalTime, which precedes Submit for an HTTP/2 stream that has waited for a pin.
+func (r *Request) isOlderThan(other *Request) bool {
+	if r.arrivalTime != other.arrivalTime {
+		return r.arrivalTime < other.arrivalTime
+	}
+	return r.sequenceNumber < other.sequenceNumber
+}
+
 // dispatchOrQueue starts a new round for a detached request.
 func (r *Request) dispatchOrQueue() {
 	r.triedHosts, r.hints, r.refusalCode = r.triedHosts[:0], nil, failure.None
 	queue := r.service.queue
-	if isOldest := len(queue) == 0 || r.sequenceNumber < queue[0].sequenceNumber; isOldest && r.tryDispatch() {
+	if isOldest := len(queue) == 0 || r.isOlderThan(queue[0]); isOldest && r.tryDispatch() {
 		return
 	}
 	if !r.wasQueued {

@@ -145,7 +145,7 @@ func (s *service) selectTimeoutCode(request *Request) failure.Code {
 type requestList []*Request
 
 func (h requestList) Len() int           { return len(h) }
-func (h requestList) Less(i, j int) bool { return h[i].sequenceNumber < h[j].sequenceNumber }
+func (h requestList) Less(i, j int) bool { return h[i].isOlderThan(h[j]) }
 
 func (h requestList) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
