@@ -119,7 +119,9 @@ func (c *connection) OnEarlyResponseEnd(trailers []byte) {
 		c.conn.CloseWrite()
 	}
 	// A client may close as soon as it has the response, with its body still unread in the socket.
+	// Its kernel forgets that socket after tcp_fin_timeout, and answers a keep-alive probe with a reset.
 	c.state = stateUploading
+	c.conn.DeferErrorUntilRead()
 	c.restartWithheldBodyTimer()
 }
 
@@ -133,6 +135,7 @@ func (c *connection) restartWithheldBodyTimer() {
 
 func (c *connection) OnResponseEnd(trailers []byte) {
 	c.finishUpload()
+	c.conn.StopDeferringErrors()
 	if c.framing == framingChunked {
 		c.writeLastChunk(trailers)
 	}

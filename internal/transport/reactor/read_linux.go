@@ -20,6 +20,9 @@ func (c *Conn) ResumeRead() {
 // the input that precedes it has been presented. By default it is reported at once.
 func (c *Conn) DeferErrorUntilRead() { c.flags |= flagDefersError }
 
+// StopDeferringErrors undoes DeferErrorUntilRead for later errors.
+func (c *Conn) StopDeferringErrors() { c.flags &^= flagDefersError }
+
 // HasPendingInput reports whether input, a close or an error is known to be waiting.
 func (c *Conn) HasPendingInput() bool { return c.has(flagReadable|flagPeerClosed) || c.input.Len() > 0 }
 
