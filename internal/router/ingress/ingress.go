@@ -47,6 +47,8 @@ type Options struct {
 	// MaxBacklogSize and BacklogInterval are those of http2server.Config. They have no flag.
 	MaxBacklogSize  int64
 	BacklogInterval time.Duration
+	// AcknowledgementTimeout is the argument of reactor.Conn.SetAcknowledgementTimeout. It has no flag.
+	AcknowledgementTimeout time.Duration
 	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
 	// Without ProxyProtocol they are HTTP proxies, whose connections are not pinned to a revision.
 	TrustedProxies []netip.Prefix
@@ -190,6 +192,7 @@ func (i *Ingress) serveOnLoop(peer rewrite.Peer, adopt func(*reactor.Loop, react
 	loop := i.config.Dispatchers.SelectLoop(peer.PlacementKey)
 	return loop.Post(func() {
 		if conn, err := adopt(loop, reactor.NopHandler{}); err == nil {
+			conn.SetAcknowledgementTimeout(cmp.Or(i.config.AcknowledgementTimeout, defaultAcknowledgementTimeout))
 			serve(conn, peer)
 		} else { // adopt has closed the socket
 			i.config.Connections.remove()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +18,9 @@ const (
 	keepAliveIntervalSeconds = 10
 	keepAliveProbeCount      = 6
 )
+
+// defaultAcknowledgementTimeout does the same for a stream with unacknowledged output, which suspends keep-alive.
+const defaultAcknowledgementTimeout = (keepAliveIdleSeconds + keepAliveProbeCount*keepAliveIntervalSeconds) * time.Second
 
 // Listeners are a router's client ports. TLS may be nil.
 type Listeners struct {

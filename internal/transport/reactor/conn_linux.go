@@ -50,6 +50,7 @@ type Conn struct {
 	loop    *Loop
 	handler Handler
 	tls     *tlsTransport
+	monitor *acknowledgementMonitor
 	input   Buffer // what OnData left
 	output  Buffer // bytes for the socket; ciphertext under TLS
 	errno   syscall.Errno
@@ -129,6 +130,7 @@ func (l *Loop) receiveMoved(conn *Conn) *Conn {
 		return nil
 	}
 	conn.queueRead()
+	conn.monitor.startTimer()
 	if conn.Buffered() > 0 || conn.has(flagShutdownDue) {
 		conn.queueFlush()
 	}
@@ -139,6 +141,10 @@ func (l *Loop) receiveMoved(conn *Conn) *Conn {
 // Queues that still refer to c then skip it.
 func (c *Conn) takeState() *Conn {
 	successor := *c
+	if c.monitor != nil {
+		c.monitor.stopTimer()
+		c.monitor.conn = &successor
+	}
 	successor.flags &^= flagReadQueued | flagFlushQueued
 	*c = Conn{loop: c.loop, fd: -1, flags: flagClosed | c.flags&flagHasSent}
 	return &successor
@@ -181,6 +187,7 @@ func (c *Conn) fail(err error) {
 }
 
 func (c *Conn) destroy() {
+	c.monitor.stopTimer()
 	c.loop.releaseSlot(c.slot)
 	closeSocket(c.fd)
 	c.input.Reset()

@@ -67,6 +67,7 @@ func (c *Conn) Close() {
 	closing := &closingConn{conn: c.takeState()}
 	closing.conn.handler = closing
 	closing.conn.ResumeRead()
+	closing.conn.monitor.startTimer()
 	c.loop.registrations[closing.conn.slot].source = closing.conn
 	closing.OnTimer()
 }
@@ -84,6 +85,7 @@ func (c *Conn) Flush() {
 		}
 		if byteCount > 0 {
 			c.flags |= flagHasSent
+			c.monitor.startTimer()
 			c.output.Discard(byteCount)
 		}
 	}

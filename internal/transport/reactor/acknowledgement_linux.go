@@ -1,0 +1,73 @@
+package reactor
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	checksPerAcknowledgementTimeout = 9
+	// minUnansweredRetryCount keeps one lost packet from ending a connection whose retries are minutes apart.
+	minUnansweredRetryCount = 2
+)
+
+// SetAcknowledgementTimeout makes the connection fail with ETIMEDOUT once the peer's kernel has
+// answered no retransmission or window probe for timeout. TCP keep-alive does not run while output
+// is unacknowledged, and TCP_USER_TIMEOUT would also end a live peer that keeps its window closed.
+// It must be called at most once, before the first Write.
+func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
+	c.monitor = &acknowledgementMonitor{conn: c, checkInterval: timeout / checksPerAcknowledgementTimeout}
+}
+
+// acknowledgementMonitor polls TCP_INFO while the kernel holds output of conn.
+type acknowledgementMonitor struct {
+	conn          *Conn
+	timer         Timer
+	checkInterval time.Duration
+	// failedCheckCount counts the checks that have found an unanswered retry since the peer's last
+	// segment. initialRetryCount is the kernel's count of retries at the first of them.
+	failedCheckCount, initialRetryCount int32
+}
+
+// startTimer and stopTimer do nothing if m is nil.
+func (m *acknowledgementMonitor) startTimer() {
+	if m != nil && !m.timer.IsActive() {
+		m.conn.loop.StartTimer(&m.timer, m.checkInterval, m)
+	}
+}
+
+func (m *acknowledgementMonitor) stopTimer() {
+	if m != nil {
+		m.conn.loop.StopTimer(&m.timer)
+	}
+}
+
+func (m *acknowledgementMonitor) OnTimer() {
+	info, err := unix.GetsockoptTCPInfo(m.conn.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil || info.Unacked == 0 && info.Notsent_bytes == 0:
+		m.failedCheckCount = 0
+	case m.recordCheck(info):
+		m.conn.recordError(unix.ETIMEDOUT)
+		m.conn.queueRead()
+	default:
+		m.startTimer()
+	}
+}
+
+func (m *acknowledgementMonitor) recordCheck(info *unix.TCPInfo) (isTimedOut bool) {
+	silenceMilliseconds := min(info.Last_ack_recv, info.Last_data_recv)
+	// Any acknowledgement resets Probes, but only one for new data resets Retransmits.
+	isUnanswered := info.Probes > 0 || info.Retransmits > 0 && info.Last_data_sent < silenceMilliseconds
+	if !isUnanswered || time.Duration(silenceMilliseconds)*time.Millisecond < time.Duration(m.failedCheckCount)*m.checkInterval {
+		m.failedCheckCount = 0
+		return false
+	}
+	retryCount := int32(info.Probes) + int32(info.Retransmits)
+	if m.failedCheckCount == 0 {
+		m.initialRetryCount = retryCount
+	}
+	m.failedCheckCount++
+	return m.failedCheckCount > checksPerAcknowledgementTimeout && retryCount-m.initialRetryCount >= minUnansweredRetryCount
+}
