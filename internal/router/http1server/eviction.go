@@ -10,4 +10,9 @@ func (c *connection) GetIdleTime() (idleTime time.Duration, isIdle bool) {
 
 func (c *connection) GetProject() string { return c.projectCharge.GetProject() }
 
-func (c *connection) Evict() { c.closeGracefully(false) }
+func (c *connection) Evict() {
+	c.setResetOnClose(false)
+	c.releaseCharges()
+	c.detach()
+	c.worker.server.closer.CloseNow(c.conn)
+}

@@ -18,5 +18,7 @@ func (c *connection) GetProject() string { return c.projectCharge.GetProject() }
 
 func (c *connection) Evict() {
 	c.writeFinalGoAway(http2.ErrCodeNo)
-	c.close(false)
+	c.detach()
+	c.cancelStreams()
+	c.worker.server.closer.CloseNow(c.conn)
 }

@@ -30,3 +30,38 @@ func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
 		received += len(data)
 	}
 }
+
+// unreadResponseSize fits the router's socket buffer, but not the client's.
+const unreadResponseSize = 512 << 10
+
+func writeUnreadResponse(w http.ResponseWriter, _ *http.Request) {
+	_, _ = w.Write(make([]byte, unreadResponseSize))
+}
+
+func TestDrainWaitsUntilTheClientHasAcknowledgedItsResponse(t *testing.T) {
+	t.Parallel()
+	for _, option := range []string{"keep-alive", "close"} {
+		t.Run(option, func(t *testing.T) {
+			t.Parallel()
+			f := routertest.Start(t, writeUnreadResponse)
+			client := f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: " + option + "\r\n\r\n")
+			f.WaitForMetric("responses_total", 1)
+			f.Ingress.Drain()
+			time.Sleep(2 * time.Second) // a drain closes an idle connection after 1 s
+			require.EqualValues(t, 1, f.ReadMetric("connections"))
+			require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
+			client.RequireEOF()
+			f.WaitForMetric("connections", 0)
+		})
+	}
+}
+
+func TestUnreadResponseDelaysADrainOnlyForTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.Options.IdleTimeout = 3 * time.Second })
+	client := f.SendRaw(routertest.GetRequest)
+	f.WaitForMetric("responses_total", 1)
+	f.Ingress.Drain()
+	f.WaitForMetric("connections", 0)
+	require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
+}

@@ -11,6 +11,12 @@ import (
 	"cirrus.example/cirrus/internal/transport/reactor"
 )
 
+// No event reports an acknowledgement, so a closing connection polls at doubling intervals.
+const (
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = time.Second
+)
+
 // Closer holds the limits for the connections of one protocol.
 type Closer struct {
 	// Once the output is in the kernel, input is discarded until it pauses for
@@ -22,9 +28,9 @@ type Closer struct {
 	OnClosed func()
 }
 
-// Close takes over conn, on its loop, and closes it after its output. If
-// expectsInput, it also waits for the client's FIN. onSent, which may be nil, runs
-// just before the close if the kernel has accepted all output.
+// Close takes over conn, on its loop, and closes it once the client has acknowledged its
+// output. If expectsInput, it also waits for the client's FIN. onSent, which may be nil,
+// runs before the close if the kernel has accepted all output.
 func (c *Closer) Close(conn *reactor.Conn, expectsInput bool, onSent func()) {
 	closing := &connection{closer: c, conn: conn, onSent: onSent, expectsInput: expectsInput}
 	conn.SetHandler(closing)
@@ -33,6 +39,12 @@ func (c *Closer) Close(conn *reactor.Conn, expectsInput bool, onSent func()) {
 	}
 	conn.ResumeRead()
 	closing.closeOrWait()
+}
+
+// CloseNow frees the descriptor of an idle conn, and leaves unacknowledged output to the kernel.
+func (c *Closer) CloseNow(conn *reactor.Conn) {
+	conn.Close()
+	c.OnClosed()
 }
 
 // ComputeTimeout returns how long to wait for more input on conn. It sets deadline, which
@@ -64,17 +76,41 @@ type connection struct {
 	onSent              func()
 	timer               reactor.Timer
 	deadline            time.Duration
-	unacknowledgedBytes int // at the start of timer
+	sentTime            time.Duration // when the wait of awaitAcknowledgement began, or zero
+	unacknowledgedBytes int           // at the start of timer
 	expectsInput        bool
 }
 
 func (c *connection) closeOrWait() {
 	if !c.expectsInput && c.conn.Buffered() == 0 {
-		c.close()
+		c.awaitAcknowledgement()
 		return
 	}
 	c.unacknowledgedBytes = countUnacknowledgedBytes(c.conn)
 	c.conn.Loop().StartTimer(&c.timer, c.closer.ComputeTimeout(c.conn, &c.deadline), c)
+}
+
+// awaitAcknowledgement delays OnClosed, and so the exit of a draining router, for at most
+// OutputTimeout. The kernel's send queue is lost if the machine stops after that exit.
+func (c *connection) awaitAcknowledgement() {
+	loop := c.conn.Loop()
+	if IsOutputAcknowledged(c.conn) || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout {
+		c.close()
+		return
+	}
+	if c.sentTime == 0 {
+		c.sentTime = loop.Now()
+		c.reportSent()
+		c.conn.CloseWrite()
+	}
+	loop.StartTimer(&c.timer, min(max(loop.Now()-c.sentTime, minPollInterval), maxPollInterval), reactor.TimerFunc(c.closeOrWait))
+}
+
+func (c *connection) reportSent() {
+	if c.onSent != nil {
+		c.onSent()
+		c.onSent = nil
+	}
 }
 
 func (c *connection) OnData(data []byte) int {
@@ -107,9 +143,7 @@ func (c *connection) OnTimer() {
 // close ends the connection normally if all its output has been sent, and else resets it.
 func (c *connection) close() {
 	if c.conn.Buffered() == 0 {
-		if c.onSent != nil {
-			c.onSent()
-		}
+		c.reportSent()
 		c.conn.Close()
 	}
 	c.conn.Abort()
