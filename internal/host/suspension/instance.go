@@ -3,6 +3,7 @@ package suspension
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -39,17 +40,19 @@ type Instance struct {
 	mayResume bool
 
 	// Set by Start.
-	spec         driver.RestoreSpec
-	process      driver.Suspender // nil if the driver cannot suspend
-	isResumed    bool
-	hasRunBefore bool
+	spec            driver.RestoreSpec
+	process         driver.Suspender // nil if the driver cannot suspend
+	isResumed       bool
+	hasRunBefore    bool
+	unansweredCount int // see entry.unansweredCount
 
 	benefit        atomic.Pointer[string] // see findBenefit
 	hadSlowRequest atomic.Bool
 
 	// Guarded by Manager.mutex.
-	isRunning bool   // counted in service.runningCount
-	entry     *entry // set by MarkIdle
+	isRunning     bool   // counted in service.runningCount
+	entry         *entry // set by MarkIdle
+	refusalReason string // set by MarkUnhealthy
 }
 
 // Track registers an instance that is about to start.
@@ -76,6 +79,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 		i.process = m.resumeEntry(found, spec)
 		if i.process != nil {
 			i.isResumed, i.hasRunBefore = found.suspended != nil, true
+			i.unansweredCount = found.unansweredCount
 			i.benefit.Store(new(found.benefit))
 			m.startNotices(i.identity.ServiceKey)
 			return i.process, nil
@@ -155,7 +159,23 @@ func (m *Manager) resumeSuspended(e *entry, spec driver.RestoreSpec) driver.Susp
 
 // MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now
 // on a wake takes it over. MarkIdle does no I/O, so the caller can order it before that wake.
-func (i *Instance) MarkIdle() {
+func (i *Instance) MarkIdle() { i.markIdle(0) }
+
+// MarkIdleUnanswered replaces MarkIdle if the last client has disconnected before its response, so the instance may be hung.
+func (i *Instance) MarkIdleUnanswered() {
+	if count := i.unansweredCount + 1; count <= maxUnansweredCount {
+		i.markIdle(count)
+	} else {
+		i.MarkUnhealthy(fmt.Sprintf("left its last request unanswered in %d consecutive wakes", count))
+	}
+}
+
+// MarkUnhealthy replaces MarkIdle for an instance that must stop. symptom completes "the last idle instance" in the status.
+func (i *Instance) MarkUnhealthy(symptom string) {
+	i.manager.updateService(i.identity.ServiceKey, func(*service) { i.refusalReason = "the last idle instance " + symptom })
+}
+
+func (i *Instance) markIdle(unansweredCount int) {
 	m := i.manager
 	m.updateService(i.identity.ServiceKey, func(row *service) {
 		if !i.isRunning {
@@ -169,6 +189,7 @@ func (i *Instance) MarkIdle() {
 		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
 		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
 			row.entry = m.newEntry(i.identity, i.spec)
+			row.entry.unansweredCount = unansweredCount
 			i.entry = row.entry
 		}
 	})
@@ -196,12 +217,19 @@ func (i *Instance) RecordEarlyExit() {
 // over the process, and calls releaseFiles later. Otherwise the caller stops the process.
 func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 	m := i.manager
+	var refusalReason string
 	m.updateService(i.identity.ServiceKey, func(row *service) {
 		if i.isRunning {
 			i.isRunning = false
 			row.runningCount--
 		}
+		if i.benefit.Load() != nil && m.canAddEntryLocked(row, i.identity.Revision) {
+			refusalReason = i.refusalReason
+		}
 	})
+	if refusalReason != "" {
+		m.recordRefusal(i.identity, refusalReason, 0)
+	}
 	isTakenOver = i.entry != nil && i.saveIfBeneficial(releaseFiles)
 	if !isTakenOver && i.process != nil && i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && i.benefit.Load() == nil {
 		i.measureExit()

@@ -33,6 +33,7 @@ type instance struct {
 	startedAt, readyAt, lastUsedAt time.Duration
 	requestCount                   uint64
 	consecutiveFailures            int
+	isPreempted                    bool // see InstanceAction.IsPreempted
 	// isWaking lasts until the first response, or until the restore or that response is slow.
 	isWaking bool
 	// isWakeStarved means that the latest sample of the wake found it runnable with less than minWakeCPUShare, or loading for slowLoadDuration.
@@ -171,6 +172,7 @@ func (g *Gate) computeIdleDeadline(instance *instance) time.Duration {
 func (g *Gate) stopInstance(instance *instance) {
 	action := instance.buildAction()
 	action.IsBroken = instance.state == Retiring || instance.consecutiveFailures > 0
+	action.IsPreempted = instance.isPreempted
 	g.setInstanceState(instance, Stopping)
 	g.output.Stops = append(g.output.Stops, action)
 }

@@ -71,6 +71,7 @@ func (g *Gate) StopUnusedResumes(service *Service, now time.Duration) {
 	for _, pool := range service.activity.pools {
 		for _, instance := range pool.instances {
 			if instance.state == Ready && instance.isResume && instance.requestCount == 0 {
+				instance.isPreempted = true
 				g.stopInstance(instance)
 			}
 		}

@@ -96,6 +96,9 @@ func TestRemoteStartStopsOnlyAnUnusedResume(t *testing.T) {
 		f.Release(pending.Lease, Completed, f.now)
 		f.StopUnusedResumes(f.service, f.now)
 		require.Len(t, f.output.Stops, test.expectedStopCount, name)
+		for _, stop := range f.output.Stops {
+			require.True(t, stop.IsPreempted, name)
+		}
 	}
 }
 

@@ -156,6 +156,8 @@ type InstanceAction struct {
 	RequestCount uint64
 	// IsBroken means that the instance was retired, or that its latest request failed.
 	IsBroken bool
+	// IsPreempted means that StopUnusedResumes stops the instance, so that it releases its locks.
+	IsPreempted bool
 }
 
 // Output holds the actions that the caller must execute, in the order of the fields.
