@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 )
 
@@ -11,6 +12,9 @@ var ErrSuspensionAborted = errors.New("the suspension was aborted")
 
 // ErrOutdated means that system files have changed whose code the app has loaded. The instance can be resumed only after PrepareIdleResume.
 var ErrOutdated = errors.New("the app has loaded system modules that have since been upgraded")
+
+// ErrIdleResumeLimit means that other instances hold the memory for resumes after PrepareIdleResume. Each releases its part before Exited is closed.
+var ErrIdleResumeLimit = fmt.Errorf("%w: other suspended instances are being stopped", ErrNoCapacity)
 
 // ErrInconclusiveTrial is a result for OnSleepHazard that applies only to one sleep.
 var ErrInconclusiveTrial = errors.New("the trial of a long sleep had no result")
@@ -69,7 +73,7 @@ type Suspended interface {
 
 	// PrepareIdleResume precedes a Resume for the app's shutdown or a peer's event. With omitsSleep, the monotonic
 	// clocks count the time asleep only after a further suspension, so that no timer of the app is overdue.
-	// That Resume may use half of the memory reserve.
+	// That Resume may use half of the memory reserve, and reserves the instance's memory until its exit or Reassign.
 	PrepareIdleResume(omitsSleep bool)
 
 	// HasPeerData reports whether the peer of any kept connection has sent more than its close.

@@ -27,7 +27,7 @@ import (
 
 const (
 	startTimeout      = 2 * time.Minute
-	stopTimeout       = 2 * time.Minute // covers the longest shutdown timeout of an app
+	stopTimeout       = time.Hour // covers the stops of suspended instances that wait for each other's memory
 	restartDelay      = 500 * time.Millisecond
 	readinessInterval = 25 * time.Millisecond
 	logExcerptBytes   = 2000

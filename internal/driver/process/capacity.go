@@ -41,8 +41,10 @@ type capacityMonitor struct {
 	memory       driver.Memory
 	sampledAt    time.Time
 	isRefreshing bool
-	// reservedBytes is the footprint of the instances that are starting.
+	// reservedBytes is the footprint of the instances that are starting, and what each idleReservation has not loaded.
 	reservedBytes int64
+	// idleResumeBytes is the footprint of the instances that hold an idleReservation.
+	idleResumeBytes int64
 }
 
 func newCapacityMonitor() *capacityMonitor {
@@ -73,28 +75,18 @@ func (m *capacityMonitor) reserveMemory(footprintBytes int64) (release func(), e
 	if freeBytes := m.memory.HeadroomBytes - m.reservedBytes; freeBytes < footprintBytes {
 		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
 	}
-	return m.chargeLocked(footprintBytes), nil
-}
-
-// borrowFromReserve is reserveMemory for an instance that runs only briefly. It leaves half of the reserve.
-func (m *capacityMonitor) borrowFromReserve(footprintBytes int64) (release func(), err error) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	total, available := m.readBytes()
-	if freeBytes := available - computeMemoryReserve(total)/2 - m.reservedBytes; freeBytes < footprintBytes {
-		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above half of the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
-	}
-	return m.chargeLocked(footprintBytes), nil
-}
-
-func (m *capacityMonitor) chargeLocked(footprintBytes int64) (release func()) {
 	m.reservedBytes += footprintBytes
 	return func() {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.reservedBytes -= footprintBytes
-		m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-footprintBytes, 0)
-	}
+		m.releaseLocked(footprintBytes)
+	}, nil
+}
+
+// releaseLocked counts releasedBytes as used until the next sample. A negative value reserves them again.
+func (m *capacityMonitor) releaseLocked(releasedBytes int64) {
+	m.reservedBytes -= releasedBytes
+	m.memory.HeadroomBytes = max(m.memory.HeadroomBytes-max(releasedBytes, 0), 0)
 }
 
 // refreshLocked waits for a new sample only if the last is very old, or would refuse requiredBytes.

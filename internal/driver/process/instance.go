@@ -59,7 +59,7 @@ func (d *Driver) newInstance(box *sandbox.Sandbox, source *snapshot, spec driver
 	log := &instanceLog{sink: spec.Log}
 	box.EnableEgress(egress.Tenant{Project: spec.Project, WriteNotice: log.writeNotice, Kept: options.connections, IsIsolated: options.isolatesEgress})
 	created := &instance{
-		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec},
+		sandbox: box, snapshot: source, log: log, origin: instanceOrigin{driver: d, spec: spec, reservation: options.reservation},
 		output:   outputFilter{sink: log.writeChunk, secrets: source.ListSecrets(), withheld: make(chan []byte, 1), inherited: options.withheldOutput},
 		restored: restored, exited: make(chan struct{}), waitForSandbox: sync.OnceValue(box.Wait),
 		wakeEnded: make(chan struct{}), createTime: time.Now(),
@@ -96,6 +96,7 @@ func (i *instance) supervise(completeStart func() error) {
 	}
 	i.log.close()
 	i.sandbox.Release()
+	i.origin.reservation.releaseMemory()
 
 	i.mutex.Lock()
 	switch {

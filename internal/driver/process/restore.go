@@ -29,6 +29,7 @@ type restoreOptions struct {
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
 	withheldOutput  <-chan []byte
+	reservation     *idleReservation
 }
 
 // hasNetwork reports whether the instance can reach other machines.

@@ -29,6 +29,7 @@ type instanceOrigin struct {
 	sources           sourceBaseline
 	// omittedSleep is the time that the monotonic clocks have not yet counted.
 	omittedSleep time.Duration
+	reservation  *idleReservation // nil unless the instance was resumed without requests
 }
 
 // suspendedInstance implements driver.Suspended.
@@ -43,6 +44,8 @@ type suspendedInstance struct {
 	cancelTrial    func()
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
+	// hasWaitedForOthers means that a Resume has returned driver.ErrIdleResumeLimit.
+	hasWaitedForOthers bool
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -67,17 +70,17 @@ func (s *suspendedInstance) takeKey() (key driver.EncryptionKey, isTaken bool) {
 
 // Resume implements driver.Suspended.
 func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.Suspender, error) {
-	if !s.isIdleResume && s.sources.hasChanged() {
+	if s.isIdleResume {
+		return s.resumeWithoutRequests(ctx, spec)
+	}
+	if s.sources.hasChanged() {
 		return nil, driver.ErrOutdated
 	}
 	releaseMemory, err := s.driver.capacity.reserveMemory(s.snapshot.manifest.FootprintBytes)
-	if err != nil && s.isIdleResume {
-		releaseMemory, err = s.driver.capacity.borrowFromReserve(s.snapshot.manifest.FootprintBytes)
-	}
 	if err != nil {
 		return nil, err
 	}
-	resumed, err := s.restoreImage(ctx, spec)
+	resumed, err := s.restoreImage(ctx, spec, nil)
 	if err != nil {
 		releaseMemory()
 		return nil, err
@@ -86,7 +89,7 @@ func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec)
 	return resumed, nil
 }
 
-func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.RestoreSpec) (*instance, error) {
+func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.RestoreSpec, reservation *idleReservation) (*instance, error) {
 	pool, err := s.driver.getPool() // admitSandbox would refuse the result of borrowFromReserve
 	if err != nil {
 		return nil, classifyError(err)
@@ -107,7 +110,7 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 	}
 	s.connections.StopWatching()
 	spec.Snapshot, spec.SnapshotPath, spec.EncryptionKey, spec.WorkingSetPath = &s.snapshot, s.images.latest.path, key, ""
-	resumed, err := s.restoreInSandbox(ctx, box, spec)
+	resumed, err := s.restoreInSandbox(ctx, box, spec, reservation)
 	if errors.Is(err, driver.ErrNoCapacity) {
 		if s.connections.Reclaim() {
 			s.returnKey(key)
@@ -129,12 +132,12 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 	return resumed, nil
 }
 
-func (s *suspendedInstance) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, spec driver.RestoreSpec) (*instance, error) {
+func (s *suspendedInstance) restoreInSandbox(ctx context.Context, box *sandbox.Sandbox, spec driver.RestoreSpec, reservation *idleReservation) (*instance, error) {
 	if err := s.images.checkVersions(); err != nil {
 		box.Discard()
 		return nil, err
 	}
-	options := restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput, isIdleResume: s.isIdleResume, omitsSleep: s.omitsSleep}
+	options := restoreOptions{connections: s.connections, withheldOutput: s.withheldOutput, isIdleResume: s.isIdleResume, omitsSleep: s.omitsSleep, reservation: reservation}
 	resumed, err := s.driver.restoreInSandbox(ctx, box, &s.snapshot, spec, options)
 	if err != nil {
 		return nil, err

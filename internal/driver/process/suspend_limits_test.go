@@ -52,23 +52,118 @@ func TestResumeForAStopMayUseHalfOfTheReserve(t *testing.T) {
 	app.verifyAndStop()
 }
 
+func getReservedBytes(monitor *capacityMonitor) int64 {
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	return monitor.reservedBytes
+}
+
+// largeFootprintBytes is far more than testdata/stateful loads.
+const largeFootprintBytes = 256 << 20
+
+// suspendWithLargeFootprint leaves the headroom for one such instance.
+func (a *statefulApp) suspendWithLargeFootprint() driver.Suspended {
+	suspended := a.suspendInstance()
+	suspended.(*suspendedInstance).snapshot.manifest.FootprintBytes = largeFootprintBytes
+	setAvailableMemory(a.T, a.driver.capacity, minimumMemoryReserve+largeFootprintBytes)
+	return suspended
+}
+
 func TestResumeForAStopReservesMemoryUntilTheExit(t *testing.T) {
 	t.Parallel()
 	app := startStatefulApp(t, driver.StartBoot)
-	suspended, monitor := app.suspendInstance(), app.driver.capacity
+	monitor := app.driver.capacity
+	suspended := app.suspendWithLargeFootprint()
+	resumeWithoutRequests := func() {
+		suspended.PrepareIdleResume(false)
+		app.resumeInstance(suspended)
+		require.Positive(t, getReservedBytes(monitor))
+	}
+
+	resumeWithoutRequests()
+	require.Never(t, func() bool { return getReservedBytes(monitor) < largeFootprintBytes/2 }, 2*maxWakeDuration, pollInterval)
+	suspended = app.suspendInstance()
+	require.Zero(t, getReservedBytes(monitor), "after Suspend")
+
+	resumeWithoutRequests()
+	app.instance.Reassign(app.spec)
+	require.Eventually(t, func() bool { return getReservedBytes(monitor) == 0 }, testTimeout, pollInterval, "after Reassign")
+	suspended = app.suspendInstance()
+
+	resumeWithoutRequests()
+	app.verifyAndStop()
+	require.Zero(t, getReservedBytes(monitor), "after the exit")
+}
+
+func TestResumeForAStopDoesNotReserveLoadedMemory(t *testing.T) {
+	t.Parallel()
+	const script = `import http.server
+heap = bytearray(b"x") * (64 << 20)
+http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever()`
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartBoot})).(*instance)
+	monitor := &capacityMonitor{}
+	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
+	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes)
+	require.NoError(t, err)
+	go reservation.trackLoadedBytes(app)
+	require.Eventually(t, func() bool { return getReservedBytes(monitor) <= largeFootprintBytes-64<<20 }, testTimeout, pollInterval)
+	reservation.releaseMemory()
+	require.False(t, reservation.setLoadedBytes(0))
+	require.Zero(t, getReservedBytes(monitor))
+}
+
+func TestConcurrentStopsLeaveHalfOfTheHeadroomForWakes(t *testing.T) {
+	t.Parallel()
+	const footprintBytes = 64 << 20
+	monitor := &capacityMonitor{}
+	setAvailableMemory(t, monitor, minimumMemoryReserve+8*footprintBytes)
+	var reservation *idleReservation
+	var err error
+	for range 4 {
+		reservation, err = monitor.reserveForIdleResume(footprintBytes)
+		require.NoError(t, err)
+	}
+	_, err = monitor.reserveForIdleResume(footprintBytes)
+	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
+	reservation.releaseMemory()
+	_, err = monitor.reserveForIdleResume(footprintBytes)
+	require.NoError(t, err)
+	_, err = monitor.reserveMemory(4 * footprintBytes)
+	require.NoError(t, err)
+}
+
+func TestQueuedStopDoesNotStartJustBeforeTheSurvivalDeadline(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	suspended := app.suspendWithLargeFootprint()
 	suspended.PrepareIdleResume(false)
-	setAvailableMemory(t, monitor, minimumMemoryReserve)
+	otherStop, err := app.driver.capacity.reserveForIdleResume(footprintUnit)
+	require.NoError(t, err)
+	_, err = suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
+	otherStop.releaseMemory()
+
+	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()+driver.DefaultGracePeriod))
+	_, err = suspended.Resume(t.Context(), app.spec)
+	require.ErrorIs(t, err, driver.ErrSurvivalExpired)
+	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()+time.Hour))
 	app.resumeInstance(suspended)
+	app.verifyAndStop()
+}
+
+func TestResumeForAWakeReservesTheMemoryThatItHasNotLoaded(t *testing.T) {
+	t.Parallel()
+	app := startStatefulApp(t, driver.StartBoot)
+	app.resumeInstance(app.suspendWithLargeFootprint())
 	var violation error
 	for deadline := time.Now().Add(testTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
-		monitor.mutex.Lock()
-		if monitor.reservedBytes == 0 {
-			violation = errors.New("reservedBytes is 0 before the instance has received SIGTERM")
+		if getReservedBytes(app.driver.capacity) == 0 {
+			violation = errors.New("reservedBytes is 0 before the instance has loaded its footprint")
 		}
-		monitor.mutex.Unlock()
 	}
 	app.verifyAndStop()
-	knownbug.Expect(t, "a mass stop of suspended instances exhausts the host's memory", violation)
+	knownbug.Expect(t, "a burst of wakes exhausts the host's memory", violation)
 }
 
 func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.T) {

@@ -56,6 +56,8 @@ type Manager struct {
 	homeProbes           singleflight.Group
 	events               *prometheus.CounterVec
 	writtenBytes         prometheus.Counter
+	// retrySignal ends the delay of one stop that waits for memory.
+	retrySignal chan struct{}
 
 	mutex             sync.Mutex
 	services          map[string]*service // has no row for which isEmpty is true
@@ -100,6 +102,7 @@ func New(config Config) *Manager {
 		config:      config,
 		services:    map[string]*service{},
 		probedHosts: map[string]bool{},
+		retrySignal: make(chan struct{}, 1),
 		saveSlots:   semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
 		stopSlots:   semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
 		events: factory.NewCounterVec(prometheus.CounterOpts{

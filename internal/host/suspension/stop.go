@@ -18,7 +18,7 @@ const (
 	// stopSlotTimeout keeps apps that exit slowly from delaying the stops of others.
 	stopSlotTimeout = 250 * time.Millisecond
 	// While a stop cannot resume its instance, capacityTimeout bounds how long that keeps
-	// its connections, and how long it delays a draining host on which no instance runs.
+	// its connections, and how long it delays a draining host on which no instance runs or stops.
 	capacityTimeout = time.Minute
 	// The delay between the attempts to resume doubles from minResumeRetryDelay to maxResumeRetryDelay.
 	minResumeRetryDelay = 250 * time.Millisecond
@@ -210,6 +210,14 @@ func (m *Manager) stopInstance(e *entry, isPeerClose bool) {
 	process.Stop(e.ShutdownTimeout)
 	<-process.Exited()
 	m.countEvent("stopped")
+	m.signalRetry()
+}
+
+func (m *Manager) signalRetry() {
+	select {
+	case m.retrySignal <- struct{}{}:
+	default:
+	}
 }
 
 func (m *Manager) waitForDelivery(process driver.Suspender) {
@@ -267,10 +275,11 @@ func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended) (drive
 		}
 		process, err := suspended.Resume(m.ctx, e.spec)
 		if err == nil {
+			m.signalRetry() // One exit can free the memory for several stops.
 			return process, nil
 		}
 		m.stopSlots.Release(1)
-		if !m.isDrainedOfRunningInstances() {
+		if errors.Is(err, driver.ErrIdleResumeLimit) || !m.isDrainedOfRunningInstances() {
 			timeoutStartTime = time.Now()
 		}
 		if !isResumeRetryable(err) || time.Since(timeoutStartTime) > capacityTimeout || time.Since(startTime) > maxSleep {
@@ -279,7 +288,10 @@ func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended) (drive
 		if time.Since(startTime) > capacityTimeout || errors.Is(err, driver.ErrSurvivalExpired) {
 			disconnect()
 		}
-		time.Sleep(delay)
+		select {
+		case <-time.After(delay):
+		case <-m.retrySignal:
+		}
 	}
 }
 

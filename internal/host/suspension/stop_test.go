@@ -64,3 +64,28 @@ func TestDrainGivesUpAResumeOnlyAfterTheLastRunningInstance(t *testing.T) {
 		require.Contains(f, f.getReason(), "could not be resumed")
 	})
 }
+
+func TestDrainKeepsAnInstanceThatWaitsForOtherStops(t *testing.T) {
+	runTest(t, "other stops", func(f *fixture) {
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.setResumeError(driver.ErrIdleResumeLimit)
+		time.AfterFunc(time.Hour, func() { f.app.setResumeError(nil) })
+		f.Drain(f.Context())
+		f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
+	})
+}
+
+func TestEndOfAStopStartsAWaitingOne(t *testing.T) {
+	runTest(t, "other stops", func(f *fixture) {
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.setResumeError(driver.ErrIdleResumeLimit)
+		const otherStopDuration = 10 * time.Second
+		startTime := time.Now()
+		time.AfterFunc(otherStopDuration, func() {
+			f.app.setResumeError(nil)
+			f.stopRunning(&entry{releaseFiles: func() {}}, f.app.startProcess("start"))
+		})
+		f.Drain(f.Context())
+		require.Equal(f, otherStopDuration, time.Since(startTime))
+	})
+}
