@@ -79,6 +79,9 @@ type Suspended interface {
 	// HasPeerData reports whether the peer of any kept connection has sent more than its close.
 	HasPeerData() bool
 
+	// HasClosedConnection reports whether a peer or the host has ended any kept connection since the suspension.
+	HasClosedConnection() bool
+
 	// ListConnections returns the remote addresses of the kept connections.
 	ListConnections() []string
 

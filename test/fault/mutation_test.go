@@ -85,7 +85,7 @@ func TestCheckerCatchesDefect(t *testing.T) {
 				{"internal/host/forwarder", "func (e *exchange) OnReset(", "if code == failure.HostLost { e.lease = nil }"},
 				{"internal/driver/process", "func (s *suspendedInstance) takeKey(", "return s.key, true"},
 				{"internal/driver/process", "func (f *imageFile) release(", "return"},
-				{"internal/host/suspension", "func (m *Manager) releaseEntry(", `if e.suspended != nil && strings.HasSuffix(e.ServiceKey, "session-0") { go m.stopInstance(e, false); return }`},
+				{"internal/host/suspension", "func (m *Manager) releaseEntry(", `if e.suspended != nil && strings.HasSuffix(e.ServiceKey, "session-0") { go m.stopInstance(e, nil); return }`},
 			},
 			func(_ *testing.T, cluster *testbed.Cluster) { repairFaults(cluster, cluster.Kill(cluster.Routers[0])) },
 			[]promise.Rule{promise.UnreleasedInstance, promise.UnreleasedLease, promise.UnreleasedResource, promise.RepeatedResume},

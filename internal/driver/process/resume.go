@@ -160,6 +160,9 @@ func (s *suspendedInstance) returnKey(key driver.EncryptionKey) {
 // HasPeerData implements driver.Suspended.
 func (s *suspendedInstance) HasPeerData() bool { return s.connections.HasPeerData() }
 
+// HasClosedConnection implements driver.Suspended.
+func (s *suspendedInstance) HasClosedConnection() bool { return s.connections.HasClosedConnection() }
+
 // PrepareIdleResume implements driver.Suspended.
 func (s *suspendedInstance) PrepareIdleResume(omitsSleep bool) {
 	s.isIdleResume, s.omitsSleep = true, omitsSleep

@@ -43,7 +43,7 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 	if errors.Is(err, driver.ErrSuspensionAborted) {
 		m.countEvent("aborted")
 		e.running = process
-		m.stopInstance(e, false)
+		m.stopInstance(e, err)
 		e.releaseFiles()
 		return
 	}

@@ -38,6 +38,7 @@ type fakeApp struct {
 	mutex                sync.Mutex
 	calls, notifiedHomes []string
 	onPeerEvent          func(string)
+	closedResumeCount    int // the number of further resumes that find a closed connection
 }
 
 type fakeSnapshot struct {
@@ -82,6 +83,9 @@ func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance,
 func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Suspender, error) {
 	a.mutex.Lock()
 	err := errors.Join(a.resumeError, ctx.Err())
+	if err == nil {
+		a.closedResumeCount--
+	}
 	a.mutex.Unlock()
 	if err != nil {
 		return nil, err
@@ -99,7 +103,18 @@ func (a *fakeApp) PrepareIdleResume(omitsSleep bool) {
 
 func (*fakeApp) Discard() {}
 
-func (a *fakeApp) ShutDownConnections() { a.recordCall("disconnect") }
+func (a *fakeApp) ShutDownConnections() {
+	a.recordCall("disconnect")
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.closedResumeCount = 1
+}
+
+func (a *fakeApp) HasClosedConnection() bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.closedResumeCount > 0
+}
 
 func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (driver.Suspended, error) {
 	time.Sleep(100 * time.Millisecond)

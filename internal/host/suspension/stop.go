@@ -173,11 +173,7 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 		<-e.saved
 		if e.running != nil || e.suspended != nil {
 			m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("stopping suspended instance %s: %v", e.Name, cause))
-			if _, omitsSleep := errors.AsType[pausedTimersError](cause); e.suspended != nil {
-				e.suspended.PrepareIdleResume(omitsSleep)
-			}
-			_, isPeerClose := errors.AsType[peerCloseError](cause)
-			m.stopInstance(e, isPeerClose)
+			m.stopInstance(e, cause)
 			m.releaseEntry(e)
 		}
 		m.updateService(e.ServiceKey, func(row *service) {
@@ -187,11 +183,11 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 }
 
 // stopInstance resumes the instance without requests, so that it gets its peers' data and then SIGTERM.
-func (m *Manager) stopInstance(e *entry, isPeerClose bool) {
-	process := e.running
+func (m *Manager) stopInstance(e *entry, cause error) {
+	process, omitsSleep := e.running, false
 	if process == nil {
 		var err error
-		if process, err = m.resumeWithRetries(e, e.suspended); err != nil {
+		if process, omitsSleep, err = m.resumeWithRetries(e, e.suspended, cause); err != nil {
 			m.recordLoss(e, err)
 			return
 		}
@@ -200,7 +196,7 @@ func (m *Manager) stopInstance(e *entry, isPeerClose bool) {
 		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
 	}
 	m.waitForDelivery(process)
-	if isPeerClose {
+	if omitsSleep && !isSleepHazard(cause) {
 		var err error
 		if process, err = m.addOmittedSleep(e, process); err != nil {
 			m.recordLoss(e, err)
@@ -234,7 +230,7 @@ func (m *Manager) addOmittedSleep(e *entry, process driver.Suspender) (driver.Su
 		m.config.Logs.AppendMessage(e.ServiceIdentity, e.Revision, fmt.Sprintf("the monotonic clocks of instance %s omit its sleep: %s", e.Name, reason))
 	}
 	if process.MayHoldClosedConnection() {
-		logOmission("it may still hold a connection that its peer has closed")
+		logOmission("it may still hold a connection that has been closed")
 		return process, nil
 	}
 	suspended, err := m.suspendInSaveSlot(m.ctx, m.ctx, process, driver.SuspendSpec{
@@ -245,12 +241,16 @@ func (m *Manager) addOmittedSleep(e *entry, process driver.Suspender) (driver.Su
 		return process, nil
 	}
 	defer suspended.Discard()
-	suspended.PrepareIdleResume(false)
-	if process, err = m.resumeWithRetries(e, suspended); err == nil {
-		m.stopSlots.Release(1)
-		m.waitForDelivery(process)
+	process, omitsSleep, err := m.resumeWithRetries(e, suspended, nil)
+	if err != nil {
+		return nil, err
 	}
-	return process, err
+	m.stopSlots.Release(1)
+	if omitsSleep {
+		logOmission("a further connection was closed while it was saved")
+	}
+	m.waitForDelivery(process)
+	return process, nil
 }
 
 // isResumeRetryable reports whether err leaves the suspended instance intact, until the host has capacity or a new lease.
@@ -258,8 +258,22 @@ func isResumeRetryable(err error) bool {
 	return errors.Is(err, driver.ErrNoCapacity) || errors.Is(err, driver.ErrSurvivalExpired)
 }
 
+// shouldOmitSleep keeps overdue timers from writing to a closed connection, unless a peer's data may be a job.
+// It must directly precede the resume, since the host can close the connections while a stop waits.
+func shouldOmitSleep(suspended driver.Suspended, cause error) bool {
+	_, pausesTimers := errors.AsType[pausedTimersError](cause)
+	return pausesTimers || suspended.HasClosedConnection() && !suspended.HasPeerData()
+}
+
+// isSleepHazard reports whether cause pauses the app's timers even after it has handled its closed connections.
+func isSleepHazard(cause error) bool {
+	_, pausesTimers := errors.AsType[pausedTimersError](cause)
+	_, isPeerClose := errors.AsType[peerCloseError](cause)
+	return pausesTimers && !isPeerClose
+}
+
 // resumeWithRetries holds one of stopSlots after a success, which the caller releases.
-func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended) (driver.Suspender, error) {
+func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended, cause error) (_ driver.Suspender, omitsSleep bool, _ error) {
 	disconnect := sync.OnceFunc(func() {
 		suspended.ShutDownConnections()
 		select {
@@ -271,19 +285,21 @@ func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended) (drive
 	startTime, timeoutStartTime := time.Now(), time.Now()
 	for delay := minResumeRetryDelay; ; delay = min(2*delay, maxResumeRetryDelay) {
 		if err := m.stopSlots.Acquire(m.ctx, 1); err != nil {
-			return nil, err
+			return nil, false, err
 		}
+		omitsSleep = shouldOmitSleep(suspended, cause)
+		suspended.PrepareIdleResume(omitsSleep)
 		process, err := suspended.Resume(m.ctx, e.spec)
 		if err == nil {
 			m.signalRetry() // One exit can free the memory for several stops.
-			return process, nil
+			return process, omitsSleep, nil
 		}
 		m.stopSlots.Release(1)
 		if errors.Is(err, driver.ErrIdleResumeLimit) || !m.isDrainedOfRunningInstances() {
 			timeoutStartTime = time.Now()
 		}
 		if !isResumeRetryable(err) || time.Since(timeoutStartTime) > capacityTimeout || time.Since(startTime) > maxSleep {
-			return nil, err
+			return nil, false, err
 		}
 		if time.Since(startTime) > capacityTimeout || errors.Is(err, driver.ErrSurvivalExpired) {
 			disconnect()

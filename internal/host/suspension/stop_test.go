@@ -1,14 +1,12 @@
 package suspension
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func (a *fakeApp) setResumeError(err error) {
@@ -21,6 +19,7 @@ func TestStopWaitsUntilTheHostCanResume(t *testing.T) {
 	for cause, expectedLockDuration := range map[error]time.Duration{driver.ErrNoCapacity: capacityTimeout, driver.ErrSurvivalExpired: 0} {
 		runTest(t, cause.Error(), func(f *fixture) {
 			require.True(f, endIdleInstance(f.startInstance()))
+			f.app.holdsClosedConnection = true
 			f.app.setResumeError(cause)
 			startTime := time.Now()
 			f.BeginBoot(serviceKey)()
@@ -44,11 +43,32 @@ func TestCloseByTheHostLeavesNoTimerOverdue(t *testing.T) {
 			f.app.setResumeError(nil)
 			time.Sleep(maxResumeRetryDelay)
 			f.requireCalls("start", "suspend", "disconnect", "resume", "deliver", "stop within 1s")
-			var violation error
-			if omissions := f.app.sleepOmissions; !omissions[len(omissions)-1] {
-				violation = errors.New("the resume after ShutDownConnections did not have omitsSleep")
-			}
-			knownbug.Expect(f, "an overdue timer writes to a connection that the host has closed", violation)
+			require.True(f, f.app.sleepOmissions[len(f.app.sleepOmissions)-1])
+		})
+	}
+}
+
+func TestStopOmitsTheSleepOnlyWhileAConnectionIsClosed(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause                              error
+		closedResumeCount                  int
+		hasPeerData, holdsClosedConnection bool
+		expectedOmissions                  []bool
+	}{
+		"intact":           {cause: errFenced, expectedOmissions: []bool{false}},
+		"unread close":     {cause: errFenced, closedResumeCount: 1, holdsClosedConnection: true, expectedOmissions: []bool{true}},
+		"handled close":    {cause: errFenced, closedResumeCount: 1, expectedOmissions: []bool{true, false}},
+		"job and close":    {cause: errFenced, closedResumeCount: 1, hasPeerData: true, expectedOmissions: []bool{false}},
+		"second close":     {cause: errFenced, closedResumeCount: 2, expectedOmissions: []bool{true, true}},
+		"hazard and close": {cause: pausedTimersError("hazard"), closedResumeCount: 1, expectedOmissions: []bool{true}},
+	} {
+		runTest(t, name, func(f *fixture) {
+			require.True(f, endIdleInstance(f.startInstance()))
+			f.app.closedResumeCount, f.app.hasPeerData, f.app.holdsClosedConnection = test.closedResumeCount, test.hasPeerData, test.holdsClosedConnection
+			f.updateService(serviceKey, func(row *service) { f.stopEntryLocked(row, test.cause) })
+			f.Drain(f.Context())
+			require.Equal(f, test.expectedOmissions, f.app.sleepOmissions)
+			require.Contains(f, f.app.calls, "stop within 1s")
 		})
 	}
 }
@@ -68,6 +88,7 @@ func TestDrainGivesUpAResumeOnlyAfterTheLastRunningInstance(t *testing.T) {
 func TestDrainKeepsAnInstanceThatWaitsForOtherStops(t *testing.T) {
 	runTest(t, "other stops", func(f *fixture) {
 		require.True(f, endIdleInstance(f.startInstance()))
+		f.app.holdsClosedConnection = true
 		f.app.setResumeError(driver.ErrIdleResumeLimit)
 		time.AfterFunc(time.Hour, func() { f.app.setResumeError(nil) })
 		f.Drain(f.Context())

@@ -81,6 +81,27 @@ func (k *KeptConnections) HasPeerData() (hasData bool) {
 	return hasData
 }
 
+// HasClosedConnection reports whether a peer, the watchdog or ShutDown has ended any connection since the suspension.
+func (k *KeptConnections) HasClosedConnection() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	for _, connection := range k.connections {
+		if !connection.isClosedByPeer && isReadSideClosed(connection.TCPConn) {
+			return true
+		}
+	}
+	return false
+}
+
+// isReadSideClosed does not use the TCP state, which is the same after ShutDown and after the app's own half-close.
+func isReadSideClosed(connection *net.TCPConn) (isClosed bool) {
+	controlSocket(connection, func(descriptor int) {
+		count, _ := unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0) // EINTR implies no event
+		isClosed = count > 0
+	})
+	return isClosed
+}
+
 // hasQueuedData reports whether the receive queue holds anything but one TLS alert. It consumes neither data nor a pending error.
 func hasQueuedData(connection *net.TCPConn) bool {
 	socket, err := connection.SyscallConn()

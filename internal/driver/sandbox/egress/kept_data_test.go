@@ -14,19 +14,26 @@ import (
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-// keepClosedConnection returns a kept connection whose peer has sent data and then closed it.
-func keepClosedConnection(t *testing.T, data string) (*KeptConnections, net.Conn) {
+func keepOpenConnection(t *testing.T) (kept *KeptConnections, connection, peer net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	connection, err := net.Dial("tcp", listener.Addr().String())
+	connection, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	peer, err := listener.Accept()
+	peer, err = listener.Accept()
 	require.NoError(t, err)
-	kept := &KeptConnections{connections: map[flow]*keptConnection{{}: {TCPConn: connection.(*net.TCPConn)}}}
+	t.Cleanup(func() { peer.Close() })
+	kept = &KeptConnections{connections: map[flow]*keptConnection{{}: {TCPConn: connection.(*net.TCPConn)}}}
 	require.False(t, kept.HasPeerData())
-	_, err = io.WriteString(peer, data)
+	require.False(t, kept.HasClosedConnection())
+	return kept, connection, peer
+}
+
+// keepClosedConnection returns a kept connection whose peer has sent data and then closed it.
+func keepClosedConnection(t *testing.T, data string) (*KeptConnections, net.Conn) {
+	kept, connection, peer := keepOpenConnection(t)
+	_, err := io.WriteString(peer, data)
 	require.NoError(t, err)
 	require.NoError(t, peer.Close())
 	socket, err := connection.(*net.TCPConn).SyscallConn()
@@ -56,6 +63,20 @@ func TestPeerDataIsToldFromAClose(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.data, string(remaining), name)
 	}
+}
+
+func TestCloseOfAKeptConnectionIsDetectedFromEitherEnd(t *testing.T) {
+	kept, connection, _ := keepOpenConnection(t)
+	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
+	require.False(t, kept.HasClosedConnection(), "the app has half-closed the connection")
+	kept.ShutDown()
+	require.True(t, kept.HasClosedConnection())
+	require.False(t, kept.HasPeerData())
+
+	kept, _ = keepClosedConnection(t, "")
+	require.True(t, kept.HasClosedConnection())
+	kept.connections[flow{}].isClosedByPeer = true
+	require.False(t, kept.HasClosedConnection(), "the close preceded the suspension")
 }
 
 func TestGoAwayCountsAsAClose(t *testing.T) {
