@@ -38,6 +38,15 @@ func GetCaller(ctx context.Context) pki.Peer {
 	return caller
 }
 
+type connectionKey struct{}
+
+// AbortConnection closes the connection on which ServeRPC received the call with context ctx, which fails all its calls.
+func AbortConnection(ctx context.Context) {
+	if connection, found := ctx.Value(connectionKey{}).(*tls.Conn); found {
+		connection.NetConn().Close() // tls.Conn.Close can block on its alert.
+	}
+}
+
 // RequireRole answers 403 to callers whose role is not in allowedRoles.
 func RequireRole(handler http.Handler, allowedRoles ...pki.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -72,6 +81,9 @@ func ServeRPC(ctx context.Context, listener net.Listener, identity *pki.Identity
 	server.Protocols, server.TLSNextProto = &http.Protocols{}, map[string]func(*http.Server, *tls.Conn, http.Handler){}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
+	server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, connection)
+	}
 	tlsConfig := identity.ServerTLS()
 	for _, protocol := range protocols {
 		tlsConfig.NextProtos = append(tlsConfig.NextProtos, protocol.Name)

@@ -9,8 +9,14 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
 )
 
 // stalledWriter is a response that nobody reads.
@@ -23,10 +29,10 @@ func TestStalledDownloadsHoldBoundedMemoryAndFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loadedCount atomic.Int32
 		limiter := newDownloadLimiter()
-		handler := enforceChunkTimeout(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithCancel(r.Context()) // as http.Server does
 			defer cancel()
-			assert.NoError(t, limiter.acquireSlot(ctx, true))
+			assert.NoError(t, limiter.acquireSlot(ctx, "host", false))
 			loadedCount.Add(1)
 			_, _ = w.Write([]byte("blob"))
 		}))
@@ -40,4 +46,92 @@ func TestStalledDownloadsHoldBoundedMemoryAndFreeTheirSlots(t *testing.T) {
 		downloads.Wait()
 		assert.EqualValues(t, 3*maxConcurrentDownloads, loadedCount.Load())
 	})
+}
+
+func TestDownloadKeepsItsSlotAfterItsContextEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newDownloadLimiter()
+		superviseDownloads(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			ctx, cancel := context.WithCancel(r.Context())
+			assert.NoError(t, limiter.acquireSlot(ctx, "host", true))
+			cancel()
+			synctest.Wait()
+			assert.False(t, limiter.localSlots.TryAcquire(maxConcurrentDownloads), "the handler still has its blob")
+		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
+		require.True(t, limiter.localSlots.TryAcquire(maxConcurrentDownloads))
+	})
+}
+
+func TestOneHostCannotTakeEveryLocalSlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newDownloadLimiter()
+		handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			assert.NoError(t, limiter.acquireSlot(r.Context(), r.Host, true))
+			_, _ = w.Write([]byte("blob"))
+		}))
+		var downloads sync.WaitGroup
+		for range 2 * maxConcurrentDownloads {
+			connection, _ := net.Pipe()
+			downloads.Go(func() {
+				handler.ServeHTTP(stalledWriter{connection}, httptest.NewRequest(http.MethodPost, "http://slow/", nil))
+			})
+		}
+		synctest.Wait()
+		startTime := time.Now()
+		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://fast/", nil))
+		assert.Zero(t, time.Since(startTime))
+		downloads.Wait()
+	})
+}
+
+// stallingListener accepts connections whose socket buffer is full after one chunk.
+type stallingListener struct{ net.Listener }
+
+func (l stallingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	unreadPipe, _ := net.Pipe()
+	return &stallingConnection{Conn: connection, unreadPipe: unreadPipe}, err
+}
+
+type stallingConnection struct {
+	net.Conn
+	unreadPipe   net.Conn
+	writtenBytes atomic.Int64
+}
+
+func (c *stallingConnection) Write(data []byte) (int, error) {
+	if c.writtenBytes.Add(int64(len(data))) > downloadChunkSize {
+		return c.unreadPipe.Write(data)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c *stallingConnection) Close() error {
+	c.unreadPipe.Close()
+	return c.Conn.Close()
+}
+
+func TestDownloadEndsOnABlockedHTTP2Connection(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	issueIdentity, writeErrors := pkitest.NewIssuer(t), make(chan error, 1)
+	handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, err := w.Write(make([]byte, 4*downloadChunkSize))
+		writeErrors <- err
+	}))
+	identity := issueIdentity(pki.RoleController, "controller")
+	go func() { _ = node.ServeRPC(t.Context(), stallingListener{listener}, identity, handler) }()
+	// Like a silent host, this client sends no ping and never closes its connection.
+	client := &http.Client{Transport: &http.Transport{TLSClientConfig: issueIdentity(pki.RoleHost, "host").ClientTLS(pki.RoleController, ""), ForceAttemptHTTP2: true}}
+	response, err := client.Get(node.FormatRPCURL(listener.Addr().String()) + "/blob")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, 2, response.ProtoMajor)
+	select {
+	case err := <-writeErrors:
+		require.Error(t, err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("the download waits for the server's ping timeout")
+	}
 }

@@ -70,7 +70,7 @@ func (s *Server) Register(mux *http.ServeMux) {
 	for procedure, roles := range allowedRoles {
 		limited := handler
 		if procedure == clusterv1connect.ClusterServiceGetBlobProcedure {
-			limited = enforceChunkTimeout(handler)
+			limited = superviseDownloads(handler)
 		}
 		mux.Handle(procedure, node.RequireRole(nodes.RejectRemovedCallers(s.Store, limited), roles...))
 	}
@@ -162,7 +162,7 @@ func (s *Server) GetDataKey(context.Context, *connect.Request[clusterv1.GetDataK
 // GetBlob returns one blob of an artifact.
 func (s *Server) GetBlob(ctx context.Context, request *connect.Request[clusterv1.GetBlobRequest]) (*connect.Response[clusterv1.GetBlobResponse], error) {
 	project, digest := request.Msg.Project, request.Msg.Digest
-	if err := s.downloads.acquireSlot(ctx, s.Repository.HasLocalBlob(s.Store.GetProjectID(project), digest)); err != nil {
+	if err := s.downloads.acquireSlot(ctx, node.GetCaller(ctx).Name, s.Repository.HasLocalBlob(s.Store.GetProjectID(project), digest)); err != nil {
 		return nil, err
 	}
 	data, err := s.readBlob(ctx, project, digest)
