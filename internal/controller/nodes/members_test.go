@@ -46,6 +46,7 @@ type testCluster struct {
 	startedAt       time.Time
 	nodesByName     sync.Map
 	shardWriteCount atomic.Int64
+	isCopyingPaused atomic.Bool
 }
 
 type testNode struct {
@@ -64,12 +65,13 @@ func startTestCluster(t testing.TB, timing membership.Timing, shardCount uint32)
 	c.service.Register(mux)
 	c.address = c.serveRPC(identity, mux)
 	c.stopController = c.startTask(c.service.Run)
-	// Every replica catches up at once.
+	// Every replica catches up at once, unless isCopyingPaused is set.
 	c.store.Shards.Observe(func(_ string, _, shard *clusterv1.ShardRecord) {
 		c.shardWriteCount.Add(1)
 		for _, name := range shard.Joining {
-			host, _ := c.nodesByName.Load(name)
-			host.(*testNode).ConfirmReplica(shard.Index)
+			if host, _ := c.nodesByName.Load(name); !c.isCopyingPaused.Load() {
+				host.(*testNode).ConfirmReplica(shard.Index)
+			}
 		}
 	})
 	return c

@@ -14,6 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
+// replicaCopyTimeout bounds the time that RemoveNode waits for the copies of a host's replicas. The host itself waits without a limit.
+const replicaCopyTimeout = 10 * time.Minute
+
 // ErrLastInService is why RemoveNode refuses the only host, or the only router, that is in service.
 var ErrLastInService = errors.New("no other node of the role is in service")
 
@@ -67,6 +70,7 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 	}
 	timing := s.config.Timing
 	fenceTimeout := 2 * (timing.SuspectTimeout + timing.FenceDelay())
+	copyDeadline := time.Now().Add(replicaCopyTimeout)
 	for startTime := time.Now(); ; {
 		record := wire.DecodeRecord(s.store.Nodes.Get(name))
 		state, timeout := record.State, fenceTimeout
@@ -76,11 +80,17 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 		if state != membership.Active {
 			timeout += timing.DeathDelay()
 		}
+		isCopying := state == membership.Active && record.RemovalRequested && record.Phase == membership.Running && s.hasUncopiedReplicas(name)
+		if isCopying && time.Now().Before(copyDeadline) {
+			startTime = time.Now()
+		}
 		if time.Since(startTime) < timeout && waitForTimeout(ctx, timing.InspectInterval/4) {
 			continue
 		}
 		reason := "the routers have not confirmed that it is silent"
-		if state == membership.Active {
+		if isCopying {
+			reason = "other hosts are still copying its snapshots (stop it with SIGTERM to skip that)"
+		} else if state == membership.Active {
 			reason = "it is waiting for its open streams to end, or no witness confirms that it is silent"
 		} else if !record.DeclaredGone {
 			reason = "it is silent but may still run (use --force if it is gone)"

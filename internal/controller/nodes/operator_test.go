@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,29 @@ func TestOnlyAForcedRequestDeclaresAHostOrADrainingRouterGone(t *testing.T) {
 		require.NoError(t, service.DrainNode(t.Context(), "node", false))
 		require.False(t, s.Nodes.Get("node").DeclaredGone, "a cancelled removal must not stay declared")
 	}
+}
+
+func TestRemovedHostRunsUntilItsReplicasAreCopied(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, membership.DefaultTiming(), testShardCount)
+	c.isCopyingPaused.Store(true)
+	removed := c.startNode(c.buildNodeConfig(pki.RoleHost, "removed"))
+	c.waitUntil("the first host has all homes", func() bool { return c.countHomes("removed") == testShardCount })
+	successor := c.startNodes(pki.RoleHost, 1)[0]
+	result := make(chan error, 1)
+	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
+	c.waitUntil("the host drains", func() bool { return removed.status.Load().Draining })
+	select {
+	case <-removed.RemovalRequested():
+		t.Fatal("the host was told to exit while it had the only caught-up replicas")
+	case <-time.After(c.timing.RenewInterval):
+	}
+
+	c.isCopyingPaused.Store(false)
+	for index := range uint32(testShardCount) {
+		successor.ConfirmReplica(index)
+	}
+	<-removed.RemovalRequested()
+	c.waitUntil("the host is deregistered", func() bool { return removed.Deregister(t.Context()) == nil })
+	require.NoError(t, <-result)
 }

@@ -60,6 +60,8 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 			write = s.planAutomaticDrain(record)
 		}
 		if write == nil {
+			// A host exits when it learns of its removal. Until then it only drains, and serves its snapshots.
+			reply.RemovalRequested = reply.RemovalRequested && !s.hasUncopiedReplicas(request.Name)
 			response := wire.EncodeRenewReply(reply)
 			response.ClusterId = clusterID
 			return connect.NewResponse(response), nil

@@ -7,8 +7,10 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	membershipv1 "cirrus.example/cirrus/api/membership/v1"
 	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/controller/placement"
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
@@ -39,4 +41,31 @@ func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[
 		}
 	}
 	return connect.NewResponse(&membershipv1.ConfirmReplicasResponse{}), nil
+}
+
+// hasUncopiedReplicas reports whether the named host has a caught-up replica of a shard that the hosts in
+// service have yet to copy. It also holds before the placement has chosen the new replicas.
+func (s *Service) hasUncopiedReplicas(hostName string) bool {
+	isInService := map[string]bool{}
+	for _, record := range s.store.Nodes.List() {
+		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && store.IsInService(record) {
+			isInService[record.Name] = true
+		}
+	}
+	for _, shard := range s.store.Shards.List() {
+		isSource, copyCount := false, 0
+		for _, name := range shard.Replicas {
+			switch {
+			case slices.Contains(shard.Joining, name):
+			case name == hostName:
+				isSource = true
+			case isInService[name]:
+				copyCount++
+			}
+		}
+		if isSource && copyCount < min(placement.ReplicaCount, len(isInService)) {
+			return true
+		}
+	}
+	return false
 }
