@@ -165,3 +165,32 @@ func TestPendingRemovalInBackupSparesTheSuccessor(t *testing.T) {
 	require.NotNil(t, site.getNode(successor.name))
 	require.False(t, site.getNode(successor.name).Draining)
 }
+
+func TestRemovalAndDrainCanBeRepeatedAfterARestore(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	drained := site.joinNode(pki.RoleHost, "drained")
+	restoreCommand := site.createBackup()
+	require.ErrorContains(t, site.tryCommand("node", "remove", "removed"), "no host or router is named")
+	removed := site.joinNode(pki.RoleHost, "removed")
+	site.runCommand("node", "remove", removed.name)
+	require.NoError(t, removed.wait())
+	killMachines(site.controllers[0], drained)
+
+	site.createFirstController("restored-0", restoreCommand...)
+	site.runCommand("node", "remove", removed.name)
+	site.runCommand("node", "drain", drained.name)
+	drained.extraArguments = []string{"--controllers", site.controllers[0].ip + ":7401"}
+	drained.startProcess()
+	harness.WaitUntil(t, "the drained host registers", func() bool { return site.getNode(drained.name).GetState() == "active" })
+	require.True(t, site.getNode(drained.name).Draining)
+
+	identity, err := pki.Load(removed.dataDir)
+	require.NoError(t, err)
+	httpClient := node.NewRPCClient(identity, pki.RoleController, "")
+	defer httpClient.CloseIdleConnections()
+	client := membershipv1connect.NewMembershipServiceClient(httpClient, node.FormatRPCURL(site.controllers[0].ip+":7401"))
+	response, err := client.Renew(t.Context(), connect.NewRequest(&membershipv1.RenewRequest{DiskId: "disk", ClusterAddress: removed.ip + ":1"}))
+	require.NoError(t, err)
+	require.Equal(t, membershipv1.Verdict_VERDICT_NODE_REMOVED, response.Msg.Verdict)
+}

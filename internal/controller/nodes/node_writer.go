@@ -83,8 +83,12 @@ func (w *nodeWriter) commitBatch(ctx context.Context, batch []nodeWrite) {
 	}
 }
 
-// putRecord adds a compare-and-swap on record.Revision to txn.
+// putRecord adds a compare-and-swap on record.Revision to txn. A first registration inherits the operator's requests from the table FormerNodes.
 func (w *nodeWriter) putRecord(txn *store.Transaction, record membership.Record) {
+	if former := w.store.FormerNodes.Get(record.Name); record.Revision == 0 && former != nil && record.JoinTime <= former.Node.JoinTimeUnixMicros {
+		w.store.FormerNodes.Expect(txn, record.Name, former.StoreRevision) // A concurrent drain may change it.
+		record.DrainRequested, record.RemovalRequested = former.DrainRequested, former.RemovalRequested
+	}
 	w.store.Nodes.Expect(txn, record.Name, record.Revision)
 	w.store.Nodes.Put(txn, record.Name, wire.EncodeRecord(record))
 	if previous := w.store.Nodes.Get(record.Name); record.State == membership.Removed && previous.GetState() != clusterv1.NodeState_NODE_STATE_REMOVED {

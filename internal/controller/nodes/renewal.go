@@ -66,11 +66,8 @@ func (s *Service) Renew(ctx context.Context, message *connect.Request[membership
 			response.ClusterId = clusterID
 			return connect.NewResponse(response), nil
 		}
-		if former := s.store.FormerNodes.Get(request.Name); record == nil && former != nil {
+		if record == nil && s.store.FormerNodes.Get(request.Name) != nil {
 			write.Restarted = request.Role == membership.RoleRouter // Its previous process may have used this cluster's hosts.
-			if request.JoinTime <= former.Node.JoinTimeUnixMicros {
-				write.DrainRequested, write.RemovalRequested = former.DrainRequested, former.RemovalRequested
-			}
 		}
 		if err := s.nodes.writeRecord(ctx, *write); err == nil {
 			slog.Info("node reported", "name", write.Name, "state", write.State, "draining", write.IsDraining(), "new_incarnation", write.Incarnation == 0)

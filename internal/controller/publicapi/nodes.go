@@ -17,6 +17,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/access"
 	"cirrus.example/cirrus/internal/controller/nodes"
 	"cirrus.example/cirrus/internal/controller/rpcerror"
+	"cirrus.example/cirrus/internal/model/naming"
 )
 
 // States of a node in the API.
@@ -115,6 +116,9 @@ func (s *Server) DrainNode(ctx context.Context, request *cirrusv1.DrainNodeReque
 	if s.findController(request.Name) != nil {
 		return nil, rpcerror.NewFailedPrecondition("controller %q carries no requests and needs no drain; stop it with SIGTERM", request.Name)
 	}
+	if isFound, err := s.Announcer.DrainNode(ctx, request.Name, !request.Cancel); isFound || err != nil {
+		return &cirrusv1.DrainNodeResponse{}, err
+	}
 	err := s.Members.DrainNode(ctx, request.Name, !request.Cancel)
 	if request.Cancel {
 		return &cirrusv1.DrainNodeResponse{}, err
@@ -153,6 +157,11 @@ func (s *Server) removeNode(ctx context.Context, request *cirrusv1.RemoveNodeReq
 	err := s.Members.RemoveNode(ctx, request.Name, request.Force)
 	if errors.Is(err, nodes.ErrLastInService) {
 		return nil, rpcerror.NewFailedPrecondition("%s; join another one first, or drain %q to remove it anyway", s.describeOutageWithout(request.Name), request.Name)
+	}
+	if connect.CodeOf(err) == connect.CodeNotFound && s.findController(request.Name) == nil && naming.ValidateName("name", request.Name) == nil {
+		if isRevoked, err := s.Announcer.RevokeUnknownNode(ctx, request.Name); isRevoked {
+			return &cirrusv1.RemoveNodeResponse{Warning: fmt.Sprintf("the restored cluster knows no node named %q; any certificate with that name is now revoked", request.Name)}, err
+		}
 	}
 	if err == nil {
 		_, err = s.Announcer.RemoveNode(ctx, request.Name)
