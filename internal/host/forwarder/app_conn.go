@@ -73,6 +73,7 @@ func dialApp(pool *idlePool, protocol Protocol) (*appConn, error) {
 	}
 	connection.conn.DeferErrorUntilRead()
 	pool.worker.dialCount.Add(1)
+	endpoint.dialCount.Add(1)
 	switch capacity := endpoint.provenCapacity.Load(); {
 	case endpoint.openCount.Add(1) <= max(capacity, 1):
 	case capacity > 1: // an app that is not single-threaded is more likely just slow

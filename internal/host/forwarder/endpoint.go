@@ -51,6 +51,7 @@ type Endpoint struct {
 	requestCount atomic.Int64
 
 	// Counts of connections, over all loops.
+	dialCount      atomic.Int64
 	openCount      atomic.Int32
 	keptAliveCount atomic.Int32 // open, and have completed an exchange
 	provenCapacity atomic.Int32 // the highest keptAliveCount so far
@@ -86,6 +87,9 @@ func (e *Endpoint) EndOverlap() time.Duration {
 
 // CountRequests returns the number of leases that have begun.
 func (e *Endpoint) CountRequests() int64 { return e.requestCount.Load() }
+
+// CountDials returns the number of connections that have been opened, including closed ones.
+func (e *Endpoint) CountDials() int64 { return e.dialCount.Load() }
 
 // recordResponseTime may lose a concurrent update. It writes nothing while responses are fast.
 func (e *Endpoint) recordResponseTime(duration time.Duration) {

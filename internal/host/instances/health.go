@@ -85,13 +85,17 @@ func (s *Shell) checkAccepting(i *instance, health *healthState) {
 	if health.unacceptedDuration <= s.config.Core.Gate.WakeTimeout-unacceptedSampleCount*healthCheckInterval {
 		return
 	}
+	dialCount := i.endpoint.CountDials() // This must precede the sample of the queue.
 	counts, err := i.process.CountConnections()
 	if err != nil || counts.AcceptedCount > 0 || counts.QueuedCount == 0 {
 		health.isAccepting = true
 		return
 	}
 	health.unacceptedCount++
-	if i.process.IsAwaitingReply() { // An overdue timer can block an event loop in a slow query.
+	// A reset removes an accepted connection from AcceptedCount, but leaves an unaccepted one in QueuedCount.
+	// An overflow of the accept queue also looks like an accept, which leaves the instance to checkSilence.
+	mayHaveAccepted := dialCount > int64(counts.QueuedCount)
+	if mayHaveAccepted || i.process.IsAwaitingReply() { // An overdue timer can block an event loop in a slow query.
 		health.unacceptedCount = 0
 	}
 	if health.unacceptedCount < unacceptedSampleCount || s.isStarved(i.process) {
