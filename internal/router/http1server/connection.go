@@ -178,13 +178,7 @@ func (c *connection) OnEOF() {
 	}
 }
 
-func (c *connection) OnError(error) {
-	if c.state == stateUploading && c.body.IsDone() {
-		c.isEOF = true // the exchange needs no socket any more, and its last callback releases c
-		return
-	}
-	c.abort()
-}
+func (c *connection) OnError(error) { c.abort() }
 
 // closeGracefully closes the connection after its output. If expectsInput, it
 // also waits for the client's FIN.
