@@ -615,8 +615,18 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1015 [A background server of bash got two SIGTERMs](1015-background-server-got-two-sigterms.md)
 - 1016 [A wrapper's message caused a second SIGTERM](1016-message-caused-a-second-sigterm.md)
 - 1017 [A worker that its wrapper does not signal gets half of the timeout](1017-unsignalled-worker-gets-half-of-the-timeout.md)
-- 1020 [A mass stop of suspended instances exhausts the host's memory](1020-mass-stop-exhausts-host-memory.md)
-- 1021 [An overdue timer writes to a connection that the host has closed](1021-timer-writes-to-a-connection-that-the-host-closed.md)
+- 1020 [A mass stop of suspended instances exhausted the host's memory](1020-mass-stop-exhausts-host-memory.md)
+- 1021 [An overdue timer wrote to a connection that the host had closed](1021-timer-writes-to-a-connection-that-the-host-closed.md)
 - 1022 [A pipeline of standard error halved the shutdown timeout](1022-pipeline-of-standard-error-halved-the-shutdown-timeout.md)
 - 1023 [A deploy revived a secret that a promoted preview of the first release removed](1023-promoted-preview-revives-a-removed-secret.md)
 - 1030 [A host did not start on a full disk beside an active writer](1030-active-writer-blocked-a-host-start.md)
+- 1040 [An answered HTTP/1 upload lost its end a minute after its client had closed](1040-answered-upload-lost-its-end-after-a-reset.md)
+- 1041 [During an outage, the waits of an HTTP/2 connection's streams added up](1041-waits-of-http2-streams-added-up.md)
+- 1042 [A stream with heartbeats kept its slot after its client's machine had gone](1042-heartbeats-kept-the-slot-of-a-lost-client.md)
+- 1043 [After SIGTERM, a router exited before a slow client had its response](1043-router-exited-with-a-response-in-its-send-queue.md)
+- 1050 [One client's disconnect prevented a suspension](1050-disconnect-prevented-suspension.md)
+- 1051 [An early disconnect made a working instance look hung](1051-reset-hid-an-accepted-connection.md)
+- 1060 [One silent or slow host blocked a controller's downloads](1060-silent-host-held-download-slots.md)
+- 1061 [Stalled downloads exceeded their limit](1061-download-slot-released-early.md)
+- 1062 [Replacing hosts lost snapshots](1062-removal-dropped-uncopied-replicas.md)
+- 1063 [A removal or drain could not be repeated after a restore](1063-repeated-removal-after-restore.md)
