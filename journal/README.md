@@ -432,6 +432,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 684 [The race detector stalled the controller's tests](684-race-detector-stalled-controller-tests.md)
 - 685 [Waiting uploads blocked their HTTP/2 connection](685-waiting-uploads-blocked-their-connection.md)
 - 686 [A secret that was deleted from `cirrus.toml` returned](686-secret-deleted-from-file-returned.md)
+- 687 [A canceled job reset a closed WebSocket](687-canceled-job-reset-a-websocket.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 

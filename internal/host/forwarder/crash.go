@@ -26,9 +26,14 @@ func (e *exchange) checkForCrash(onResult func(hasCrashed bool)) {
 	if info, err := unix.GetsockoptTCPInfo(e.connection.conn.FD(), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 		receivedBytes = int64(info.Bytes_received) - 1 // The FIN counts as one.
 	}
-	watch := e.crashWatch
+	watch, instance := e.crashWatch, e.endpoint.instance
 	go func() {
-		hasCrashed := watch.HasCrashed(receivedBytes)
+		var hasCrashed bool
+		if watch != nil {
+			hasCrashed = watch.HasCrashed(receivedBytes)
+		} else { // a WebSocket
+			hasCrashed = instance.IsCrashing()
+		}
 		e.postToLoop(func() { onResult(hasCrashed) })
 	}()
 }

@@ -46,6 +46,7 @@ type fakeInstance struct {
 	listener         net.Listener
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
+	hasChildCrashed  atomic.Bool
 	hidesSockets     atomic.Bool
 	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
@@ -62,7 +63,7 @@ func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
-	return fakedriver.CrashWatch(i.isCrashing.Load())
+	return fakedriver.CrashWatch(i.isCrashing.Load() || i.hasChildCrashed.Load())
 }
 
 func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"bytes"
 	"errors"
 	"net/http"
 	"syscall"
@@ -187,7 +188,9 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
 	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
-	if c.body.IsCloseDelimited() {
+	// A WebSocket has its own close frame, so its client can tell whether its worker has crashed.
+	isWebSocket := response.Status == http.StatusSwitchingProtocols && bytes.EqualFold(response.GetValue(http1.FieldUpgrade), []byte("websocket"))
+	if c.body.IsCloseDelimited() && !isWebSocket {
 		c.exchange.crashWatch.BeginBody()
 	} else {
 		c.exchange.closeCrashWatch()

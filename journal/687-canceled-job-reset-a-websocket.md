@@ -1,0 +1,13 @@
+# 687: A canceled job reset a closed WebSocket
+
+**Found by** the `protocols` tester. A Python handler ended a forked job, sent a close frame and returned. In 6 of 8 streams, a slow client got a reset and lost its unread messages. It was a regression of [544](544-worker-crash-looks-complete.md).
+
+**Cause.** The watch for crashed workers covered upgraded connections too. It reads the socket's offset shortly after a process has ended, so the close frame could seem to precede the job's end.
+
+**Fix.** After status 101 with `Upgrade: websocket`, only a crash of the instance resets the stream, as in the last release. A client sees a worker's crash from the missing close frame. Other protocols may lack an end marker, so they stay watched.
+
+**Test.** `TestWebSocketOutlastsTheCrashOfAChild`.
+
+As in that release, a failed child that nobody has reaped counts as a crash of the instance.
+
+**Cost.** The access log can miss the crash of a WebSocket's forked worker.
