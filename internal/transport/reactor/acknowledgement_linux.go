@@ -6,14 +6,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	checksPerAcknowledgementTimeout = 9
-	// minUnansweredRetryCount keeps one lost packet from ending a connection whose retries are minutes apart.
-	minUnansweredRetryCount = 2
-)
+const checksPerAcknowledgementTimeout = 9
 
 // SetAcknowledgementTimeout makes the connection fail with ETIMEDOUT once the peer's kernel has
-// answered no retransmission or window probe for timeout. TCP keep-alive does not run while output
+// answered no retransmission or window probe for timeout, nor the next one. TCP keep-alive does not run while output
 // is unacknowledged, and TCP_USER_TIMEOUT would also end a live peer that keeps its window closed.
 // It must be called at most once, before the first Write.
 func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
@@ -26,8 +22,9 @@ type acknowledgementMonitor struct {
 	timer         Timer
 	checkInterval time.Duration
 	// failedCheckCount counts the checks that have found an unanswered retry since the peer's last
-	// segment. initialRetryCount is the kernel's count of retries at the first of them.
-	failedCheckCount, initialRetryCount int32
+	// segment. retryCountAtTimeout is the kernel's count of retries when they reached the timeout.
+	failedCheckCount, retryCountAtTimeout int16
+	hasLateRetry                          bool // the previous check found a retry after the timeout
 }
 
 // startTimer and stopTimer do nothing if m is nil.
@@ -64,10 +61,12 @@ func (m *acknowledgementMonitor) recordCheck(info *unix.TCPInfo) (isTimedOut boo
 		m.failedCheckCount = 0
 		return false
 	}
-	retryCount := int32(info.Probes) + int32(info.Retransmits)
-	if m.failedCheckCount == 0 {
-		m.initialRetryCount = retryCount
-	}
+	// Retries back off, so a peer that is reachable again may have had none to answer.
+	retryCount := int16(info.Probes) + int16(info.Retransmits)
 	m.failedCheckCount++
-	return m.failedCheckCount > checksPerAcknowledgementTimeout && retryCount-m.initialRetryCount >= minUnansweredRetryCount
+	if m.failedCheckCount <= checksPerAcknowledgementTimeout {
+		m.retryCountAtTimeout, m.hasLateRetry = retryCount, false
+	}
+	isTimedOut, m.hasLateRetry = m.hasLateRetry, retryCount > m.retryCountAtTimeout
+	return isTimedOut
 }
