@@ -103,6 +103,7 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		HeaderTimeout:    config.HeaderTimeout,
 		IdleTimeout:      config.IdleTimeout,
 		ChargeConnection: config.Connections.chargeConnection,
+		IsNearLimit:      config.Connections.needsEviction,
 		OnClosed:         config.Connections.remove,
 	}
 	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{

@@ -65,3 +65,15 @@ func TestUnreadResponseDelaysADrainOnlyForTheIdleTimeout(t *testing.T) {
 	f.WaitForMetric("connections", 0)
 	require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
 }
+
+func TestUnreadResponsesDoNotFillTheRouter(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 16
+	f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.MaxClients = maxConnections })
+	for index := range maxConnections {
+		f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: close\r\n\r\n")
+		f.WaitForMetric("responses_total", float64(index+1))
+		f.WaitForMetric("open_requests", 0)
+	}
+	require.Eventually(t, func() bool { return f.ReadMetric("connections") < maxConnections }, routertest.WaitTimeout, 10*time.Millisecond)
+}

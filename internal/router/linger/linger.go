@@ -24,6 +24,8 @@ type Closer struct {
 	SilenceTimeout, MaxDuration time.Duration
 	// OutputTimeout bounds the wait for a client that does not read.
 	OutputTimeout time.Duration
+	// IsNearLimit ends the wait for an acknowledgement, during which a connection counts against no project.
+	IsNearLimit func() bool
 	// OnClosed is called once for each connection.
 	OnClosed func()
 }
@@ -94,7 +96,7 @@ func (c *connection) closeOrWait() {
 // OutputTimeout. The kernel's send queue is lost if the machine stops after that exit.
 func (c *connection) awaitAcknowledgement() {
 	loop := c.conn.Loop()
-	if IsOutputAcknowledged(c.conn) || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout {
+	if IsOutputAcknowledged(c.conn) || c.closer.IsNearLimit() || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout {
 		c.close()
 		return
 	}
