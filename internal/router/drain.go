@@ -109,7 +109,7 @@ func (r *router) shutDown(ctx context.Context, active *ingress.Ingress) {
 	}
 	r.agent.StartDrain()
 	r.drainIngress(ctx, active)
-	if r.ingress.Connections.WaitUntilEmpty(ctx) != nil {
+	if r.ingress.Connections.WaitUntilEmpty(ctx) != nil || r.ingress.Dispatchers.WaitForResets(ctx) != nil {
 		return
 	}
 	if err := r.agent.Deregister(ctx); err != nil {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -121,6 +122,24 @@ func (s *hostSession) removeExchange(exchange *Exchange) {
 func (s *hostSession) trackReset(service string) {
 	s.unconfirmedResets = append(s.unconfirmedResets, service)
 	s.client.Ping(func() { s.unconfirmedResets = s.unconfirmedResets[1:] })
+}
+
+// WaitForResets returns when hosts have confirmed all resets, and so have the bytes of the
+// answered uploads that precede them. A session whose host does not answer ends by its timeouts.
+func (g *Group) WaitForResets(ctx context.Context) error {
+	const pollInterval = 10 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		resetCount := 0
+		err := g.visitDispatchers(ctx, func(dispatcher *Dispatcher) {
+			for open := range dispatcher.sessions {
+				resetCount += len(open.unconfirmedResets)
+			}
+		})
+		if err != nil || resetCount == 0 {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func (s *hostSession) OnConnected(session.Hello) {

@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -73,4 +74,21 @@ func TestResetAfterAnAnsweredUploadLosesNoByte(t *testing.T) {
 			require.EqualValues(t, sentSize, <-readSizes)
 		})
 	}
+}
+
+func TestWaitForResetsLastsUntilTheHostHasConfirmedThem(t *testing.T) {
+	t.Parallel()
+	f := routertest.Start(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	delivered := f.SendRaw(routertest.GetRequest)
+	f.WaitForCount(&f.AppCalls, 1)
+	resume := f.Hosts[0].PauseLoop(t)
+	f.SendRaw(routertest.GetRequest)
+	f.WaitForCount(&f.Hosts[0].AcquireCount, 2)
+	require.NoError(t, delivered.Close())
+	f.WaitForMetric("open_requests", 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, f.Dispatchers.WaitForResets(ctx), context.DeadlineExceeded)
+	resume()
+	require.NoError(t, f.Dispatchers.WaitForResets(t.Context()))
 }
