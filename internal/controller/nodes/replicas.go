@@ -46,10 +46,15 @@ func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[
 // hasUncopiedReplicas reports whether the named host has a caught-up replica of a shard that the hosts in
 // service have yet to copy. It also holds before the placement has chosen the new replicas.
 func (s *Service) hasUncopiedReplicas(hostName string) bool {
-	isInService := map[string]bool{}
+	isInService, minCopyCount := map[string]bool{}, 0
 	for _, record := range s.store.Nodes.List() {
-		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && store.IsInService(record) {
+		if record.Role != clusterv1.NodeRole_NODE_ROLE_HOST || record.State == clusterv1.NodeState_NODE_STATE_REMOVED {
+			continue
+		}
+		if store.IsInService(record) {
 			isInService[record.Name] = true
+		} else if !record.DrainRequested && !record.RemovalRequested {
+			minCopyCount = 1 // The host may be restarting.
 		}
 	}
 	for _, shard := range s.store.Shards.List() {
@@ -63,7 +68,7 @@ func (s *Service) hasUncopiedReplicas(hostName string) bool {
 				copyCount++
 			}
 		}
-		if isSource && copyCount < min(placement.ReplicaCount, len(isInService)) {
+		if isSource && copyCount < min(placement.ReplicaCount, max(len(isInService), minCopyCount)) {
 			return true
 		}
 	}
