@@ -433,6 +433,8 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 685 [Waiting uploads blocked their HTTP/2 connection](685-waiting-uploads-blocked-their-connection.md)
 - 686 [A secret that was deleted from `cirrus.toml` returned](686-secret-deleted-from-file-returned.md)
 - 687 [A canceled job reset a closed WebSocket](687-canceled-job-reset-a-websocket.md)
+- 688 [A removal beside a restarting host lost the snapshots](688-removal-beside-a-restarting-host.md)
+- 689 [Downloads on a slow link never finish (open)](689-slow-link-never-finishes-downloads.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 
@@ -625,6 +627,9 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1041 [During an outage, the waits of an HTTP/2 connection's streams added up](1041-waits-of-http2-streams-added-up.md)
 - 1042 [A stream with heartbeats kept its slot after its client's machine had gone](1042-heartbeats-kept-the-slot-of-a-lost-client.md)
 - 1043 [After SIGTERM, a router exited before a slow client had its response](1043-router-exited-with-a-response-in-its-send-queue.md)
+- 1044 [One project's unread responses filled a router](1044-closing-connections-filled-the-router.md)
+- 1045 [A client's outage of one minute cut its stream after it was reachable again](1045-one-minute-outage-cut-a-stream.md)
+- 1046 [A router's graceful stop lost the end of an answered HTTP/2 upload](1046-router-stop-lost-an-answered-upload.md)
 - 1050 [One client's disconnect prevented a suspension](1050-disconnect-prevented-suspension.md)
 - 1051 [An early disconnect made a working instance look hung](1051-reset-hid-an-accepted-connection.md)
 - 1060 [One silent or slow host blocked a controller's downloads](1060-silent-host-held-download-slots.md)
