@@ -6,18 +6,14 @@ At its idle timeout the instance got SIGTERM and lost its counter, and the statu
 **Cause.** To keep a hung instance from being resumed for ever, the host required a response and no timeout after it. Each resume
 has a new endpoint without responses, and each disconnect after 100 ms counts as a timeout. Neither refusal was recorded.
 
-**Fix.** An instance that has responded or was resumed is suspended after an unanswered request, at most twice in a row. The count
-follows the process through its sleeps. It is still stopped at once if a request has failed or reached its deadline, if it ignores the
-client's close, or if a start notice stops it ([898](898-resume-beside-a-failover.md)). That rule had relied on the missing response, and now has
-its own flag. The status gives the reason for an unhealthy instance.
+**Partial fix.** The status gives the reason. A resumed instance to which the host has opened no connection is suspended again, unless a
+start notice stops it ([898](898-resume-beside-a-failover.md)). That rule had relied on the missing response, and now has its own flag.
 
-**Rejected.** Taking the app's close of the connection as proof of health. Node also closes it when the handler is stalled
-([274](274-hung-instances.md)), and the health check's 20 timeouts in 60 s start again at each resume, so nothing would replace that instance.
+**Failed attempt.** The host suspended an instance after an abandoned request if the app had closed the connection, at most twice in a row.
+That froze handlers that were still running, and was removed ([1080](1080-suspension-froze-an-abandoned-handler.md)).
 
-**Open.** A healthy instance is stopped if three consecutive wakes end with an abandoned long poll. Resetting the count at any response would
-fix most such cases, but would keep an app for ever whose page works and whose API waits for an exhausted pool.
-`TestInstanceSurvivesAnAbandonedLongPollInEachWake` shows it.
+**Open.** A healthy instance is stopped if its last request was delivered and abandoned. That includes both of the tester's cases: after a
+disconnect at 5 ms, the app's log showed the wake's request in 2 of 2 runs. In one run with 0.5 ms it did not, and the instance kept its counter.
+`TestInstanceSurvivesAnAbandonedLongPoll` shows the bug.
 
-**Tests.** `TestSuspensionAfterAnUnansweredRequest`, `TestOnlyAResponseResetsTheUnansweredCount`, `TestUnhealthyInstanceKeepsTheResumeFailureBackoff`.
-
-**Cost.** An instance with a stalled asynchronous handler is replaced after three wakes instead of one.
+**Tests.** `TestSuspensionAfterAnUnansweredRequest`, `TestResumedInstanceWithoutADeliveredRequestIsSuspended`, `TestUnhealthyInstanceKeepsTheResumeFailureBackoff`.

@@ -2,10 +2,10 @@ package hosts
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // longPollServer never answers /poll. Node closes a connection at its client's FIN, unless /deadlock has blocked the event loop.
@@ -24,6 +25,10 @@ require("http").createServer((request, response) => {
   if (request.url.startsWith("/deadlock")) Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0);
   if (!request.url.startsWith("/poll")) response.end(String(request.url === "/count" ? ++count : count));
 }).listen(process.env.PORT);
+process.on("SIGTERM", () => {
+  require("fs").writeSync(1, "SIGTERM at count " + count + "\n");
+  process.exit(0);
+});
 `
 
 // abandonRequest disconnects after the app has had the request for long enough that it counts as a timeout.
@@ -48,40 +53,71 @@ func abandonRequest(t *testing.T, cluster *harness.Cluster, service, path string
 	require.ErrorIs(t, <-result, context.Canceled)
 }
 
+func waitForSuspendedStatus(t *testing.T, cluster *harness.Cluster, service string) {
+	harness.WaitUntil(t, service+" is suspended", func() bool { return cluster.GetStatus(t, service).GetSuspension().GetIsSuspended() })
+}
+
+// deployLongPollServer returns when an instance whose count is 1 is suspended.
+func deployLongPollServer(t *testing.T, cluster *harness.Cluster, service string, flags ...string) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(longPollServer), 0o644))
+	cluster.Deploy(t, service, directory, append(flags, "--idle-timeout=1s", "--suspend=always"), []string{"node", "server.js"})
+	require.Equal(t, "1", cluster.Get(t, service, "/count").Body)
+	waitForSuspendedStatus(t, cluster, service)
+}
+
 func TestSuspensionAfterAnUnansweredRequest(t *testing.T) {
 	t.Parallel()
-	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(longPollServer), 0o644))
-	waitForSuspension := func(t *testing.T, service string) {
-		harness.WaitUntil(t, service+" is suspended", func() bool { return cluster.GetStatus(t, service).GetSuspension().GetIsSuspended() })
-	}
-	runScenario := func(service, deadline, expectedReason string, sendRequests func(t *testing.T, service string)) {
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	runScenario := func(service, flag string, sendRequests func(t *testing.T, service string)) {
 		t.Run(service, func(t *testing.T) {
 			t.Parallel()
-			cluster.Deploy(t, service, directory, []string{"--idle-timeout=1s", "--suspend=always", "--deadline=" + deadline}, []string{"node", "server.js"})
-			require.Equal(t, "1", cluster.Get(t, service, "/count").Body)
-			waitForSuspension(t, service)
+			deployLongPollServer(t, cluster, service, flag)
 			sendRequests(t, service)
-			harness.WaitUntil(t, "the status contains "+expectedReason, func() bool {
-				return strings.Contains(cluster.GetStatus(t, service).GetSuspension().GetReason(), expectedReason)
+			harness.WaitUntil(t, "the status reports the unanswered request", func() bool {
+				return strings.Contains(cluster.GetStatus(t, service).GetSuspension().GetReason(), "left its last request unanswered")
 			})
 			require.Equal(t, "1", cluster.Get(t, service, "/count").Body)
 		})
 	}
-	runScenario("poll", "1h", "unanswered in 3 consecutive wakes", func(t *testing.T, service string) {
+	runScenario("poll", "--deadline=1h", func(t *testing.T, service string) {
 		require.Equal(t, "2", cluster.Get(t, service, "/count").Body)
-		abandonRequest(t, cluster, service, "/poll/first")
-		waitForSuspension(t, service)
-		require.Equal(t, "3", cluster.Get(t, service, "/count").Body)
-		for index := range 3 {
-			waitForSuspension(t, service)
-			abandonRequest(t, cluster, service, "/poll/"+strconv.Itoa(index))
-		}
+		abandonRequest(t, cluster, service, "/poll")
+		harness.WaitUntil(t, "the app has handled SIGTERM", func() bool {
+			return strings.Contains(cluster.RunCommand(t, "logs", service), "SIGTERM at count 2")
+		})
 	})
-	runScenario("deadlock", "1h", "neither answered nor closed", func(t *testing.T, service string) {
+	runScenario("deadlock", "--shutdown-timeout=1s", func(t *testing.T, service string) {
 		abandonRequest(t, cluster, service, "/deadlock")
 	})
-	runScenario("deadline", "5s", "failed its last request", func(t *testing.T, service string) {
+	runScenario("deadline", "--deadline=5s", func(t *testing.T, service string) {
 		require.Equal(t, http.StatusGatewayTimeout, cluster.Get(t, service, "/poll").Status)
 	})
+}
+
+func TestResumedInstanceWithoutADeliveredRequestIsSuspended(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	deployLongPollServer(t, cluster, "web", "--after-restore-path=/hook")
+	// The host answers a request for the after-restore path itself, after the wake.
+	require.Equal(t, http.StatusNotFound, cluster.Get(t, "web", "/hook").Status)
+	cluster.WaitUntilAsleep(t, "web")
+	waitForSuspendedStatus(t, cluster, "web")
+	require.Equal(t, "2", cluster.Get(t, "web", "/count").Body)
+}
+
+func TestInstanceSurvivesAnAbandonedLongPoll(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	deployLongPollServer(t, cluster, "web")
+	abandonRequest(t, cluster, "web", "/poll")
+	harness.WaitUntil(t, "the instance is suspended or stopped", func() bool {
+		status := cluster.GetStatus(t, "web").GetSuspension()
+		return status.GetIsSuspended() || strings.Contains(status.GetReason(), "unanswered")
+	})
+	var violation error
+	if count := cluster.Get(t, "web", "/count").Body; count != "2" {
+		violation = fmt.Errorf("count is %s, expected 2", count)
+	}
+	knownbug.Expect(t, "an abandoned long poll prevents the suspension of a healthy instance", violation)
 }

@@ -102,7 +102,7 @@ func (e *exchange) ReturnToRouter() (isReturned bool) {
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
 	if e.isTimeout(outcome) {
-		e.endpoint.RecordTimeout(outcome == OutcomeDeadlineExceeded, e.connection.detachTimedOut)
+		e.endpoint.RecordTimeout(e.connection.detachTimedOut)
 	}
 	e.state = stateFinished
 	e.router.loop.StopTimer(&e.timer)

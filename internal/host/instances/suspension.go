@@ -17,18 +17,22 @@ func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
 	if !i.isLeasable || stop.IsPreempted {
 		return
 	}
-	switch period, hasResponded := i.endpoint.GetSilence(), i.endpoint.HasResponded(); {
-	case stop.IsBroken || i.endpoint.HasExceededDeadline():
+	switch {
+	case stop.IsBroken:
 		i.suspension.MarkUnhealthy("failed its last request or was retired")
-	case hasResponded && period.TimeoutCount == 0:
+	case i.endpoint.GetSilence().TimeoutCount > 0:
+		// The handler may still be running, also if the app has closed the connection.
+		i.suspension.MarkUnhealthy("left its last request unanswered")
+	case i.endpoint.HasResponded(), i.isUnusedResume():
 		i.suspension.MarkIdle()
-	case period.TimeoutCount > 0 && period.IgnoresClose:
-		i.suspension.MarkUnhealthy("neither answered nor closed a request whose client had disconnected")
-	case hasResponded || i.suspension.HasRunBefore() && i.isRestored():
-		i.suspension.MarkIdleUnanswered()
 	default:
 		i.suspension.MarkUnhealthy("answered no request")
 	}
+}
+
+// isUnusedResume reports whether the instance was idle before its wake, and no request can have reached it since.
+func (i *instance) isUnusedResume() bool {
+	return i.suspension.HasRunBefore() && i.isRestored() && i.endpoint.CountDials() == 0
 }
 
 // isRestored is false during an overlapped restore, which a stop aborts although the instance is leasable.

@@ -35,8 +35,6 @@ type entry struct {
 	// maxDeliveryCount bounds the calls of deliverEvent until the next wake.
 	maxDeliveryCount int
 	idleTime         time.Time
-	// unansweredCount is the number of consecutive calls of MarkIdleUnanswered for the process.
-	unansweredCount int
 	// hasLaggingClocks keeps the save from being aborted, because only a further resume counts the omitted sleep.
 	hasLaggingClocks bool
 	// commitTimer is set while the deploy that booted the instance has not committed. Guarded by Manager.mutex.

@@ -3,7 +3,6 @@ package suspension
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -40,11 +39,10 @@ type Instance struct {
 	mayResume bool
 
 	// Set by Start.
-	spec            driver.RestoreSpec
-	process         driver.Suspender // nil if the driver cannot suspend
-	isResumed       bool
-	hasRunBefore    bool
-	unansweredCount int // see entry.unansweredCount
+	spec         driver.RestoreSpec
+	process      driver.Suspender // nil if the driver cannot suspend
+	isResumed    bool
+	hasRunBefore bool
 
 	benefit        atomic.Pointer[string] // see findBenefit
 	hadSlowRequest atomic.Bool
@@ -79,7 +77,6 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 		i.process = m.resumeEntry(found, spec)
 		if i.process != nil {
 			i.isResumed, i.hasRunBefore = found.suspended != nil, true
-			i.unansweredCount = found.unansweredCount
 			i.benefit.Store(new(found.benefit))
 			m.startNotices(i.identity.ServiceKey)
 			return i.process, nil
@@ -157,25 +154,14 @@ func (m *Manager) resumeSuspended(e *entry, spec driver.RestoreSpec) driver.Susp
 	return nil
 }
 
-// MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now
-// on a wake takes it over. MarkIdle does no I/O, so the caller can order it before that wake.
-func (i *Instance) MarkIdle() { i.markIdle(0) }
-
-// MarkIdleUnanswered replaces MarkIdle if the last client has disconnected before its response, so the instance may be hung.
-func (i *Instance) MarkIdleUnanswered() {
-	if count := i.unansweredCount + 1; count <= maxUnansweredCount {
-		i.markIdle(count)
-	} else {
-		i.MarkUnhealthy(fmt.Sprintf("left its last request unanswered in %d consecutive wakes", count))
-	}
-}
-
 // MarkUnhealthy replaces MarkIdle for an instance that must stop. symptom completes "the last idle instance" in the status.
 func (i *Instance) MarkUnhealthy(symptom string) {
 	i.manager.updateService(i.identity.ServiceKey, func(*service) { i.refusalReason = "the last idle instance " + symptom })
 }
 
-func (i *Instance) markIdle(unansweredCount int) {
+// MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now
+// on a wake takes it over. MarkIdle does no I/O, so the caller can order it before that wake.
+func (i *Instance) MarkIdle() {
 	m := i.manager
 	m.updateService(i.identity.ServiceKey, func(row *service) {
 		if !i.isRunning {
@@ -189,7 +175,6 @@ func (i *Instance) markIdle(unansweredCount int) {
 		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
 		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {
 			row.entry = m.newEntry(i.identity, i.spec)
-			row.entry.unansweredCount = unansweredCount
 			i.entry = row.entry
 		}
 	})

@@ -25,10 +25,6 @@ const (
 	// maxSleep bounds the delay of an app's own timers, such as a periodic flush.
 	maxSleep = 24 * time.Hour
 
-	// maxUnansweredCount bounds the consecutive suspensions after an unanswered request. An abandoned long poll
-	// is indistinguishable from a stalled asynchronous handler, which only a new instance repairs.
-	maxUnansweredCount = 2
-
 	// resumeFailureBackoff keeps an app that cannot resume from losing its shutdown at every sleep.
 	resumeFailureBackoff = time.Hour
 	// Suspension stops when the free space is below both minFreeDiskBytes and 1/minFreeDiskDivisor of the disk.

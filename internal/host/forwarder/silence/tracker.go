@@ -30,7 +30,7 @@ type Period struct {
 
 // Tracker is safe for concurrent use. A response writes to it only to end a silence.
 type Tracker struct {
-	hasResponded, wasInitiallyUnavailable, hasExceededDeadline atomic.Bool
+	hasResponded, wasInitiallyUnavailable atomic.Bool
 
 	timeoutCount atomic.Int32
 	number       atomic.Int64
@@ -64,9 +64,6 @@ func (s *Tracker) GetSilence() Period {
 	return Period{Number: number, TimeoutCount: int(s.timeoutCount.Load()), IgnoresClose: s.ignoredNumber.Load() == number}
 }
 
-// HasExceededDeadline reports whether a deadline, not a client, has ended a request of the current Period.
-func (s *Tracker) HasExceededDeadline() bool { return s.hasExceededDeadline.Load() }
-
 // RecordStatus records a final response head, which ends the current Period.
 func (s *Tracker) RecordStatus(status int) {
 	if status == http.StatusServiceUnavailable && !s.hasResponded.Load() {
@@ -81,16 +78,12 @@ func (s *Tracker) recordResponse() {
 			s.firstResponse <- time.Now()
 		}
 		s.timeoutCount.Store(0)
-		s.hasExceededDeadline.Store(false)
 	}
 }
 
 // RecordTimeout counts a timeout. For the first of a Period, it takes the connection that detach returns, unless
 // that is nil. The app sees its FIN as it would see a client's, but can still show that it is alive.
-func (s *Tracker) RecordTimeout(isDeadline bool, detach func() (conn *reactor.Conn, isH2C bool)) {
-	if isDeadline {
-		s.hasExceededDeadline.Store(true)
-	}
+func (s *Tracker) RecordTimeout(detach func() (conn *reactor.Conn, isH2C bool)) {
 	if s.timeoutCount.Add(1) > 1 {
 		return
 	}
