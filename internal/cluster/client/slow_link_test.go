@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"testing"
+	"testing/iotest"
 	"testing/synctest"
 	"time"
 
@@ -23,24 +26,30 @@ type slowTransport struct {
 }
 
 func (s slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	reader, writer := io.Pipe()
-	go func() {
-		defer func() { writer.CloseWithError(request.Context().Err()) }()
-		for index := range s.body {
-			select {
-			case <-request.Context().Done():
-				return
-			case <-time.After(s.interval):
-				_, _ = writer.Write(s.body[index : index+1])
-			}
-		}
-	}()
+	reader := io.NopCloser(slowReader{request.Context(), iotest.OneByteReader(bytes.NewReader(s.body)), s.interval})
 	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/proto"}}, Body: reader}, nil
 }
 
+type slowReader struct {
+	ctx      context.Context
+	source   io.Reader
+	interval time.Duration
+}
+
+func (r slowReader) Read(buffer []byte) (int, error) {
+	time.Sleep(r.interval)
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.source.Read(buffer)
+}
+
 func TestDownloadContinuesWhileItMakesProgress(t *testing.T) {
+	// The first use of the shared codec creates its channels, which must not belong to a bubble.
+	content := []byte("content")
+	_, err := artifact.DecodeBlob(artifact.ComputeDigest(content), artifact.EncodeBlob(content))
+	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		content := []byte("content")
 		body, err := proto.Marshal(&clusterv1.GetBlobResponse{Data: artifact.EncodeBlob(content)})
 		require.NoError(t, err)
 		downloadBlob := func(duration time.Duration) error {
