@@ -636,3 +636,4 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1061 [Stalled downloads exceeded their limit](1061-download-slot-released-early.md)
 - 1062 [Replacing hosts lost snapshots](1062-removal-dropped-uncopied-replicas.md)
 - 1063 [A removal or drain could not be repeated after a restore](1063-repeated-removal-after-restore.md)
+- 1080 [A suspension froze a handler whose client had disconnected](1080-suspension-froze-an-abandoned-handler.md)
