@@ -18,4 +18,6 @@ All 16 instances then flushed with both triggers, and the stream stayed open. In
 
 **Cost.** The tester's 16 shutdowns of 4 s took 34 s in all. A waiting instance keeps its locks for up to 60 s, and must then reconnect in order to flush. Where one stop needs all the headroom, wakes go elsewhere or get `no_capacity` until the last has ended. An instance that does not fit when its HTTP server closes a connection is stopped instead of suspended again.
 
+**Later.** The queue caused two regressions, [1070](1070-successor-overtook-queued-stop.md) and [1071](1071-cluster-shutdown-discarded-queued-stops.md). The latter removed the rule of 13 s and its test. [1072](1072-heap-of-several-wakes-not-reserved.md) corrected the size of the reservation.
+
 **Open.** A burst of ordinary wakes has the same early release: `TestResumeForAWakeReservesTheMemoryThatItHasNotLoaded`, marked as a known bug, which exhausts no memory. The fix was not extended to them. An awake instance may never load its footprint, so the host would refuse wakes for as long as it runs, although memory is free.

@@ -45,6 +45,8 @@ type capacityMonitor struct {
 	reservedBytes int64
 	// idleResumeBytes is the footprint of the instances that hold an idleReservation.
 	idleResumeBytes int64
+	// overcommittableBytes is the part of reservedBytes that driver.RestoreSpec.IsUrgentStop ignores.
+	overcommittableBytes int64
 }
 
 func newCapacityMonitor() *capacityMonitor {

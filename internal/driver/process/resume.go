@@ -44,8 +44,7 @@ type suspendedInstance struct {
 	cancelTrial    func()
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
-	// hasWaitedForOthers means that a Resume has returned driver.ErrIdleResumeLimit.
-	hasWaitedForOthers bool
+	writableBytes  int64         // the result of countWritableBytes
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -90,7 +89,7 @@ func (s *suspendedInstance) Resume(ctx context.Context, spec driver.RestoreSpec)
 }
 
 func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.RestoreSpec, reservation *idleReservation) (*instance, error) {
-	pool, err := s.driver.getPool() // admitSandbox would refuse the result of borrowFromReserve
+	pool, err := s.driver.getPool() // admitSandbox would refuse the result of reserveForIdleResume
 	if err != nil {
 		return nil, classifyError(err)
 	}

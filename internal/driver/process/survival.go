@@ -29,11 +29,9 @@ func (d *Driver) SetSurvivalDeadline(bootTime time.Duration) error {
 	return d.replacePoolLocked()
 }
 
-func (d *Driver) hasSurvivalExpired() bool { return d.isSurvivalExpiringWithin(0) }
-
-func (d *Driver) isSurvivalExpiringWithin(duration time.Duration) bool {
+func (d *Driver) hasSurvivalExpired() bool {
 	deadline := time.Duration(d.survivalDeadline.Load())
-	return deadline != 0 && readBootTime()+duration >= deadline
+	return deadline != 0 && readBootTime() >= deadline
 }
 
 // getPool returns a working pool, and replaces one whose sandboxes were all killed.

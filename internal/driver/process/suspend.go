@@ -240,6 +240,9 @@ func (s *suspension) commitImage() error {
 	if result.systemFiles, err = result.driver.retained.retainFiles(written, result.driver.isSystemFile); err != nil {
 		return err
 	}
+	if result.writableBytes, err = countWritableBytes(written); err != nil {
+		return err
+	}
 	cost, err := result.images.recordVersion()
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ package process
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -104,13 +105,29 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}, StartMode: driver.StartBoot})).(*instance)
 	monitor := &capacityMonitor{}
 	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
-	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes)
+	reservation, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, false)
 	require.NoError(t, err)
 	go reservation.trackLoadedBytes(app)
 	require.Eventually(t, func() bool { return getReservedBytes(monitor) <= largeFootprintBytes-64<<20 }, testTimeout, pollInterval)
 	reservation.releaseMemory()
 	require.False(t, reservation.setLoadedBytes(0))
 	require.Zero(t, getReservedBytes(monitor))
+}
+
+func TestResumeForAStopReservesTheHeapOfSeveralWakes(t *testing.T) {
+	t.Parallel()
+	const wakeCount, bytesPerWake = 4, 16 << 20
+	app := startStatefulApp(t, driver.StartBoot)
+	for range wakeCount {
+		app.resumeInstance(app.suspendInstance())
+		callApp(t, app.instance, "/allocate", fmt.Sprint(bytesPerWake))
+	}
+	suspended := app.suspendInstance()
+	setAvailableMemory(t, app.driver.capacity, minimumMemoryReserve+largeFootprintBytes)
+	suspended.PrepareIdleResume(false)
+	app.resumeInstance(suspended)
+	require.GreaterOrEqual(t, getReservedBytes(app.driver.capacity), int64(wakeCount*bytesPerWake))
+	app.verifyAndStop()
 }
 
 func TestConcurrentStopsLeaveHalfOfTheHeadroomForWakes(t *testing.T) {
@@ -121,35 +138,51 @@ func TestConcurrentStopsLeaveHalfOfTheHeadroomForWakes(t *testing.T) {
 	var reservation *idleReservation
 	var err error
 	for range 4 {
-		reservation, err = monitor.reserveForIdleResume(footprintBytes)
+		reservation, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
 		require.NoError(t, err)
 	}
-	_, err = monitor.reserveForIdleResume(footprintBytes)
+	_, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
 	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
 	reservation.releaseMemory()
-	_, err = monitor.reserveForIdleResume(footprintBytes)
+	_, err = monitor.reserveForIdleResume(footprintBytes, 0, false)
 	require.NoError(t, err)
 	_, err = monitor.reserveMemory(4 * footprintBytes)
 	require.NoError(t, err)
 }
 
-func TestQueuedStopDoesNotStartJustBeforeTheSurvivalDeadline(t *testing.T) {
+func TestUrgentStopUsesMemoryThatOtherStopsHaveNotLoaded(t *testing.T) {
 	t.Parallel()
 	app := startStatefulApp(t, driver.StartBoot)
+	monitor := app.driver.capacity
 	suspended := app.suspendWithLargeFootprint()
 	suspended.PrepareIdleResume(false)
-	otherStop, err := app.driver.capacity.reserveForIdleResume(footprintUnit)
+	otherStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, false)
 	require.NoError(t, err)
-	_, err = suspended.Resume(t.Context(), app.spec)
-	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
-	otherStop.releaseMemory()
+	requireRefusal := func(isUrgent bool, message string) {
+		app.spec.IsUrgentStop = isUrgent
+		_, err := suspended.Resume(t.Context(), app.spec)
+		require.ErrorIs(t, err, driver.ErrIdleResumeLimit, message)
+	}
+	requireRefusal(true, "before allowOvercommit")
+	otherStop.allowOvercommit()
+	requireRefusal(false, "without IsUrgentStop")
+	otherStop.setLoadedBytes(largeFootprintBytes)
+	setAvailableMemory(t, monitor, minimumMemoryReserve)
+	requireRefusal(true, "without free memory")
 
-	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()+driver.DefaultGracePeriod))
-	_, err = suspended.Resume(t.Context(), app.spec)
-	require.ErrorIs(t, err, driver.ErrSurvivalExpired)
-	require.NoError(t, app.driver.SetSurvivalDeadline(readBootTime()+time.Hour))
+	setAvailableMemory(t, monitor, minimumMemoryReserve+largeFootprintBytes)
+	otherStop.setLoadedBytes(0)
 	app.resumeInstance(suspended)
+	otherStop.releaseMemory()
+	require.Eventually(t, func() bool {
+		thirdStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true)
+		thirdStop.releaseMemory()
+		return err == nil
+	}, testTimeout, pollInterval)
 	app.verifyAndStop()
+	monitor.mutex.Lock()
+	defer monitor.mutex.Unlock()
+	require.Zero(t, monitor.overcommittableBytes)
 }
 
 func TestResumeForAWakeReservesTheMemoryThatItHasNotLoaded(t *testing.T) {

@@ -46,6 +46,7 @@ type entry struct {
 	stopped chan struct{}
 	// disconnected is closed if such an entry's connections are shut down while it waits for its resume.
 	disconnected chan struct{}
+	queue        queueState
 
 	// The following fields are constant once saved is closed. If running and suspended
 	// are both nil, the save has failed and the instance's owner stops it.
@@ -62,7 +63,7 @@ type entry struct {
 func (m *Manager) newEntry(identity Identity, spec driver.RestoreSpec) *entry {
 	spec.OnCreated, spec.OnOverdueWork = nil, nil
 	e := &entry{Identity: identity, spec: spec, idleTime: time.Now(), maxDeliveryCount: maxDeliveriesPerSleep, saved: make(chan struct{}), stopped: make(chan struct{})}
-	e.disconnected = make(chan struct{})
+	e.disconnected, e.queue.urgencySignal = make(chan struct{}), make(chan struct{}, 1)
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	return e
 }

@@ -92,6 +92,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 		i.benefit.Store(new(benefitOfBoot))
 	}
 	defer m.beginStart(i.identity.ServiceKey)()
+	m.waitForDelayedStops(ctx, i.identity.ServiceKey)
 	m.waitForConnections(ctx, i.identity.ServiceKey)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)

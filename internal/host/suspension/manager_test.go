@@ -34,11 +34,13 @@ type fakeApp struct {
 	holdsClosedConnection     bool
 	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
+	shutdownDuration          time.Duration
 
 	mutex                sync.Mutex
 	calls, notifiedHomes []string
 	onPeerEvent          func(string)
-	closedResumeCount    int // the number of further resumes that find a closed connection
+	requiresUrgentStop   bool // other stops have reserved the free memory
+	closedResumeCount    int  // the number of further resumes that find a closed connection
 }
 
 type fakeSnapshot struct {
@@ -80,9 +82,12 @@ func (a *fakeApp) Restore(context.Context, driver.RestoreSpec) (driver.Instance,
 	return a.startProcess("start"), nil
 }
 
-func (a *fakeApp) Resume(ctx context.Context, _ driver.RestoreSpec) (driver.Suspender, error) {
+func (a *fakeApp) Resume(ctx context.Context, spec driver.RestoreSpec) (driver.Suspender, error) {
 	a.mutex.Lock()
 	err := errors.Join(a.resumeError, ctx.Err())
+	if a.requiresUrgentStop && !spec.IsUrgentStop {
+		err = driver.ErrIdleResumeLimit
+	}
 	if err == nil {
 		a.closedResumeCount--
 	}
@@ -132,6 +137,7 @@ func (p *fakeProcess) Suspend(ctx context.Context, spec driver.SuspendSpec) (dri
 }
 
 func (p *fakeProcess) Stop(gracePeriod time.Duration) {
+	time.Sleep(p.app.shutdownDuration)
 	p.app.recordCall("stop within " + gracePeriod.String())
 	close(p.exited)
 }
@@ -212,6 +218,8 @@ func endIdleInstance(instance *Instance) (isTakenOver bool) {
 func (f *fixture) requireCalls(expected ...string) {
 	f.Helper()
 	synctest.Wait()
+	f.app.mutex.Lock()
+	defer f.app.mutex.Unlock()
 	require.Equal(f, expected, f.app.calls)
 }
 

@@ -162,11 +162,15 @@ func (m *Manager) stopEntryLocked(row *service, cause error) {
 	if row.entry != nil {
 		m.startStopLocked(row, row.removeEntry(), cause)
 	}
+	for _, e := range row.stopping {
+		e.queue.recordStopCause(cause)
+	}
 }
 
 // startStopLocked takes an entry that the caller owns.
 func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 	row.stopping = append(row.stopping, e)
+	e.queue.hasSuccessor = row.runningCount+row.bootCount > 0
 	row.refusal = refusal{revision: e.Revision, reason: "the suspended instance was stopped: " + cause.Error()}
 	go func() {
 		defer close(e.stopped)
@@ -206,14 +210,7 @@ func (m *Manager) stopInstance(e *entry, cause error) {
 	process.Stop(e.ShutdownTimeout)
 	<-process.Exited()
 	m.countEvent("stopped")
-	m.signalRetry()
-}
-
-func (m *Manager) signalRetry() {
-	select {
-	case m.retrySignal <- struct{}{}:
-	default:
-	}
+	sendSignal(m.retrySignal)
 }
 
 func (m *Manager) waitForDelivery(process driver.Suspender) {
@@ -282,23 +279,29 @@ func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended, cause 
 			close(e.disconnected)
 		}
 	})
-	startTime, timeoutStartTime := time.Now(), time.Now()
+	spec, startTime, timeoutStartTime := e.spec, time.Now(), time.Now()
 	for delay := minResumeRetryDelay; ; delay = min(2*delay, maxResumeRetryDelay) {
 		if err := m.stopSlots.Acquire(m.ctx, 1); err != nil {
 			return nil, false, err
 		}
 		omitsSleep = shouldOmitSleep(suspended, cause)
 		suspended.PrepareIdleResume(omitsSleep)
-		process, err := suspended.Resume(m.ctx, e.spec)
+		wasUrgent := spec.IsUrgentStop
+		if spec.IsUrgentStop = m.isStopUrgent(e, time.Since(startTime)); spec.IsUrgentStop && !wasUrgent {
+			delay = minResumeRetryDelay
+		}
+		process, err := suspended.Resume(m.ctx, spec)
+		waitsForOthers := errors.Is(err, driver.ErrIdleResumeLimit)
+		m.setQueued(e, waitsForOthers && !spec.IsUrgentStop)
 		if err == nil {
-			m.signalRetry() // One exit can free the memory for several stops.
+			sendSignal(m.retrySignal) // One exit can free the memory for several stops.
 			return process, omitsSleep, nil
 		}
 		m.stopSlots.Release(1)
-		if errors.Is(err, driver.ErrIdleResumeLimit) || !m.isDrainedOfRunningInstances() {
+		if waitsForOthers || !m.isDrainedOfRunningInstances() {
 			timeoutStartTime = time.Now()
 		}
-		if !isResumeRetryable(err) || time.Since(timeoutStartTime) > capacityTimeout || time.Since(startTime) > maxSleep {
+		if !isResumeRetryable(err) || time.Since(timeoutStartTime) > capacityTimeout || !waitsForOthers && time.Since(startTime) > maxSleep {
 			return nil, false, err
 		}
 		if time.Since(startTime) > capacityTimeout || errors.Is(err, driver.ErrSurvivalExpired) {
@@ -307,6 +310,7 @@ func (m *Manager) resumeWithRetries(e *entry, suspended driver.Suspended, cause 
 		select {
 		case <-time.After(delay):
 		case <-m.retrySignal:
+		case <-e.queue.urgencySignal:
 		}
 	}
 }

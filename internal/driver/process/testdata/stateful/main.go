@@ -152,6 +152,13 @@ func main() {
 			verifyPage(index)
 		}
 	})
+	http.HandleFunc("/allocate", func(_ http.ResponseWriter, request *http.Request) {
+		size := requireValue(strconv.Atoi(request.FormValue("argument")))
+		allocation := requireValue(syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON))
+		for offset := 0; offset < size; offset += pageSize {
+			allocation[offset] = 1
+		}
+	})
 	http.HandleFunc("/watch", func(http.ResponseWriter, *http.Request) {
 		requireValue(syscall.InotifyAddWatch(requireValue(syscall.InotifyInit()), "/app", syscall.IN_DELETE))
 	})
