@@ -437,6 +437,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 689 [Downloads on a slow link never finish (open)](689-slow-link-never-finishes-downloads.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
+- 692 [A paused node delayed the end of `cirrus dev`](692-paused-node-delayed-dev-shutdown.md)
 
 ## Bugs: membership and recovery
 
@@ -636,4 +637,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1061 [Stalled downloads exceeded their limit](1061-download-slot-released-early.md)
 - 1062 [Replacing hosts lost snapshots](1062-removal-dropped-uncopied-replicas.md)
 - 1063 [A removal or drain could not be repeated after a restore](1063-repeated-removal-after-restore.md)
+- 1070 [A successor overtook a stop that waited for another service](1070-successor-overtook-queued-stop.md)
+- 1071 [A shutdown of all nodes discarded queued stops](1071-cluster-shutdown-discarded-queued-stops.md)
+- 1072 [A stop did not reserve a heap that had grown over several wakes](1072-heap-of-several-wakes-not-reserved.md)
 - 1080 [A suspension froze a handler whose client had disconnected](1080-suspension-froze-an-abandoned-handler.md)

@@ -179,7 +179,11 @@ func RunProcess(ctx context.Context, executable string, arguments []string, logF
 	command := exec.CommandContext(ctx, executable, arguments...)
 	command.Stdout, command.Stderr = output, output
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	command.Cancel = func() error {
+		err := command.Process.Signal(os.Interrupt)
+		_ = command.Process.Signal(syscall.SIGCONT) // A paused node would otherwise last until stopTimeout.
+		return err
+	}
 	command.WaitDelay = stopTimeout
 	if err := command.Start(); err != nil {
 		return err
