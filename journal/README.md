@@ -641,3 +641,6 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1071 [A shutdown of all nodes discarded queued stops](1071-cluster-shutdown-discarded-queued-stops.md)
 - 1072 [A stop did not reserve a heap that had grown over several wakes](1072-heap-of-several-wakes-not-reserved.md)
 - 1080 [A suspension froze a handler whose client had disconnected](1080-suspension-froze-an-abandoned-handler.md)
+- 1090 [A successor on another host overtakes a draining host's queued stop (open)](1090-successor-overtakes-stop-on-draining-host.md)
+- 1091 [One stop's unused reservation refuses other wakes (open)](1091-one-stop-refuses-other-wakes.md)
+- 1092 [The wait for a queued stop exceeds the wake timeout (open)](1092-wait-for-queued-stop-exceeds-wake-timeout.md)

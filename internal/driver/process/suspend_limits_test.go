@@ -199,6 +199,38 @@ func TestResumeForAWakeReservesTheMemoryThatItHasNotLoaded(t *testing.T) {
 	knownbug.Expect(t, "a burst of wakes exhausts the host's memory", violation)
 }
 
+func TestUrgentStopsDoNotOvercommitMemory(t *testing.T) {
+	t.Parallel()
+	const availableBytes = minimumMemoryReserve + largeFootprintBytes
+	monitor := &capacityMonitor{}
+	setAvailableMemory(t, monitor, availableBytes)
+	firstStop, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true)
+	require.NoError(t, err)
+	firstStop.allowOvercommit()
+	var violation error
+	if _, err := monitor.reserveForIdleResume(largeFootprintBytes, 0, true); err == nil {
+		violation = fmt.Errorf("two stops of %d MiB each run with %d MiB available", largeFootprintBytes>>20, availableBytes>>20)
+	} else {
+		require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
+	}
+	knownbug.Expect(t, "a burst of urgent stops exhausts the host's memory", violation)
+}
+
+func TestSingleStopLeavesMemoryForASmallWake(t *testing.T) {
+	t.Parallel()
+	const footprintBytes, writableBytes = 64 << 20, 9 * 64 << 20
+	monitor := &capacityMonitor{}
+	setAvailableMemory(t, monitor, minimumMemoryReserve+writableBytes)
+	reservation, err := monitor.reserveForIdleResume(footprintBytes, writableBytes, false)
+	require.NoError(t, err)
+	reservation.allowOvercommit()
+	_, violation := monitor.reserveMemory(footprintUnit)
+	if violation != nil {
+		require.ErrorIs(t, violation, driver.ErrNoCapacity)
+	}
+	knownbug.Expect(t, "memory that one stop has reserved but not loaded refuses other wakes", violation)
+}
+
 func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.T) {
 	t.Parallel()
 	if !sandboxtest.EnterPrivateNetwork(t) {
