@@ -4,10 +4,10 @@
 
 **Cause.** The watch for crashed workers covered upgraded connections too. It reads the socket's offset shortly after a process has ended, so the close frame could seem to precede the job's end.
 
-**Fix.** After status 101 with `Upgrade: websocket`, only a crash of the instance resets the stream, as in the last release. A client sees a worker's crash from the missing close frame. Other protocols may lack an end marker, so they stay watched.
+**Fix.** After status 101 with `Upgrade: websocket`, only the end of the main process resets the stream. A client sees a worker's crash from the missing close frame. Other protocols may lack an end marker, so they stay watched.
 
 **Test.** `TestWebSocketOutlastsTheCrashOfAChild`.
 
-As in that release, a failed child that nobody has reaped counts as a crash of the instance.
+**Failed attempt.** The first fix asked `IsCrashing`, as the last release did. The `queues` tester showed that this resets the next WebSocket after any process of the snapshot has exited, even with status 0.
 
 **Cost.** The access log can miss the crash of a WebSocket's forked worker.

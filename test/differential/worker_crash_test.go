@@ -5,6 +5,7 @@ package differential
 import (
 	"errors"
 	"io"
+	"net/http"
 	"testing"
 	"time"
 
@@ -53,6 +54,30 @@ func TestWriterOfACloseDelimitedBodyIsToldFromAHelper(t *testing.T) {
 	knownbug.ExpectIntermittent(t, "SIGTERM right after the head truncates a body silently", violation)
 	_, violation = harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/fail_job_after_response"))
 	knownbug.Expect(t, "a forked helper that fails after the last byte resets a complete response", violation)
+}
+
+func TestWebSocketOutlastsTheCrashOfAChild(t *testing.T) {
+	cluster := startCluster(t)
+	deployServer(t, cluster, "app", "python3 workers.py single")
+	readUpgradedStream := func(protocol, path string) error {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("app", path), nil)
+		require.NoError(t, err)
+		request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {protocol}}
+		response, err := cluster.NewHTTPClient().Do(request)
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		if err == nil {
+			require.Equal(t, "body", string(body), path)
+		}
+		return err
+	}
+	require.NoError(t, readUpgradedStream("WebSocket", "/upgrade_and_fail_job"))
+	require.Error(t, readUpgradedStream("tcp", "/upgrade_and_fail_job"), "another protocol may lack an end marker")
+	require.Error(t, readUpgradedStream("websocket", "/fail_worker"), "the app declined the upgrade")
+	require.Error(t, readUpgradedStream("websocket", "/upgrade_and_crash"))
 }
 
 func TestSlowClientSeesTheCrashOfABusyWorker(t *testing.T) {

@@ -26,14 +26,9 @@ func (e *exchange) checkForCrash(onResult func(hasCrashed bool)) {
 	if info, err := unix.GetsockoptTCPInfo(e.connection.conn.FD(), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 		receivedBytes = int64(info.Bytes_received) - 1 // The FIN counts as one.
 	}
-	watch, instance := e.crashWatch, e.endpoint.instance
+	watch := e.crashWatch
 	go func() {
-		var hasCrashed bool
-		if watch != nil {
-			hasCrashed = watch.HasCrashed(receivedBytes)
-		} else { // a WebSocket
-			hasCrashed = instance.IsCrashing()
-		}
+		hasCrashed := watch.HasCrashed(receivedBytes)
 		e.postToLoop(func() { onResult(hasCrashed) })
 	}()
 }

@@ -46,7 +46,6 @@ type fakeInstance struct {
 	listener         net.Listener
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
-	hasChildCrashed  atomic.Bool
 	hidesSockets     atomic.Bool
 	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
@@ -63,7 +62,7 @@ func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
-	return fakedriver.CrashWatch(i.isCrashing.Load() || i.hasChildCrashed.Load())
+	return fakedriver.CrashWatch(i.isCrashing.Load())
 }
 
 func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {

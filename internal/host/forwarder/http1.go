@@ -188,12 +188,13 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
 	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
-	// A WebSocket has its own close frame, so its client can tell whether its worker has crashed.
-	isWebSocket := response.Status == http.StatusSwitchingProtocols && bytes.EqualFold(response.GetValue(http1.FieldUpgrade), []byte("websocket"))
-	if c.body.IsCloseDelimited() && !isWebSocket {
-		c.exchange.crashWatch.BeginBody()
-	} else {
+	switch {
+	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
+	case response.Status == http.StatusSwitchingProtocols && bytes.EqualFold(response.GetValue(http1.FieldUpgrade), []byte("websocket")):
+		c.exchange.crashWatch.Close() // The client sees a worker's crash from the missing close frame.
+	default:
+		c.exchange.crashWatch.BeginBody()
 	}
 }
 

@@ -95,6 +95,16 @@ class Handler(BaseHTTPRequestHandler):
         self.send_body()
         run_forked(lambda: os._exit(1))
 
+    def upgrade_and_fail_job(self):
+        self.wfile.write(f"HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: {self.headers['Upgrade']}\r\n\r\nbody".encode())
+        if (pid := os.fork()) == 0:
+            os._exit(1)
+        os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
+
+    def upgrade_and_crash(self):
+        self.upgrade_and_fail_job()
+        os._exit(1)
+
     def leave_zombie(self):
         zombie = subprocess.Popen("false")
         os.waitid(os.P_PID, zombie.pid, os.WEXITED | os.WNOWAIT)
