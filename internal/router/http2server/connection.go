@@ -129,7 +129,7 @@ func (c *connection) checkIdle() {
 	case c.goAway == goAwayDeferred:
 		c.announceGoAway()
 	case c.goAwayDefect == defectDropsUnreadData:
-		c.startIdleTimer(unreadResponseTimeout)
+		c.startIdleTimer(c.worker.server.config.UnreadResponseTimeout)
 	default:
 		c.startIdleTimer(c.worker.server.config.IdleTimeout)
 	}

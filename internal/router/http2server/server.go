@@ -48,6 +48,8 @@ type Config struct {
 	MaxBacklogSize int64
 	// BacklogInterval is the period over which a connection with such a response is checked for progress.
 	BacklogInterval time.Duration
+	// UnreadResponseTimeout is how long a client may show no progress on a response that has ended.
+	UnreadResponseTimeout time.Duration
 }
 
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.

@@ -17,10 +17,6 @@ import (
 // reset. curl discards a response body that arrives together with the reset.
 const discardTimeout = 250 * time.Millisecond
 
-// unreadResponseTimeout is how long a client may show no progress on a response that has ended.
-// It equals the default deadline: a slow reader is silent until it has consumed half of its window.
-const unreadResponseTimeout = 24 * time.Hour
-
 type responseState uint8
 
 const (
@@ -81,7 +77,7 @@ func (s *stream) startTimer() {
 	switch worker := s.connection.worker; s.response {
 	case responseOpen:
 	case responseEnded, responseAborted:
-		worker.Loop.StartTimer(&s.timer, unreadResponseTimeout, s)
+		worker.Loop.StartTimer(&s.timer, worker.server.config.UnreadResponseTimeout, s)
 	case responseSent:
 		worker.Loop.StartTimer(&s.timer, discardTimeout, s)
 	}

@@ -255,6 +255,18 @@ func TestDataThatCrossesAResetIsDiscarded(t *testing.T) {
 	client.requireNoEvent()
 }
 
+func TestEndedResponseWithoutAWindowIsResetAfterTheUnreadResponseTimeout(t *testing.T) {
+	t.Parallel()
+	client := newFrameClient(t, routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) {
+		f.Options.UnreadResponseTimeout, f.Options.IdleTimeout = time.Second, time.Second
+	}))
+	_ = client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1})
+	client.sendHead(1, true)
+	for _, expectedEvent := range []string{"HEADERS 200", "DATA o", "RST_STREAM CANCEL", "GOAWAY NO_ERROR"} {
+		require.Equal(t, expectedEvent, client.readEvent())
+	}
+}
+
 // Each host's session is on another loop, so a change of the home moves the connection.
 func TestHTTP2StreamsSurviveMovesBetweenLoopsAndCanceledSiblings(t *testing.T) {
 	f := routertest.Start(t, routertest.EchoFullDuplex)

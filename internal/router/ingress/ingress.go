@@ -32,6 +32,8 @@ const (
 	DefaultMaxStalledUploads  = 1024
 	defaultMaxBacklogSize     = 256 << 20
 	defaultBacklogInterval    = 10 * time.Second
+	// defaultUnreadResponseTimeout equals the default deadline: a slow reader is silent until it has consumed half of its window.
+	defaultUnreadResponseTimeout = 24 * time.Hour
 )
 
 // Options are the settings that an operator chooses.
@@ -44,9 +46,10 @@ type Options struct {
 	UploadStallTimeout time.Duration
 	// MaxStalledUploads limits such requests for each project.
 	MaxStalledUploads int64
-	// MaxBacklogSize and BacklogInterval are those of http2server.Config. They have no flag.
-	MaxBacklogSize  int64
-	BacklogInterval time.Duration
+	// MaxBacklogSize, BacklogInterval and UnreadResponseTimeout are those of http2server.Config. They have no flag.
+	MaxBacklogSize        int64
+	BacklogInterval       time.Duration
+	UnreadResponseTimeout time.Duration
 	// AcknowledgementTimeout is the argument of reactor.Conn.SetAcknowledgementTimeout. It has no flag.
 	AcknowledgementTimeout time.Duration
 	// TrustedProxies may set Forwarded and X-Forwarded-* fields, and send PROXY headers.
@@ -107,9 +110,10 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		OnClosed:         config.Connections.remove,
 	}
 	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
-		Config:          serverConfig,
-		MaxBacklogSize:  cmp.Or(config.MaxBacklogSize, defaultMaxBacklogSize),
-		BacklogInterval: cmp.Or(config.BacklogInterval, defaultBacklogInterval),
+		Config:                serverConfig,
+		MaxBacklogSize:        cmp.Or(config.MaxBacklogSize, defaultMaxBacklogSize),
+		BacklogInterval:       cmp.Or(config.BacklogInterval, defaultBacklogInterval),
+		UnreadResponseTimeout: cmp.Or(config.UnreadResponseTimeout, defaultUnreadResponseTimeout),
 	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
 		Config:             serverConfig,
