@@ -119,9 +119,9 @@ func (c *Cluster) countLeases() map[string]int {
 	return counts
 }
 
-// pollUntil returns when condition holds or timeout has passed, which the checker then reports.
-func pollUntil(timeout time.Duration, condition func() bool) {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && !condition(); {
+// pollUntil returns when condition holds or deadline has passed, which the checker then reports.
+func pollUntil(deadline time.Time, condition func() bool) {
+	for time.Now().Before(deadline) && !condition() {
 		time.Sleep(time.Second)
 	}
 }
@@ -138,12 +138,13 @@ func (c *Cluster) Finish() *promise.Report {
 		require.NoError(c.t, err)
 		maxIdleTimeout = max(maxIdleTimeout, idleTimeout)
 	}
+	deadline := time.Now().Add(maxIdleTimeout + promise.ReleaseTimeout)
 	// The first wait precedes deleteBrokerServices, which would hide the processes and leases of those services.
-	pollUntil(maxIdleTimeout+promise.ReleaseTimeout, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
+	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
 	c.SampleInstances()
 	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
 	c.deleteBrokerServices()
-	pollUntil(promise.ReleaseTimeout, func() bool { return len(c.SampleInstances())+len(c.listResources()) == 0 })
+	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.listResources()) == 0 })
 	c.SampleInstances()
 
 	evidence.Sessions, evidence.RemainingResources = c.ListSessions(), c.listResources()
