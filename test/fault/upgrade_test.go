@@ -84,7 +84,11 @@ func runUpgrade(t *testing.T, upgradeCluster func(*testbed.Cluster)) {
 	releasedClasses := listSnapshotClasses(t, cluster.Hosts)
 	require.NotEmpty(t, releasedClasses)
 	upgradeCluster(cluster)
-	require.NotSubset(t, releasedClasses, listSnapshotClasses(t, cluster.Hosts), "the snapshots of the release are unsafe, and must be rebuilt")
+	for _, host := range cluster.Hosts {
+		classes := listSnapshotClasses(t, []*testbed.Machine{host})
+		require.Len(t, classes, 1, "%s must hold snapshots of exactly one class", host.Name)
+		require.NotContains(t, releasedClasses, classes[0], "the snapshots of the release are unsafe, and must be rebuilt")
+	}
 
 	records := cluster.RequirePromises()
 	// The checker treats a restarting router as failed, since the clients have no load balancer.
