@@ -3,6 +3,7 @@ package forwarder
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -29,6 +30,17 @@ func TestConnectionIsReusedOnlyIfTheAppCannotCloseItUnread(t *testing.T) {
 			}
 			require.Equal(t, model == driver.ServerPreemptive, f.instance.connectCount.Load() < requestCount)
 		})
+	}
+}
+
+func TestAppThatServesOneConnectionAtATimeAnswersEveryRequest(t *testing.T) {
+	const requestCount, requestsPerClient = 200, 50
+	f := newFixture(t, ProtocolHTTP1)
+	f.setServerModel(driver.ServerEventLoop)
+	go f.acceptConnections(func(conn net.Conn) { serveRawConnection(conn, respondWith(okResponse, true)) })
+	for index := range uint64(requestCount) {
+		f.clientConnectionID = index/requestsPerClient + 1
+		f.performCall(getHead).requireComplete(t, "ok")
 	}
 }
 
