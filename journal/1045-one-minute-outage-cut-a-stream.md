@@ -7,3 +7,4 @@ The monitor of [1042](1042-heartbeats-kept-the-slot-of-a-lost-client.md) counted
 Now a connection fails only if a retry after the timeout stays unanswered for one check. By the backoff's arithmetic, detection takes 2 to 4 min instead of 100 s.
 
 Test: `TestAcknowledgementTimeoutNeedsAnUnansweredRetryAfterIt`.
+The delay beyond the documented 90 s is an open bug: `TestLostClientWithPendingOutputIsDetectedInTime`.

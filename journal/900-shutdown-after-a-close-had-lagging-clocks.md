@@ -9,3 +9,4 @@
 **Test.** `TestShutdownAfterACloseSeesTheTimeAsleep`.
 
 **Cost.** Such a stop takes a further save, a resume and up to 1 s for the overdue timers.
+That exceeds the promised 1 s plus the shutdown timeout, which is an open bug: `TestStopAfterACloseEndsInTime`.

@@ -16,3 +16,4 @@ The inferred cause is that a restored process stands just before its call until 
 The test now uses the last form, with the same assertion and no delay.
 
 Not fixed: an app with such a wrapper can meet the same race if its instance stops right after a restore on a busy host. Its server then gets SIGTERM in place of the wrapper's message.
+`TestPythonWrapperHandlesSIGTERMRightAfterARestore` keeps the first form as a known bug.

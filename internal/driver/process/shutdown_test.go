@@ -210,6 +210,26 @@ process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill()
 	knownbug.ExpectIntermittent(t, "second SIGTERM after a message", violation)
 }
 
+func TestPythonWrapperHandlesSIGTERMRightAfterARestore(t *testing.T) {
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"messages.js": messageServer,
+		"start.sh":    `exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`,
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(6 * time.Second) // The server needs 0.3 s, and gets SIGTERM within 3 s.
+	_ = waitForExit(t, restored)   // A handler that runs after the server's exit fails with EPIPE.
+	var violation error
+	if !strings.Contains(output.String(), "flushed") {
+		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+	}
+	knownbug.ExpectIntermittent(t, "a Python wrapper misses a SIGTERM right after its restore", violation)
+}
+
 func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) {
 	d := startDriver(t, Config{})
 	directory := writeArtifact(t, "node", map[string]string{

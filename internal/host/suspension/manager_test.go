@@ -32,6 +32,7 @@ type fakeApp struct {
 	suspendError, resumeError error
 	hasPeerData               bool
 	holdsClosedConnection     bool
+	isBusy                    bool   // WaitUntilIdle blocks until its context ends
 	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
 	shutdownDuration          time.Duration
@@ -142,8 +143,14 @@ func (p *fakeProcess) Stop(gracePeriod time.Duration) {
 	close(p.exited)
 }
 
+func (p *fakeProcess) WaitUntilIdle(ctx context.Context) {
+	p.app.recordCall("deliver")
+	if p.app.isBusy {
+		<-ctx.Done()
+	}
+}
+
 func (p *fakeProcess) Reassign(driver.RestoreSpec)   { p.app.recordCall("reassign") }
-func (p *fakeProcess) WaitUntilIdle(context.Context) { p.app.recordCall("deliver") }
 func (p *fakeProcess) HasOutboundConnection() bool   { return p.app.cost.ConnectionCount > 0 }
 func (p *fakeProcess) MayHoldClosedConnection() bool { return p.app.holdsClosedConnection }
 func (p *fakeProcess) Exited() <-chan struct{}       { return p.exited }

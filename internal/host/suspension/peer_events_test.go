@@ -2,8 +2,10 @@ package suspension
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +69,22 @@ func TestShutdownAfterACloseSeesTheTimeAsleep(t *testing.T) {
 		time.Sleep(time.Second)
 		f.requireCalls("start", "suspend", "resume", "deliver", "suspend", "resume", "deliver", "stop within 1s")
 		require.Equal(f, []bool{true, false}, f.app.sleepOmissions)
+	})
+}
+
+func TestStopAfterACloseEndsInTime(t *testing.T) {
+	runTest(t, "close", func(f *fixture) {
+		f.app.isBusy, f.app.shutdownDuration = true, time.Second // The app uses its whole ShutdownTimeout.
+		require.True(f, endIdleInstance(f.startInstance()))
+		startTime := time.Now()
+		f.sendPeerEvent("192.0.2.1:5432")
+		synctest.Wait()
+		f.Drain(f.Context()) // Drain waits for the stop that the close has started.
+		var violation error
+		if elapsed, limit := time.Since(startTime), time.Second+f.app.shutdownDuration; elapsed > limit {
+			violation = fmt.Errorf("the stop took %v, expected at most %v", elapsed, limit)
+		}
+		knownbug.Expect(f, "a stop after a close exceeds 1 s plus the shutdown timeout", violation)
 	})
 }
 
