@@ -644,3 +644,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1090 [A successor on another host overtakes a draining host's queued stop (open)](1090-successor-overtakes-stop-on-draining-host.md)
 - 1091 [One stop's unused reservation refuses other wakes (open)](1091-one-stop-refuses-other-wakes.md)
 - 1092 [The wait for a queued stop exceeds the wake timeout (open)](1092-wait-for-queued-stop-exceeds-wake-timeout.md)
+- 1100 [One project's closed, unread WebSockets fill a router](1100-closed-websockets-fill-the-router.md)
+- 1101 [A job killed before the upgrade resets a WebSocket](1101-job-killed-before-the-upgrade-resets-a-websocket.md)
+- 1102 [Redirected standard input halves the shutdown timeout](1102-redirected-input-halves-the-shutdown-timeout.md)
+- 1103 [A suspension freezes the handler of an aborted upload](1103-suspension-freezes-the-handler-of-an-aborted-upload.md)

@@ -80,6 +80,25 @@ func TestWebSocketOutlastsTheCrashOfAChild(t *testing.T) {
 	require.Error(t, readUpgradedStream("websocket", "/upgrade_and_crash"))
 }
 
+func TestWebSocketOutlastsAJobKilledBeforeTheUpgrade(t *testing.T) {
+	cluster := startCluster(t)
+	deployServer(t, cluster, "app", "python3 workers.py single")
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("app", "/kill_job_and_upgrade"), nil)
+	require.NoError(t, err)
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}
+	var violation error
+	for attempt := 0; attempt < 20 && violation == nil; attempt++ {
+		response, err := cluster.NewHTTPClient().Do(request)
+		if err == nil {
+			require.Equal(t, http.StatusSwitchingProtocols, response.StatusCode)
+			_, err = io.Copy(io.Discard, response.Body)
+			_ = response.Body.Close()
+		}
+		violation = err
+	}
+	knownbug.ExpectIntermittent(t, "a job that is killed before status 101 resets a complete WebSocket", violation)
+}
+
 func TestSlowClientSeesTheCrashOfABusyWorker(t *testing.T) {
 	cluster := startCluster(t)
 	deployServer(t, cluster, "app", "python3 workers.py supervised")

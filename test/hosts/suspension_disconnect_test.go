@@ -3,6 +3,7 @@ package hosts
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/knownbug"
@@ -120,4 +122,27 @@ func TestInstanceSurvivesAnAbandonedLongPoll(t *testing.T) {
 		violation = fmt.Errorf("count is %s, expected 2", count)
 	}
 	knownbug.Expect(t, "an abandoned long poll prevents the suspension of a healthy instance", violation)
+}
+
+func TestAbortedUploadPreventsSuspension(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	deployLongPollServer(t, cluster, "web")
+	require.Equal(t, "2", cluster.Get(t, "web", "/count").Body) // A wake without any response ends in a stop.
+	conn, err := net.Dial("tcp", cluster.ListNodes(pki.RoleRouter)[0].Address)
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = fmt.Fprint(conn, "POST /poll HTTP/1.1\r\nHost: web.localhost\r\nContent-Length: 20\r\n\r\nab")
+	require.NoError(t, err)
+	harness.WaitUntil(t, "web has received /poll", func() bool {
+		return strings.Contains(cluster.RunCommand(t, "logs", "web"), "received /poll")
+	})
+	time.Sleep(3 * silence.MinTimeoutWait)
+	require.NoError(t, conn.Close())
+	cluster.WaitUntilAsleep(t, "web")
+	var violation error
+	if count := cluster.Get(t, "web", "/count").Body; count != "1" {
+		violation = fmt.Errorf("count is %s, expected 1 from a new instance", count)
+	}
+	knownbug.ExpectIntermittent(t, "a suspension freezes the handler of an aborted upload", violation)
 }

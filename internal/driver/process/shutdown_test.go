@@ -249,3 +249,24 @@ func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) 
 	}
 	knownbug.ExpectIntermittent(t, "worker gets half of the timeout", violation)
 }
+
+func TestForegroundServerWithRedirectedInputGetsTheWholeTimeout(t *testing.T) {
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"server.js": `require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
+process.once("SIGTERM", () => setTimeout(() => { console.log("flushed"); process.exit(); }, 2000));`,
+		"start.sh": "sleep 600 & trap 'kill $!' TERM; echo config | node server.js; true",
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(3 * time.Second) // The server needs 2 s.
+	_ = waitForExit(t, restored)   // The status depends on whether the server was killed.
+	var violation error
+	if !strings.Contains(output.String(), "flushed") {
+		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+	}
+	knownbug.ExpectIntermittent(t, "a server with redirected standard input gets half of the timeout", violation)
+}

@@ -1,6 +1,7 @@
 package ingress_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/router/routertest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
@@ -76,4 +78,26 @@ func TestUnreadResponsesDoNotFillTheRouter(t *testing.T) {
 		f.WaitForMetric("open_requests", 0)
 	}
 	require.Eventually(t, func() bool { return f.ReadMetric("connections") < maxConnections }, routertest.WaitTimeout, 10*time.Millisecond)
+}
+
+func TestUnreadClosedWebSocketsDoNotFillTheRouter(t *testing.T) {
+	t.Parallel()
+	const maxConnections = 16
+	f := routertest.Start(t, func(w http.ResponseWriter, _ *http.Request) {
+		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+			defer conn.Close()
+			fmt.Fprint(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+			_, _ = conn.Write(make([]byte, unreadResponseSize))
+		}
+	}, func(f *routertest.Fixture) { f.MaxClients = maxConnections })
+	for range maxConnections {
+		f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		time.Sleep(50 * time.Millisecond) // the app's close releases the project's charge
+	}
+	time.Sleep(3 * time.Second) // a full router closes the connection of an unread plain response within 1 s
+	var violation error
+	if count := f.ReadMetric("connections"); count >= maxConnections {
+		violation = fmt.Errorf("connections = %v, expected fewer than %d", count, maxConnections)
+	}
+	knownbug.ExpectIntermittent(t, "closed, unread WebSockets fill the router", violation)
 }

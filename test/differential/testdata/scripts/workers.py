@@ -101,6 +101,14 @@ class Handler(BaseHTTPRequestHandler):
             os._exit(1)
         os.waitid(os.P_PID, pid, os.WEXITED | os.WNOWAIT)
 
+    def kill_job_and_upgrade(self) -> None:
+        job = multiprocessing.Process(target=time.sleep, args=[60])
+        job.start()
+        job.join(0.3)
+        job.kill()
+        job.join()
+        self.wfile.write(b"HTTP/1.1 101 OK\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n" + bytes(200_000))
+
     def upgrade_and_crash(self):
         self.upgrade_and_fail_job()
         os._exit(1)
