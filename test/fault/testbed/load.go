@@ -143,6 +143,9 @@ func (c *Cluster) Finish() *promise.Report {
 	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.countLeases()) == 0 })
 	c.SampleInstances()
 	evidence := promise.Evidence{Groups: c.options.Workload.Groups, Records: c.records, Changes: c.Changes, RemainingLeases: c.countLeases()}
+	if time.Now().After(deadline) { // An instance or lease is overdue already. The stops below can show further violations.
+		deadline = time.Now().Add(promise.ReleaseTimeout)
+	}
 	c.deleteBrokerServices()
 	pollUntil(deadline, func() bool { return len(c.SampleInstances())+len(c.listResources()) == 0 })
 	c.SampleInstances()
