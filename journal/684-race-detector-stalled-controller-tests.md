@@ -8,4 +8,8 @@ Found by CI: `TestControllerWhoseBucketRefusesItIsUnhealthy` failed in one of tw
 
 **Fix.** The race phase runs 8 tests at a time on 32 cores. The four assertions of a controller's state also asserted its speed; they now compare the first state that the controller has reported.
 
+That was not enough: in one of three further CI runs, two other tests timed out in the store. Whether CPU or disk was short was not measured. The package now runs alone, after a `sync`.
+
+**Cost.** CI runs that package after the others instead of beside them.
+
 **Left alone.** `cirrus nodes` lists a controller that stalls for 1 s as `unreachable`, even the one that serves the call.
