@@ -4,6 +4,10 @@
 
 **Cause, from the code.** The project's charge is released before the close. `linger` checks `IsNearLimit` only in `awaitAcknowledgement`, which a connection that expects input does not reach. It stays for up to about 10.5 min and cannot be evicted.
 
-**Open.** No fix was built, for lack of time to test one. Candidates: keep the charge until `OnClosed`, or check `IsNearLimit` in `OnTimer` too.
+**Fix.** Both HTTP servers pass the charge to `linger`, which releases it at the close.
 
-**Test.** `TestUnreadClosedWebSocketsDoNotFillTheRouter`, marked as an intermittent known bug because it depends on timing.
+**Not built.** Checking `IsNearLimit` in `OnTimer` too. One project's load would then close another's slow WebSockets, and a client's next frame would reset them.
+
+**Test.** `TestUnreadClosedWebSocketsDoNotFillTheRouter`.
+
+**Cost.** A project whose closing connections reach its limit gets `queue_full` until they end, after up to about 10.5 min. Connections of a pooling proxy count against no project, as before.

@@ -187,9 +187,9 @@ func (c *connection) closeGracefully(expectsInput bool) {
 	if c.resetsOnClose {
 		onSent = func() { c.setResetOnClose(false) }
 	}
-	c.releaseCharges()
+	c.finishUpload()
 	c.detach()
-	c.worker.server.closer.Close(c.conn, expectsInput && !c.isEOF, onSent)
+	c.worker.server.closer.Close(c.conn, c.projectCharge.TransferOwnership(), expectsInput && !c.isEOF, onSent)
 }
 
 // abort resets the connection, unless it is closed already, and releases everything.

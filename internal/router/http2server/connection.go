@@ -161,8 +161,9 @@ func (c *connection) OnError(error) { c.close(false) }
 // close cancels the open streams. If expectsInput, the socket stays open until the client's FIN.
 func (c *connection) close(expectsInput bool) {
 	c.detach()
+	projectCharge := c.projectCharge.TransferOwnership()
 	c.cancelStreams()
-	c.worker.server.closer.Close(c.conn, expectsInput, nil)
+	c.worker.server.closer.Close(c.conn, projectCharge, expectsInput, nil)
 }
 
 func (c *connection) cancelStreams() {

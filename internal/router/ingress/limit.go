@@ -106,7 +106,7 @@ func (c *ConnectionCounter) remove() {
 
 // chargeConnection reports whether a connection may serve requests. It counts against the
 // project of its first service, which may hold maxHeldPerFree times as many as remain free.
-// Eviction starts earlier, so only connections with open requests can reach that limit.
+// Eviction starts earlier, so only connections that have open requests or are closing can reach that limit.
 func (c *ConnectionCounter) chargeConnection(charge *quota.Charge, service string) bool {
 	const maxHeldPerFree = 15
 	if charge.IsHeld() || service == "" {

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/router/routertest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
@@ -77,7 +76,7 @@ func TestUnreadResponsesDoNotFillTheRouter(t *testing.T) {
 		f.WaitForMetric("responses_total", float64(index+1))
 		f.WaitForMetric("open_requests", 0)
 	}
-	require.Eventually(t, func() bool { return f.ReadMetric("connections") < maxConnections }, routertest.WaitTimeout, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return f.ReadMetric("connections") <= maxConnections*7/8 }, routertest.WaitTimeout, 10*time.Millisecond)
 }
 
 func TestUnreadClosedWebSocketsDoNotFillTheRouter(t *testing.T) {
@@ -90,14 +89,26 @@ func TestUnreadClosedWebSocketsDoNotFillTheRouter(t *testing.T) {
 			_, _ = conn.Write(make([]byte, unreadResponseSize))
 		}
 	}, func(f *routertest.Fixture) { f.MaxClients = maxConnections })
-	for range maxConnections {
-		f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
-		time.Sleep(50 * time.Millisecond) // the app's close releases the project's charge
+	openWebSocket := func(host string, expectedStatus int) *routertest.RawClient {
+		client := f.SendRaw("GET / HTTP/1.1\r\nHost: " + host + "\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+		var status int
+		_, err := fmt.Fscanf(client, "HTTP/1.1 %d", &status)
+		require.NoError(t, err)
+		require.Equal(t, expectedStatus, status)
+		f.WaitForMetric("open_requests", 0)
+		return client
 	}
-	time.Sleep(3 * time.Second) // a full router closes the connection of an unread plain response within 1 s
-	var violation error
-	if count := f.ReadMetric("connections"); count >= maxConnections {
-		violation = fmt.Errorf("connections = %v, expected fewer than %d", count, maxConnections)
+	// The second iteration fails unless the closes of the first have released their charges.
+	for range 2 {
+		var clients []*routertest.RawClient
+		for range maxConnections - 1 {
+			clients = append(clients, openWebSocket("app.localhost", http.StatusSwitchingProtocols))
+		}
+		require.NoError(t, openWebSocket("app.localhost", http.StatusServiceUnavailable).Close())
+		f.WaitForMetric("connections", maxConnections-1)
+		for _, client := range append(clients, openWebSocket("app.other.localhost", http.StatusSwitchingProtocols)) {
+			require.NoError(t, client.Close())
+		}
+		f.WaitForMetric("connections", 0)
 	}
-	knownbug.ExpectIntermittent(t, "closed, unread WebSockets fill the router", violation)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/transport/reactor"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 // No event reports an acknowledgement, so a closing connection polls at doubling intervals.
@@ -24,7 +25,7 @@ type Closer struct {
 	SilenceTimeout, MaxDuration time.Duration
 	// OutputTimeout bounds the wait for a client that does not read.
 	OutputTimeout time.Duration
-	// IsNearLimit ends the wait for an acknowledgement, during which a connection counts against no project.
+	// IsNearLimit ends the wait for an acknowledgement if no input is expected. The kernel goes on sending.
 	IsNearLimit func() bool
 	// OnClosed is called once for each connection.
 	OnClosed func()
@@ -32,9 +33,9 @@ type Closer struct {
 
 // Close takes over conn, on its loop, and closes it once the client has acknowledged its
 // output. If expectsInput, it also waits for the client's FIN. onSent, which may be nil,
-// runs before the close if the kernel has accepted all output.
-func (c *Closer) Close(conn *reactor.Conn, expectsInput bool, onSent func()) {
-	closing := &connection{closer: c, conn: conn, onSent: onSent, expectsInput: expectsInput}
+// runs before the close if the kernel has accepted all output. projectCharge is released at the close.
+func (c *Closer) Close(conn *reactor.Conn, projectCharge quota.Charge, expectsInput bool, onSent func()) {
+	closing := &connection{closer: c, conn: conn, projectCharge: projectCharge, onSent: onSent, expectsInput: expectsInput}
 	conn.SetHandler(closing)
 	if conn.Flush(); expectsInput {
 		conn.CloseWrite()
@@ -75,6 +76,7 @@ type connection struct {
 	reactor.NopHandler
 	closer              *Closer
 	conn                *reactor.Conn
+	projectCharge       quota.Charge
 	onSent              func()
 	timer               reactor.Timer
 	deadline            time.Duration
@@ -154,5 +156,6 @@ func (c *connection) close() {
 
 func (c *connection) release() {
 	c.conn.Loop().StopTimer(&c.timer)
+	c.projectCharge.Release()
 	c.closer.OnClosed()
 }

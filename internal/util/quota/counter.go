@@ -76,6 +76,13 @@ func (c *Charge) GetProject() string {
 	return c.account.project
 }
 
+// TransferOwnership returns the charge for a new owner, and leaves c without it.
+func (c *Charge) TransferOwnership() Charge {
+	transferred := *c
+	c.account = nil
+	return transferred
+}
+
 // Release does nothing unless the charge is held.
 func (c *Charge) Release() {
 	if c.account != nil {
