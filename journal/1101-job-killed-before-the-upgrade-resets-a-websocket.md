@@ -4,6 +4,8 @@
 
 **Cause, from the code.** `Watch.Close` ignores only later crashes. One that was recorded before the 101 still reads the socket's offset in a goroutine, possibly after the close frame.
 
-**Open.** No fix was built, for lack of time to test one. A candidate: ignore `crashOffset` for a WebSocket.
+**Fix.** A closed `Watch` ignores `crashOffset`. After a close frame, no crash counts at all: see [1120](1120-exit-after-a-close-frame-reset-a-websocket.md).
 
-**Test.** `TestWebSocketOutlastsAJobKilledBeforeTheUpgrade`, marked as an intermittent known bug because it depends on timing.
+**Tests.** `TestClosedWatchIgnoresAnEarlierCrashOfAChild`, and `TestWebSocketOutlastsAJobKilledBeforeTheUpgrade` for the race itself.
+
+**Cost.** A forked worker that sends the 101 and dies before the host has read it now ends its WebSocket like one that dies later: with a FIN and no close frame.

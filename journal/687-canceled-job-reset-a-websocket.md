@@ -4,7 +4,7 @@
 
 **Cause.** The watch for crashed workers covered upgraded connections too. It reads the socket's offset shortly after a process has ended, so the close frame could seem to precede the job's end.
 
-**Fix.** After status 101 with `Upgrade: websocket`, the end of a child no longer resets the stream; that of the main process does. A child that was killed just before the 101 can still reset it: see [1101](1101-job-killed-before-the-upgrade-resets-a-websocket.md). A client sees a worker's crash from the missing close frame. Other protocols may lack an end marker, so they stay watched.
+**Fix.** After status 101 with `Upgrade: websocket`, the end of a child no longer resets the stream; that of the main process does. A child that was killed just before the 101 could still reset it: see [1101](1101-job-killed-before-the-upgrade-resets-a-websocket.md). A client sees a worker's crash from the missing close frame. Other protocols may lack an end marker, so they stay watched.
 
 **Test.** `TestWebSocketOutlastsTheCrashOfAChild`.
 

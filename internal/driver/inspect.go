@@ -72,6 +72,6 @@ type CrashWatch interface {
 	// HasCrashed is called at most once, when the app has closed the connection after receivedBytes in total. It blocks briefly.
 	HasCrashed(receivedBytes int64) bool
 	// Close may be called repeatedly, and during HasCrashed. It does not block.
-	// Of later crashes, HasCrashed reports only that of the main process.
+	// After it, HasCrashed reports only the end of the main process.
 	Close()
 }

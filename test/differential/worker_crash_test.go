@@ -86,17 +86,14 @@ func TestWebSocketOutlastsAJobKilledBeforeTheUpgrade(t *testing.T) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("app", "/kill_job_and_upgrade"), nil)
 	require.NoError(t, err)
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {"websocket"}}
-	var violation error
-	for attempt := 0; attempt < 20 && violation == nil; attempt++ {
+	for range 20 {
 		response, err := cluster.NewHTTPClient().Do(request)
-		if err == nil {
-			require.Equal(t, http.StatusSwitchingProtocols, response.StatusCode)
-			_, err = io.Copy(io.Discard, response.Body)
-			_ = response.Body.Close()
-		}
-		violation = err
+		require.NoError(t, err)
+		require.Equal(t, http.StatusSwitchingProtocols, response.StatusCode)
+		_, err = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
+		require.NoError(t, err)
 	}
-	knownbug.ExpectIntermittent(t, "a job that is killed before status 101 resets a complete WebSocket", violation)
 }
 
 func TestSlowClientSeesTheCrashOfABusyWorker(t *testing.T) {

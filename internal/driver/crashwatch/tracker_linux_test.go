@@ -85,6 +85,20 @@ ctypes.CDLL(None).pthread_exit(0)`,
 	}
 }
 
+func TestClosedWatchIgnoresAnEarlierCrashOfAChild(t *testing.T) {
+	tracker, _ := trackScript(t, "")
+	for _, isClosed := range []bool{false, true} {
+		watch := tracker.StartWatch(client)
+		tracker.mutex.Lock()
+		watch.recordCrashLocked()
+		tracker.mutex.Unlock()
+		if isClosed {
+			watch.Close()
+		}
+		require.Equal(t, !isClosed, watch.HasCrashed(responseSize))
+	}
+}
+
 func TestKilledCommandOfAnEarlierRequestIsNoCrash(t *testing.T) {
 	const script = `
 %s

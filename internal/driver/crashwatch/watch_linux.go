@@ -78,21 +78,25 @@ func (w *Watch) findHolders() {
 func (w *Watch) HasCrashed(receivedBytes int64) bool {
 	t := w.tracker
 	t.recordPendingExits()
-	w.Close()
+	wasOpen := w.stopRecording()
 	w.offsetReads.Wait()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.processes[t.rootPID] == nil || w.crashOffset >= max(receivedBytes, 0)
+	return t.processes[t.rootPID] == nil || wasOpen && w.crashOffset >= max(receivedBytes, 0)
 }
 
 // Close implements driver.CrashWatch.
-func (w *Watch) Close() {
+func (w *Watch) Close() { w.stopRecording() }
+
+func (w *Watch) stopRecording() (wasOpen bool) {
 	w.tracker.mutex.Lock()
 	defer w.tracker.mutex.Unlock()
+	_, wasOpen = w.tracker.watches[w]
 	delete(w.tracker.watches, w)
 	if w.discoveryTimer != nil {
 		w.discoveryTimer.Stop()
 	}
+	return wasOpen
 }
 
 func (w *Watch) recordCrashLocked() {

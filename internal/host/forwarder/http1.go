@@ -38,6 +38,7 @@ type http1Conn struct {
 // http1Relay is the state of a connection's current exchange.
 type http1Relay struct {
 	body             http1.BodyDecoder
+	webSocket        *webSocketScanner // nil unless the app has accepted a WebSocket
 	partialHeadBytes int32
 	phase            responsePhase
 	framing          session.BodyFraming
@@ -125,6 +126,7 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 			c.exchange.failResponse(err)
 			return len(data)
 		}
+		c.webSocket.scanFrames(payload)
 		if consumed += length; len(payload) > 0 && !c.exchange.stream.Write(payload) {
 			c.conn.PauseRead()
 		}
@@ -192,6 +194,7 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
 	case response.Status == http.StatusSwitchingProtocols && bytes.EqualFold(response.GetValue(http1.FieldUpgrade), []byte("websocket")):
+		c.webSocket = new(webSocketScanner)
 		c.exchange.crashWatch.Close() // The client sees a worker's crash from the missing close frame.
 	default:
 		c.exchange.crashWatch.BeginBody()
@@ -250,7 +253,7 @@ func (c *http1Conn) OnEOF() {
 	case c.phase == phaseUpload && c.isSuccessful:
 		// The app may have closed only its sending side. If not, the next write fails.
 		c.finishIfUploaded()
-	case c.phase == phaseUpload:
+	case c.phase == phaseUpload || c.webSocket.isComplete():
 		c.finishExchange(nil)
 	case c.body.IsCloseDelimited():
 		c.endCloseDelimitedBody()
@@ -279,7 +282,7 @@ func (c *http1Conn) endCloseDelimitedBody() {
 
 func (c *http1Conn) OnError(err error) {
 	switch {
-	case c.phase == phaseUpload:
+	case c.phase == phaseUpload || c.webSocket.isComplete():
 		c.finishExchange(nil)
 	case c.body.IsCloseDelimited() && errors.Is(err, syscall.EPIPE):
 		c.endCloseDelimitedBody() // the app's FIN came first, and the reset only answers a later write
