@@ -8,3 +8,5 @@ Now a connection fails only if a retry after the timeout stays unanswered for on
 
 Test: `TestAcknowledgementTimeoutNeedsAnUnansweredRetryAfterIt`.
 The delay beyond the documented 90 s is an open bug: `TestLostClientWithPendingOutputIsDetectedInTime`.
+
+Cost: a client that has really gone keeps its slot and its instance for those 2 to 4 min, or about 5 min if its window was closed. Meanwhile a service at its cap answers 429.

@@ -3,13 +3,17 @@ package protocols
 import (
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/bench/payload"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/test/harness"
 )
 
@@ -26,6 +30,46 @@ func TestDrainingRouterTakesNothingNewAndCutsNoStream(t *testing.T) {
 		checkDrain(t, cluster, "router-1", func() { cluster.RunCommand(t, "node", "drain", "router-1") })
 		cluster.RunCommand(t, "node", "drain", "router-1", "--cancel")
 		waitForStatus(t, "200", cluster.GetNode("router-1").Address, "http://app.localhost/")
+	})
+}
+
+// A reset follows the last bytes of an answered upload, which an earlier exit would lose.
+func TestRouterExitsOnlyAfterItsHostHasConfirmedAReset(t *testing.T) {
+	t.Parallel()
+	// The session of a paused host ends 20 s after its last input, which is up to 2 s old at the pause.
+	const minSessionLifetime = 15 * time.Second
+	cluster := startCluster(t)
+	router := cluster.GetNode("router-0")
+	upload := harness.Connect(t, router)
+	fmt.Fprint(upload, "PUT /?upload=1 HTTP/1.1\r\nHost: app.localhost\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n")
+	response, err := http.ReadResponse(upload.Reader, nil)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusContinue, response.StatusCode)
+
+	pauseTime := time.Now()
+	defer cluster.SignalNode("host-0", syscall.SIGCONT)
+	pauseNode(t, cluster, "host-0")
+	require.NoError(t, upload.Conn.(*net.TCPConn).SetLinger(0))
+	require.NoError(t, upload.Close())
+	cluster.SignalNode("router-0", syscall.SIGTERM)
+	harness.WaitUntil(t, "the router drains", func() bool { return !isListening(router.Address) })
+	time.Sleep(2 * time.Second) // a router that waits only for client connections exits meanwhile
+	hasExited := func() bool { return syscall.Kill(router.PID, 0) != nil }
+	require.False(t, hasExited() && time.Since(pauseTime) < minSessionLifetime, "the router exited while its host was paused")
+	cluster.SignalNode("host-0", syscall.SIGCONT)
+	harness.WaitUntil(t, "the router has exited", hasExited)
+}
+
+// pauseNode returns once SIGSTOP has stopped every thread of the named node.
+func pauseNode(t *testing.T, cluster *harness.Cluster, name string) {
+	pid := cluster.GetNode(name).PID
+	cluster.SignalNode(name, syscall.SIGSTOP)
+	harness.WaitUntil(t, name+" is paused", func() bool {
+		threadIDs, err := procfs.ListNumbers(pid, "task")
+		return err == nil && !slices.ContainsFunc(threadIDs, func(threadID int) bool {
+			stat, err := procfs.ReadStat(threadID)
+			return err == nil && (stat.State == 'R' || stat.State == 'S') // A thread in state D stops before it returns to user space.
+		})
 	})
 }
 
