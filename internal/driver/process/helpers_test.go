@@ -160,8 +160,14 @@ func listDescendants(pid int) (descendants []int) {
 	return descendants
 }
 
-func countDescriptors(t testing.TB) int {
+// listOwnDescriptors returns the number and target of each descriptor, except the one that reads the list.
+func listOwnDescriptors(t require.TestingT) (descriptors []string) {
 	entries, err := os.ReadDir("/proc/self/fd")
 	require.NoError(t, err)
-	return len(entries)
+	for _, entry := range entries {
+		if target, err := os.Readlink("/proc/self/fd/" + entry.Name()); err == nil {
+			descriptors = append(descriptors, entry.Name()+" "+target)
+		}
+	}
+	return descriptors
 }

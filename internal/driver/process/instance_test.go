@@ -5,10 +5,12 @@ package process
 import (
 	"errors"
 	"os"
+	"runtime/debug"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
@@ -79,9 +81,14 @@ func TestCrashIsVisibleAsSoonAsConnectionEnds(t *testing.T) {
 }
 
 func TestRestoreCyclesLeakNothing(t *testing.T) {
+	// The FUSE servers end, and close their devices, after Close has aborted their connections.
+	initialGoroutines := goleak.IgnoreCurrent()
+	waitForGoroutines := func() {
+		require.EventuallyWithT(t, func(t *assert.CollectT) { assert.NoError(t, goleak.Find(initialGoroutines)) }, testTimeout, time.Millisecond)
+	}
 	require.NoError(t, startDriver(t, Config{}).Close()) // opens the descriptors that a process keeps
-	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
-	descriptorCount := countDescriptors(t)
+	waitForGoroutines()
+	initialDescriptors := listOwnDescriptors(t)
 
 	d := startDriver(t, Config{})
 	var workers errgroup.Group
@@ -102,9 +109,13 @@ func TestRestoreCyclesLeakNothing(t *testing.T) {
 	}
 	require.NoError(t, workers.Wait())
 	require.Less(t, len(listDescendants(os.Getpid())), cycleCount/2, "slots must be reused")
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // A finalizer would close a leaked file.
 	require.NoError(t, d.Close())
 	require.Empty(t, listDescendants(os.Getpid()))
-	require.Equal(t, descriptorCount, countDescriptors(t))
+	waitForGoroutines()
+	require.EventuallyWithT(t, func(t *assert.CollectT) { // The last sample of free memory runs on a timer.
+		assert.Subset(t, initialDescriptors, listOwnDescriptors(t))
+	}, testTimeout, 10*time.Millisecond)
 }
 
 func TestRestoreIsRefusedWithoutMemory(t *testing.T) {
