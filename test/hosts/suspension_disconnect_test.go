@@ -139,10 +139,8 @@ func TestAbortedUploadPreventsSuspension(t *testing.T) {
 	})
 	time.Sleep(3 * silence.MinTimeoutWait)
 	require.NoError(t, conn.Close())
-	cluster.WaitUntilAsleep(t, "web")
-	var violation error
-	if count := cluster.Get(t, "web", "/count").Body; count != "1" {
-		violation = fmt.Errorf("count is %s, expected 1 from a new instance", count)
-	}
-	knownbug.ExpectIntermittent(t, "a suspension freezes the handler of an aborted upload", violation)
+	harness.WaitUntil(t, "the app has handled SIGTERM", func() bool {
+		return strings.Contains(cluster.RunCommand(t, "logs", "web"), "SIGTERM at count 2")
+	})
+	require.Equal(t, "1", cluster.Get(t, "web", "/count").Body, "the count of a new instance")
 }

@@ -101,8 +101,12 @@ func (e *exchange) ReturnToRouter() (isReturned bool) {
 // release closes the app connection and then releases the lease, so that the
 // app never has more open requests than there are leases.
 func (e *exchange) release(outcome Outcome) {
-	if e.isTimeout(outcome) {
-		e.endpoint.RecordTimeout(e.connection.detachTimedOut)
+	if e.isAbandoned(outcome) {
+		e.endpoint.RecordAbandonedRequest()
+		// The silence of an app that lacks a part of the request, or may not speak its protocol, is no sign of a hang.
+		if e.hasRequestEnded && !e.isProtocolOverridden {
+			e.endpoint.RecordTimeout(e.connection.detachTimedOut)
+		}
 	}
 	e.state = stateFinished
 	e.router.loop.StopTimer(&e.timer)
@@ -124,10 +128,10 @@ func (e *exchange) release(outcome Outcome) {
 	e.router.outcomeCounts[outcome].Add(1)
 }
 
-// isTimeout reports whether outcome ends a whole request that the app had time to answer.
-func (e *exchange) isTimeout(outcome Outcome) bool {
+// isAbandoned reports whether outcome ends an unanswered request whose handler had time to start.
+func (e *exchange) isAbandoned(outcome Outcome) bool {
 	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded) && e.state == stateRelaying &&
-		e.hasRequestEnded && !e.hasResponse && !e.isProtocolOverridden && !e.connection.isClosed &&
+		!e.hasResponse && !e.connection.isClosed &&
 		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= silence.MinTimeoutWait
 }
 

@@ -20,7 +20,7 @@ func (i *instance) markIfIdleLocked(stop gate.InstanceAction) {
 	switch {
 	case stop.IsBroken:
 		i.suspension.MarkUnhealthy("failed its last request or was retired")
-	case i.endpoint.GetSilence().TimeoutCount > 0:
+	case i.endpoint.HasAbandonedRequest():
 		// The handler may still be running, also if the app has closed the connection.
 		i.suspension.MarkUnhealthy("left its last request unanswered")
 	case i.endpoint.HasResponded(), i.isUnusedResume():

@@ -30,7 +30,7 @@ type Period struct {
 
 // Tracker is safe for concurrent use. A response writes to it only to end a silence.
 type Tracker struct {
-	hasResponded, wasInitiallyUnavailable atomic.Bool
+	hasResponded, wasInitiallyUnavailable, hasAbandonedRequest atomic.Bool
 
 	timeoutCount atomic.Int32
 	number       atomic.Int64
@@ -73,13 +73,20 @@ func (s *Tracker) RecordStatus(status int) {
 }
 
 func (s *Tracker) recordResponse() {
-	if !s.hasResponded.Load() || s.timeoutCount.Load() != 0 {
+	if !s.hasResponded.Load() || s.timeoutCount.Load() != 0 || s.hasAbandonedRequest.Load() {
 		if !s.hasResponded.Swap(true) {
 			s.firstResponse <- time.Now()
 		}
 		s.timeoutCount.Store(0)
+		s.hasAbandonedRequest.Store(false)
 	}
 }
+
+// RecordAbandonedRequest records a request, whole or not, that its client or its deadline ended before the response head.
+func (s *Tracker) RecordAbandonedRequest() { s.hasAbandonedRequest.Store(true) }
+
+// HasAbandonedRequest reports whether no response head has followed the last RecordAbandonedRequest.
+func (s *Tracker) HasAbandonedRequest() bool { return s.hasAbandonedRequest.Load() }
 
 // RecordTimeout counts a timeout. For the first of a Period, it takes the connection that detach returns, unless
 // that is nil. The app sees its FIN as it would see a client's, but can still show that it is alive.
