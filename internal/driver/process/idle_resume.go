@@ -31,7 +31,8 @@ type idleReservation struct {
 
 // reserveForIdleResume lets a single instance use half of the reserve, so that stops proceed on a full host.
 // With isUrgent, it may also use what the other idle resumes have not loaded within maxWakeDuration.
-// It requires footprintBytes. Without isUrgent, it reserves up to writableBytes.
+// It requires footprintBytes. Without isUrgent, it reserves up to writableBytes, but leaves wakes as much as half
+// of the reserve. The reserve absorbs those wakes if the shutdown loads all of a heap that fitted without them.
 func (m *capacityMonitor) reserveForIdleResume(footprintBytes, writableBytes int64, isUrgent bool) (*idleReservation, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -50,7 +51,7 @@ func (m *capacityMonitor) reserveForIdleResume(footprintBytes, writableBytes int
 		return nil, fmt.Errorf("%w: the app needs %d MiB, and %d MiB are available above half of the reserve", driver.ErrNoCapacity, footprintBytes>>20, max(freeBytes, 0)>>20)
 	}
 	if !isUrgent {
-		footprintBytes = max(footprintBytes, min(writableBytes, freeBytes))
+		footprintBytes = max(footprintBytes, min(writableBytes, headroomBytes-computeMemoryReserve(total)/2))
 	}
 	m.idleResumeBytes += footprintBytes
 	m.reservedBytes += footprintBytes

@@ -224,11 +224,12 @@ func TestSingleStopLeavesMemoryForASmallWake(t *testing.T) {
 	reservation, err := monitor.reserveForIdleResume(footprintBytes, writableBytes, false)
 	require.NoError(t, err)
 	reservation.allowOvercommit()
-	_, violation := monitor.reserveMemory(footprintUnit)
-	if violation != nil {
-		require.ErrorIs(t, violation, driver.ErrNoCapacity)
-	}
-	knownbug.Expect(t, "memory that one stop has reserved but not loaded refuses other wakes", violation)
+	_, err = monitor.reserveForIdleResume(footprintUnit, 0, false)
+	require.ErrorIs(t, err, driver.ErrIdleResumeLimit)
+	_, err = monitor.reserveMemory(minimumMemoryReserve / 2)
+	require.NoError(t, err)
+	_, err = monitor.reserveMemory(footprintUnit)
+	require.ErrorIs(t, err, driver.ErrNoCapacity, "the shutdown may load all of writableBytes")
 }
 
 func TestSuspendedInstanceOutlastsTheSurvivalDeadlineWithoutItsLocks(t *testing.T) {
