@@ -15,3 +15,5 @@ The tester's counter was then correct, and the deploy took 0.6 s.
 **Cost.** Many urgent stops can exhaust the memory, as before 1020. That includes the rest of a queue of over 45 s, such as that entry's drain of 117 s. A clone's wake can reach its timeout of 10 s behind a queued shutdown of that length.
 
 **Limits.** A successor can still overtake a queued shutdown that takes longer than that wait. A successor on another host never waits, and notifies only the home, which a draining host no longer is. Neither case was run.
+
+**Later.** [1090](1090-successor-overtakes-stop-on-draining-host.md) covers other hosts, and [1092](1092-wait-for-queued-stop-exceeds-wake-timeout.md) the wake timeout.

@@ -41,9 +41,7 @@ func (h *host) applyUpdate(update *clusterclient.Update) {
 
 func (h *host) receiveMessages(sender string, messages []escrow.Message) {
 	for _, message := range messages {
-		if message.Kind == escrow.KindStart {
-			h.suspensions.RecordRemoteStart(message.StartingService)
-		}
+		h.receiveSuspensionMessage(sender, message)
 	}
 	// A contended mutex serves its waiters in turn. Without this one, an event
 	// loop would wait behind every peer for each lease that it takes or releases.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -37,8 +38,28 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 		Metrics:         h.metrics,
 		IsHostReachable: h.network.IsReachable,
 		GetHostState:    func(hostName string) clusterv1.NodeState { return h.follower.GetNode(hostName).GetState() },
-		SendStartNotice: func(homeName, serviceKey string) {
-			h.network.Send(escrow.Envelope{To: homeName, Message: escrow.Message{Kind: escrow.KindStart, StartingService: serviceKey}})
+		SendStartNotice: func(hostName, serviceKey string, sequence uint64) {
+			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindStart, StartingService: serviceKey, StartSequence: sequence}})
+		},
+		SendStopReport: func(hostName, serviceKey string, startDelay time.Duration) {
+			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindQueuedStop, StartingService: serviceKey, StartDelay: startDelay}})
 		},
 	}), nil
+}
+
+// receiveSuspensionMessage ignores the kinds that belong to the escrow protocol.
+func (h *host) receiveSuspensionMessage(sender string, message escrow.Message) {
+	switch message.Kind {
+	case escrow.KindStart:
+		h.suspensions.RecordRemoteStart(message.StartingService)
+		if message.StartSequence != 0 {
+			message.Kind = escrow.KindStartAcknowledgement
+			h.network.Send(escrow.Envelope{To: sender, Message: message})
+		}
+	case escrow.KindStartAcknowledgement:
+		h.suspensions.RecordAcknowledgement(message.StartingService, message.StartSequence)
+	case escrow.KindQueuedStop:
+		h.suspensions.RecordRemoteStop(sender, message.StartingService, message.StartDelay)
+	default:
+	}
 }

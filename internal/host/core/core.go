@@ -157,6 +157,11 @@ func (c *Core) ReportBoot(instance gate.InstanceID, bootTimeout time.Duration) {
 	c.gate.ReportBoot(instance, bootTimeout)
 }
 
+// ReportStartDelay is gate.Gate.ReportStartDelay.
+func (c *Core) ReportStartDelay(instance gate.InstanceID, delay, now time.Duration) {
+	c.gate.ReportStartDelay(instance, delay, now)
+}
+
 // ReportResume reports that an instance continues a suspended one.
 func (c *Core) ReportResume(instance gate.InstanceID) { c.gate.ReportResume(instance) }
 

@@ -51,6 +51,11 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.core.ReportResume(i.id)
 		s.unlockCore(now)
 	}
+	i.suspension.OnStartDelay = func(delay time.Duration) {
+		now := s.lockCore()
+		s.core.ReportStartDelay(i.id, delay, now)
+		s.unlockCore(now)
+	}
 	if i.suspension.MayResume() {
 		reportResume()
 	}

@@ -47,6 +47,8 @@ type entry struct {
 	// disconnected is closed if such an entry's connections are shut down while it waits for its resume.
 	disconnected chan struct{}
 	queue        queueState
+	// startingHosts has the other hosts that may start the service. Guarded by Manager.mutex.
+	startingHosts []string
 
 	// The following fields are constant once saved is closed. If running and suspended
 	// are both nil, the save has failed and the instance's owner stops it.

@@ -33,6 +33,9 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
 type Instance struct {
+	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's queued stop.
+	OnStartDelay func(delay time.Duration)
+
 	manager   *Manager
 	identity  Identity
 	mode      clusterv1.SuspendMode
@@ -92,7 +95,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 		i.benefit.Store(new(benefitOfBoot))
 	}
 	defer m.beginStart(i.identity.ServiceKey)()
-	m.waitForDelayedStops(ctx, i.identity.ServiceKey)
+	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
 	m.waitForConnections(ctx, i.identity.ServiceKey)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
@@ -170,6 +173,7 @@ func (i *Instance) MarkIdle() {
 		}
 		i.isRunning = false
 		row.runningCount--
+		m.sendFinalNoticeLocked(row, i.identity.ServiceKey)
 		if row.runningCount == 0 {
 			row.idleProcess = i.process
 		}
@@ -208,6 +212,7 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 		if i.isRunning {
 			i.isRunning = false
 			row.runningCount--
+			m.sendFinalNoticeLocked(row, i.identity.ServiceKey)
 		}
 		if i.benefit.Load() != nil && m.canAddEntryLocked(row, i.identity.Revision) {
 			refusalReason = i.refusalReason

@@ -34,8 +34,11 @@ type Config struct {
 	Logs     *logs.Store
 	// ReadClock returns the time on the clock of SetAdmissionDeadline.
 	ReadClock func() time.Duration
-	// SendStartNotice makes one attempt to call RecordRemoteStart on the host homeName. It must not block.
-	SendStartNotice func(homeName, serviceKey string)
+	// SendStartNotice makes one attempt to call RecordRemoteStart on the host hostName, and then,
+	// unless sequence is zero, RecordAcknowledgement on this one. It must not block.
+	SendStartNotice func(hostName, serviceKey string, sequence uint64)
+	// SendStopReport makes one attempt to call RecordRemoteStop on the host hostName. It must not block.
+	SendStopReport func(hostName, serviceKey string, startDelay time.Duration)
 	// IsHostReachable reports whether the host accepts a connection before ctx ends.
 	IsHostReachable func(ctx context.Context, hostName string) bool
 	GetHostState    func(hostName string) clusterv1.NodeState
@@ -62,6 +65,7 @@ type Manager struct {
 	mutex             sync.Mutex
 	services          map[string]*service // has no row for which isEmpty is true
 	probedHosts       map[string]bool     // those for which probeHost runs
+	noticeSequence    uint64              // that of the latest notice to a home
 	isDraining        bool
 	admissionDeadline time.Duration
 	admissionTimer    *time.Timer
@@ -75,10 +79,11 @@ type service struct {
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
-	runningCount       int  // calls of Track without their Instance.End
-	bootCount          int  // calls of BeginBoot without their end
-	startingCount      int  // calls of beginStart without their end
-	isNotifying        bool // repeatNotices runs
+	runningCount       int                    // calls of Track without their Instance.End
+	bootCount          int                    // calls of BeginBoot without their end
+	startingCount      int                    // calls of beginStart without their end
+	notices            *noticeState           // set while repeatNotices runs
+	remoteStops        map[string]*remoteStop // by host name
 	refusal            refusal
 	costlyExitRevision naming.Revision // set by measureExit; otherwise zero
 }
@@ -92,8 +97,10 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && !s.isNotifying && len(s.stopping)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
+
+func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.
 func New(config Config) *Manager {

@@ -36,6 +36,7 @@ type fakeApp struct {
 	sleepOmissions            []bool // the arguments of PrepareIdleResume
 	bootDuration              time.Duration
 	shutdownDuration          time.Duration
+	reportedStartDelay        time.Duration
 
 	mutex                sync.Mutex
 	calls, notifiedHomes []string
@@ -184,7 +185,7 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 			f := &fixture{t, New(Config{
 				HostName: "host", Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
 				ReadClock:       func() time.Duration { return time.Since(startTime) },
-				SendStartNotice: func(homeName, _ string) { app.recordNotice(homeName) },
+				SendStartNotice: func(homeName, _ string, _ uint64) { app.recordNotice(homeName) },
 				IsHostReachable: func(context.Context, string) bool { return true },
 				ReadDiskSpace:   func() (int64, int64, error) { return 0, 1, nil },
 			}), app}
@@ -206,12 +207,17 @@ func (f *fixture) applyRecords(home string, servingRevision uint64) {
 			Revisions: []*clusterv1.RevisionRecord{{Revision: 1, SnapshotKey: digest, ArtifactDigest: digest}},
 		}},
 	}
+	f.applyToCatalog(update)
+}
+
+func (f *fixture) applyToCatalog(update *clusterclient.Update) {
 	f.config.Catalog.Apply(update)
 	f.ApplyUpdate(update)
 }
 
 func (f *fixture) startInstance() *Instance {
 	instance := f.Track(Identity{ServiceKey: serviceKey, ServiceIdentity: "web", Revision: 1, ShutdownTimeout: time.Second}, clusterv1.SuspendMode_SUSPEND_MODE_AUTO)
+	instance.OnStartDelay = func(delay time.Duration) { f.app.reportedStartDelay = delay }
 	_, err := instance.Start(f.Context(), driver.RestoreSpec{Snapshot: fakeSnapshot{app: f.app}})
 	require.NoError(f, err)
 	return instance

@@ -36,8 +36,8 @@ func (m *Manager) startProbesLocked(e *entry) {
 	if e == nil {
 		return
 	}
-	for _, hostName := range m.listStartingHosts(e.ServiceKey) {
-		if hostName != m.config.HostName && !m.probedHosts[hostName] {
+	for _, hostName := range m.refreshStartingHostsLocked(e) {
+		if !m.probedHosts[hostName] {
 			m.probedHosts[hostName] = true
 			go m.probeHost(hostName)
 		}

@@ -39,8 +39,7 @@ func (f *fixture) addOtherHosts() {
 		Home: "host", Replicas: []string{"host", "standby"}, Holders: []string{"former replica", "own holder", "other holder"},
 		Spreads: []*clusterv1.Spread{{ServiceKey: serviceKey, Holders: []string{"own holder"}}, {ServiceKey: "project/other", Holders: []string{"other holder"}}},
 	}}}
-	f.config.Catalog.Apply(update)
-	f.ApplyUpdate(update)
+	f.applyToCatalog(update)
 }
 
 func TestPartition(t *testing.T) {

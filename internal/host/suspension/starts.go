@@ -9,9 +9,27 @@ import (
 const (
 	// startNoticeInterval repeats a notice, which can be lost or arrive before the home's instance is suspended.
 	startNoticeInterval = time.Second
-	// noticeCountAfterPartition outlasts a connection that the partition has broken, which loses notices until its timeout.
-	noticeCountAfterPartition = 7
+	// maxFinalNoticeRetries bounds the retries to a reachable home, since one of an earlier release acknowledges no notice.
+	// They outlast a connection that a partition has broken, which loses notices until its timeout.
+	maxFinalNoticeRetries = 7
 )
+
+// noticeState follows the notices of one service to its home. Guarded by Manager.mutex.
+type noticeState struct {
+	// finalSequence is that of the notice after the service's last instance or build. It is zero once acknowledged.
+	finalSequence uint64
+	// retryCount counts the notices since then, or since the home was last unreachable.
+	retryCount int
+}
+
+// RecordAcknowledgement reports that the notice with the given sequence has arrived. It does not block.
+func (m *Manager) RecordAcknowledgement(key string, sequence uint64) {
+	m.updateService(key, func(row *service) {
+		if row.notices != nil && sequence >= row.notices.finalSequence {
+			row.notices.finalSequence = 0
+		}
+	})
+}
 
 // RecordRemoteStart takes another host's call of Config.SendStartNotice. It does not block.
 func (m *Manager) RecordRemoteStart(key string) {
@@ -30,7 +48,10 @@ func (m *Manager) BeginBoot(key string) (endBoot func()) {
 	waitForLocks(m.ctx, stopping)
 	m.startNotices(key)
 	return func() {
-		m.updateService(key, func(row *service) { row.bootCount-- })
+		m.updateService(key, func(row *service) {
+			row.bootCount--
+			m.sendFinalNoticeLocked(row, key)
+		})
 	}
 }
 
@@ -46,39 +67,51 @@ func (m *Manager) beginStart(key string) (endStart func()) {
 	}
 }
 
-// startNotices tells the service's home, unless that is this host, that the service runs here.
+// startNotices tells the service's home, and each host that reports a queued stop, that the service runs here.
 // The caller has counted its instance or build in the service's row.
 func (m *Manager) startNotices(key string) {
-	homeName := m.notifyHome(key)
 	m.updateService(key, func(row *service) {
-		if !row.isNotifying {
-			row.isNotifying = true
-			go m.repeatNotices(key, homeName)
+		m.notifyHomeLocked(key)
+		for hostName := range row.remoteStops {
+			m.config.SendStartNotice(hostName, key, 0)
+		}
+		if row.notices == nil {
+			row.notices = &noticeState{}
+			go m.repeatNotices(key, row.notices)
 		}
 	})
 }
 
-// repeatNotices continues after the service's last process has ended, until a notice can have arrived.
+// sendFinalNoticeLocked follows the end of an instance or build, because the home may have suspended its own since the previous notice.
+func (m *Manager) sendFinalNoticeLocked(row *service, key string) {
+	if row.notices != nil && !row.isRunning() {
+		*row.notices = noticeState{finalSequence: m.notifyHomeLocked(key)}
+	}
+}
+
+// repeatNotices continues after the service's last process has ended, until the home acknowledges the final notice.
 // It also runs on the home, which may lose that role.
-func (m *Manager) repeatNotices(key, firstHomeName string) {
-	for remainingCount, homeName := 0, firstHomeName; ; remainingCount-- {
-		if homeName != "" && !m.isHomeReachable(homeName) {
-			remainingCount = noticeCountAfterPartition
-		}
+func (m *Manager) repeatNotices(key string, notices *noticeState) {
+	for isNotifying := true; isNotifying; {
+		homeName := m.findRemoteHome(key)
+		isUnreachable := homeName != "" && !m.isHomeReachable(homeName)
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-time.After(startNoticeInterval):
 		}
-		var isNotifying bool
 		m.updateService(key, func(row *service) {
-			isNotifying = row.runningCount+row.bootCount > 0 || remainingCount > 0
-			row.isNotifying = isNotifying
+			if isUnreachable {
+				notices.retryCount = 0
+			}
+			isNotifying = row.isRunning() || notices.finalSequence != 0 && notices.retryCount < maxFinalNoticeRetries
+			if !isNotifying {
+				row.notices = nil
+				return
+			}
+			notices.retryCount++
+			m.notifyHomeLocked(key)
 		})
-		if !isNotifying {
-			return
-		}
-		homeName = m.notifyHome(key)
 	}
 }
 
@@ -92,12 +125,22 @@ func (m *Manager) isHomeReachable(homeName string) bool {
 	return isReachable.(bool)
 }
 
-// notifyHome returns the host to which it has sent a notice, or "".
-func (m *Manager) notifyHome(key string) (homeName string) {
+// findRemoteHome returns "" if this host is the service's home, or knows none.
+func (m *Manager) findRemoteHome(key string) string {
 	_, shard := m.config.Catalog.FindService(key)
-	if shard.GetHome() == "" || m.config.Catalog.IsHome(shard) {
+	if m.config.Catalog.IsHome(shard) {
 		return ""
 	}
-	m.config.SendStartNotice(shard.GetHome(), key)
 	return shard.GetHome()
+}
+
+// notifyHomeLocked returns the sequence of the notice that it has sent, or zero.
+func (m *Manager) notifyHomeLocked(key string) (sequence uint64) {
+	homeName := m.findRemoteHome(key)
+	if homeName == "" {
+		return 0
+	}
+	m.noticeSequence++
+	m.config.SendStartNotice(homeName, key, m.noticeSequence)
+	return m.noticeSequence
 }

@@ -21,6 +21,7 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 		},
 	} {
 		runTest(t, name, func(f *fixture) {
+			f.acknowledgeNotices()
 			f.app.bootDuration = startNoticeInterval * 3 / 2
 			runBoot(f) // The home sends no notice.
 			time.Sleep(time.Minute)
@@ -28,8 +29,15 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 			runBoot(f)
 			time.Sleep(time.Minute)
 			synctest.Wait()
-			require.Equal(f, []string{"other", "other"}, f.app.notifiedHomes)
+			require.Equal(f, []string{"other", "other", "other"}, f.app.notifiedHomes, "at the start, after startNoticeInterval and at the end")
 		})
+	}
+}
+
+func (f *fixture) acknowledgeNotices() {
+	f.config.SendStartNotice = func(homeName, key string, sequence uint64) {
+		f.app.recordNotice(homeName)
+		go f.RecordAcknowledgement(key, sequence)
 	}
 }
 
@@ -49,6 +57,7 @@ func (f *fixture) countNotices(duration time.Duration) int {
 func TestInstanceNotifiesTheHome(t *testing.T) {
 	for _, firstHome := range []string{"host", "other"} {
 		runTest(t, "for as long as it runs, with the first home "+firstHome, func(f *fixture) {
+			f.acknowledgeNotices()
 			f.applyRecords(firstHome, 1)
 			running := f.startInstance()
 			f.applyRecords("other", 1)
@@ -57,6 +66,11 @@ func TestInstanceNotifiesTheHome(t *testing.T) {
 			require.Zero(f, f.countNotices(time.Minute))
 		})
 	}
+	runTest(t, "of an earlier release a bounded number of times", func(f *fixture) {
+		f.applyRecords("other", 1)
+		f.startInstance().End(nil)
+		require.Equal(f, maxFinalNoticeRetries, f.countNotices(time.Minute))
+	})
 	runTest(t, "after a partition that outlasts it", func(f *fixture) {
 		f.applyRecords("other", 1)
 		f.partitionFrom("other", time.Minute)

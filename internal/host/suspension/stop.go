@@ -170,7 +170,7 @@ func (m *Manager) stopEntryLocked(row *service, cause error) {
 // startStopLocked takes an entry that the caller owns.
 func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 	row.stopping = append(row.stopping, e)
-	e.queue.hasSuccessor = row.runningCount+row.bootCount > 0
+	e.queue.hasSuccessor = row.isRunning()
 	row.refusal = refusal{revision: e.Revision, reason: "the suspended instance was stopped: " + cause.Error()}
 	go func() {
 		defer close(e.stopped)
@@ -182,6 +182,9 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 		}
 		m.updateService(e.ServiceKey, func(row *service) {
 			row.stopping = slices.DeleteFunc(row.stopping, func(other *entry) bool { return other == e })
+			if e.queue.wasQueued {
+				m.reportStopsLocked(row, e)
+			}
 		})
 	}()
 }

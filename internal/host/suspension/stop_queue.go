@@ -3,6 +3,8 @@ package suspension
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/driver"
@@ -21,6 +23,7 @@ type queueState struct {
 	urgencySignal chan struct{}
 	// hasSuccessor means that another instance or a build of the service has begun to start.
 	hasSuccessor bool
+	wasQueued    bool // repeatStopReports has started
 	// startTime is zero unless the stop is queued. earlierDuration excludes the time since then.
 	startTime       time.Time
 	earlierDuration time.Duration
@@ -55,6 +58,10 @@ func (m *Manager) setQueued(e *entry, isQueued bool) {
 	if isQueued {
 		e.queue.startTime = time.Now()
 	}
+	if isQueued && !e.queue.wasQueued {
+		e.queue.wasQueued = true
+		go m.repeatStopReports(e)
+	}
 }
 
 // isStopUrgent reports whether a further wait for other stops could let a successor
@@ -73,21 +80,27 @@ func (m *Manager) isStopUrgent(e *entry, waitDuration time.Duration) bool {
 	}
 }
 
-// waitForDelayedStops delays a start by the time for which the service's stops were queued,
-// so that a shutdown that would have ended before the start still does.
-func (m *Manager) waitForDelayedStops(ctx context.Context, key string) {
-	deadlines := map[*entry]time.Time{}
+// waitForDelayedStops delays a start by the time for which the service's stops were queued on any host, so that a
+// shutdown that would have ended before the start still does. It first passes the longest wait to onDelay, which may be nil.
+func (m *Manager) waitForDelayedStops(ctx context.Context, key string, onDelay func(time.Duration)) {
+	startTime, delays := time.Now(), map[chan struct{}]time.Duration{}
 	m.updateService(key, func(row *service) {
 		for _, e := range row.stopping {
 			if duration := e.queue.getDuration(); duration > 0 {
-				deadlines[e] = time.Now().Add(min(duration, maxStartDelay))
+				delays[e.stopped] = min(duration, maxStartDelay)
 			}
 		}
+		for _, stop := range row.remoteStops {
+			delays[stop.stopped] = min(stop.startDelay, maxStartDelay)
+		}
 	})
-	for e, deadline := range deadlines {
+	if len(delays) > 0 && onDelay != nil {
+		onDelay(slices.Max(slices.Collect(maps.Values(delays))))
+	}
+	for stopped, delay := range delays {
 		select {
-		case <-e.stopped:
-		case <-time.After(time.Until(deadline)):
+		case <-stopped:
+		case <-time.After(delay - time.Since(startTime)):
 		case <-ctx.Done():
 		}
 	}

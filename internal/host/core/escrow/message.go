@@ -44,8 +44,12 @@ const (
 	KindReport
 	// KindUnreachable answers Envelope.ChecksReachability. It does not travel, and has no other field.
 	KindUnreachable
-	// KindStart tells a home that the sender starts an instance of StartingService. It has no other field, and Escrow ignores it.
+	// KindStart tells a host that the sender runs StartingService. Escrow ignores it, and the following kinds.
 	KindStart
+	// KindStartAcknowledgement returns the StartingService and StartSequence of a KindStart whose StartSequence is not zero.
+	KindStartAcknowledgement
+	// KindQueuedStop asks a start of StartingService to wait up to StartDelay for an exit on the sender. Zero reports that exit.
+	KindQueuedStop
 )
 
 // Message is exchanged between the home of a shard and one holder. All values
@@ -63,7 +67,9 @@ type Message struct {
 	ReportSequence uint64   `json:"report_sequence,omitempty"`
 	Reports        []Report `json:"reports,omitempty"`
 
-	StartingService string `json:"starting_service,omitempty"`
+	StartingService string        `json:"starting_service,omitempty"`
+	StartSequence   uint64        `json:"start_sequence,omitempty"`
+	StartDelay      time.Duration `json:"start_delay,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each

@@ -56,3 +56,23 @@ func TestWaitForABootIsBounded(t *testing.T) {
 	f.requireRejections(5, failure.WakeTimeout)
 	f.requireDormant()
 }
+
+func TestWaitForAQueuedStopExtendsTheWakeTimeout(t *testing.T) {
+	const startDelay = 11 * time.Second
+	f := newFixture(t, 10, 10)
+	f.SetGrant(f.service, Grant{Slots: 1}, f.now)
+	f.queueRequests(3)
+	f.ReportStartDelay(f.output.Restores[0].Instance, startDelay, f.now)
+	f.requireExtendedWaits(3, startDelay)
+	f.SetGrant(f.service, Grant{Slots: 2}, f.now)
+	f.requireExtendedWaits(1, startDelay)
+	f.advanceClock(f.config.WakeTimeout + startDelay - 1)
+	require.Empty(t, f.takeDecisions())
+	require.Len(t, f.output.Restores, 1)
+	f.advanceClock(1)
+	f.requireRejections(3, failure.WakeTimeout)
+
+	f.queueRequests(1) // It arrives after startDelay.
+	f.advanceClock(f.config.WakeTimeout)
+	f.requireRejections(1, failure.WakeTimeout)
+}

@@ -34,6 +34,8 @@ type pool struct {
 	isWarmingUp bool
 	// bootTimeout is zero unless the instances boot: see ReportBoot.
 	bootTimeout time.Duration
+	// startDelay and startDelayEndsAt are the maxima over the calls of ReportStartDelay.
+	startDelay, startDelayEndsAt time.Duration
 	// failureCount counts consecutive failed restores.
 	failureCount int
 	// No restore starts before retryAt, for the reason retryCode.

@@ -46,10 +46,25 @@ func (s *Service) IsWarm() bool {
 func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
 	if instance := g.instances[id]; instance != nil && instance.state != Stopping && instance.pool.bootTimeout != bootTimeout {
 		instance.pool.bootTimeout = bootTimeout
-		for _, waiters := range []leaseList{instance.pool.waiters, instance.pool.service.activity.slotQueue} {
-			for lease := waiters.head; lease != nil; lease = lease.next {
-				g.reportWaitTimeout(lease)
-			}
+		g.reportWaitTimeouts(instance.pool)
+	}
+}
+
+// ReportStartDelay reports that a Restoring instance waits up to delay for its predecessor's exit.
+// That extends the wake timeout of the requests that arrive until then. No second instance starts beside it.
+func (g *Gate) ReportStartDelay(id InstanceID, delay, now time.Duration) {
+	if instance := g.instances[id]; instance != nil && instance.state == Restoring {
+		pool := instance.pool
+		instance.isResume = true
+		pool.startDelay, pool.startDelayEndsAt = max(pool.startDelay, delay), max(pool.startDelayEndsAt, now+delay)
+		g.reportWaitTimeouts(pool)
+	}
+}
+
+func (g *Gate) reportWaitTimeouts(pool *pool) {
+	for _, waiters := range []leaseList{pool.waiters, pool.service.activity.slotQueue} {
+		for lease := waiters.head; lease != nil; lease = lease.next {
+			g.reportWaitTimeout(lease)
 		}
 	}
 }

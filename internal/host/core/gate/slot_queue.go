@@ -49,7 +49,7 @@ func (g *Gate) updateSlotQueue(service *Service, now time.Duration) {
 			g.timers.Cancel(&lease.wakeTimer)
 			g.takeSlot(lease, revision, now)
 			g.waitForInstance(lease)
-			if lease.pool.bootTimeout > 0 && lease.pool.findFreeInstance() == nil {
+			if lease.pool.computeStartExtension(lease.arrivedAt) > 0 && lease.pool.findFreeInstance() == nil {
 				g.reportWaitTimeout(lease)
 			}
 		case g.isDue(service, deadline, now):
@@ -101,12 +101,4 @@ func (a *activity) findAwaitedPool() *pool {
 		}
 	}
 	return nil
-}
-
-// getAwaitedBootTimeout returns zero unless requests wait for a boot.
-func (a *activity) getAwaitedBootTimeout() time.Duration {
-	if pool := a.findAwaitedPool(); pool != nil {
-		return pool.bootTimeout
-	}
-	return 0
 }

@@ -23,7 +23,7 @@ func (g *Gate) ListLeases(key string) []LeaseInfo {
 			info.Revision, info.Instance = lease.pool.revision.Number, lease.instance.id
 			info.Deadline = lease.acquiredAt + lease.pool.revision.Deadline + lease.deadlineExtension
 		case lease.pool != nil:
-			info.Revision, info.Deadline = lease.pool.revision.Number, lease.admittedAt+g.config.WakeTimeout+lease.pool.bootTimeout
+			info.Revision, info.Deadline = lease.pool.revision.Number, lease.admittedAt+g.config.WakeTimeout+lease.pool.computeStartExtension(lease.arrivedAt)
 		default:
 			info.Revision = lease.requestedRevision
 			info.Deadline, _ = g.computeQueueDeadline(lease)

@@ -7,7 +7,7 @@ import (
 )
 
 // computeWaitTimeout returns the time from the request's arrival at its router to its refusal.
-// Only the waits that its service has asked for extend WakeTimeout: a boot, and the queue for a slot.
+// Only the waits that its service has asked for extend WakeTimeout: a boot, a predecessor's shutdown, and the queue for a slot.
 func (g *Gate) computeWaitTimeout(lease *lease) time.Duration {
 	timeout := g.config.WakeTimeout
 	if lease.pool != nil && lease.pool.revision.Deadline > 0 {
@@ -18,10 +18,18 @@ func (g *Gate) computeWaitTimeout(lease *lease) time.Duration {
 
 func (l *lease) computeWaitExtension() time.Duration {
 	queueTimeout := l.service.Record.QueueTimeout
-	if l.pool == nil {
-		return queueTimeout + l.service.activity.getAwaitedBootTimeout()
+	if l.pool != nil {
+		return l.pool.computeStartExtension(l.arrivedAt) + min(queueTimeout, l.admittedAt-l.arrivedAt)
 	}
-	return l.pool.bootTimeout + min(queueTimeout, l.admittedAt-l.arrivedAt)
+	if awaited := l.service.activity.findAwaitedPool(); awaited != nil {
+		return queueTimeout + awaited.computeStartExtension(l.arrivedAt)
+	}
+	return queueTimeout
+}
+
+// computeStartExtension returns what ReportBoot and ReportStartDelay add to the wake timeout of a request that arrived at arrivedAt.
+func (p *pool) computeStartExtension(arrivedAt time.Duration) time.Duration {
+	return p.bootTimeout + min(p.startDelay, max(0, p.startDelayEndsAt-arrivedAt))
 }
 
 func (d *Decision) extendDeadline(extension time.Duration) {
@@ -41,7 +49,7 @@ func (g *Gate) buildPendingDecision(lease *lease) Decision {
 	return decision
 }
 
-// reportWaitTimeout repeats the Pending decision after a boot has extended the wait timeout. Once
+// reportWaitTimeout repeats the Pending decision after a start has extended the wait timeout. Once
 // the timeout that a router knows has expired, a short silence of this host makes it abandon the request.
 func (g *Gate) reportWaitTimeout(lease *lease) {
 	g.output.Decisions = append(g.output.Decisions, g.buildPendingDecision(lease))
