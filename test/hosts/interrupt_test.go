@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -55,6 +56,34 @@ func requireFlushAtSignal(t *testing.T, stopSignal syscall.Signal) {
 	cluster.Stop(stopSignal)
 	require.Len(t, flushed, 2)
 	require.ElementsMatch(t, []string{"/running", "/suspended"}, []string{<-flushed, <-flushed})
+}
+
+func TestStoppingTheLocalClusterContinuesPausedNodesBeforeTheHostsExit(t *testing.T) {
+	t.Parallel()
+	// The store keeps the app, and so its host, from exiting until the test ends.
+	testEnded := make(chan struct{})
+	store := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-testEnded }))
+	defer store.Close()
+	var clusterStop sync.WaitGroup
+	defer clusterStop.Wait()
+	defer close(testEnded)
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(flushingServer), 0o644))
+	flags := []string{"--idle-timeout=10m", "--shutdown-timeout=55s", "--env=STORE=" + strings.Replace(store.URL, "127.0.0.1", "host.cirrus.internal", 1)}
+	cluster.Deploy(t, "web", directory, flags, []string{"node", "server.js"})
+	require.Equal(t, http.StatusOK, cluster.Get(t, "web", "/write").Status)
+	statusPath := fmt.Sprintf("/proc/%d/status", cluster.GetNode("router-0").PID)
+	isRouterPaused := func() bool {
+		status, err := os.ReadFile(statusPath)
+		require.NoError(t, err)
+		return strings.Contains(string(status), "T (stopped)")
+	}
+	cluster.SignalNode("router-0", syscall.SIGSTOP)
+	harness.WaitUntil(t, "the router is paused", isRouterPaused)
+	hostPID := cluster.GetNode("host-0").PID
+	clusterStop.Go(func() { cluster.Stop(syscall.SIGINT) })
+	harness.WaitUntil(t, "the router continues", func() bool { return !isRouterPaused() })
+	require.NoError(t, syscall.Kill(hostPID, 0), "the host must still run")
 }
 
 func TestSIGINTEndsAHostThatDrainsForItsRemoval(t *testing.T) {

@@ -43,6 +43,8 @@ type supervisor struct {
 	mutex   sync.Mutex
 	cluster *clusterfile.Cluster
 	isReady bool
+	// processes has the latest process of each node, by name.
+	processes map[string]*os.Process
 }
 
 func (s *supervisor) run(ctx context.Context) error {
@@ -62,7 +64,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	// Hosts stop first, because a host that has lost the other nodes kills its apps.
 	var hosts sync.WaitGroup
 	afterHosts, stopOtherNodes := context.WithCancel(context.WithoutCancel(ctx))
-	s.logOffsets = map[string]int{}
+	s.logOffsets, s.processes = map[string]int{}, map[string]*os.Process{}
 	for index, node := range description.Nodes {
 		if info, err := os.Stat(node.LogFile); err == nil {
 			s.logOffsets[node.LogFile] = int(info.Size())
@@ -78,6 +80,7 @@ func (s *supervisor) run(ctx context.Context) error {
 		})
 	}
 	context.AfterFunc(groupContext, func() {
+		s.continueNodes()
 		hosts.Wait()
 		stopOtherNodes()
 	})
@@ -95,6 +98,15 @@ func (s *supervisor) run(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// continueNodes ends every pause, because a host needs a lease from the other nodes in order to stop its suspended instances.
+func (s *supervisor) continueNodes() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, process := range s.processes {
+		_ = process.Signal(syscall.SIGCONT) // fails if the node has exited
+	}
 }
 
 var isolationGapPattern = regexp.MustCompile(`msg=("cannot enforce (?:[^"\\]|\\.)*")`)
@@ -136,7 +148,8 @@ func (s *supervisor) updateCluster(change func()) error {
 func (s *supervisor) superviseNode(ctx context.Context, executable string, index int, node clusterfile.Node) error {
 	for {
 		exitError := RunProcess(ctx, executable, append(s.layout.BuildArguments(s.layout.Nodes[index]), s.config.ExtraArguments[node.Role]...), node.LogFile, func(pid int) {
-			if err := s.updateCluster(func() { s.cluster.Nodes[index].PID = pid }); err != nil {
+			process, _ := os.FindProcess(pid) // It cannot fail on Unix. Its pidfd keeps a signal from reaching a reused PID.
+			if err := s.updateCluster(func() { s.cluster.Nodes[index].PID, s.processes[node.Name] = pid, process }); err != nil {
 				fmt.Fprintln(s.config.Output, err)
 			}
 		})
