@@ -62,7 +62,7 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 			m.stopEntryLocked(row, errDraining)
 		case m.isFencedLocked():
 			m.stopEntryLocked(row, errFenced)
-		case (row.hasStartBesideBuild() || e.ctx.Err() != nil) && e.cost.ConnectionCount > 0:
+		case row.hasRunDuringBoot, (row.bootCount > 1 || e.ctx.Err() != nil) && e.cost.ConnectionCount > 0:
 			m.stopEntryLocked(row, errOtherStart)
 		default:
 			m.stopIfDisallowedLocked(row)
@@ -71,11 +71,17 @@ func (m *Manager) saveBuildEntry(e *entry, process driver.Suspender) {
 }
 
 // suspendBuildProcess lets another start abort the save of a process with connections, for whose lock it may wait.
+// It does not save a process whose data may be outdated.
 func (m *Manager) suspendBuildProcess(e *entry, process driver.Suspender) (driver.Suspended, error) {
+	m.updateService(e.ServiceKey, func(row *service) {
+		if row.hasRunDuringBoot {
+			e.cancel()
+		}
+	})
 	if process.HasOutboundConnection() {
 		m.updateService(e.ServiceKey, func(row *service) {
 			row.connectedBuilds = append(row.connectedBuilds, e)
-			if row.hasStartBesideBuild() {
+			if row.bootCount > 1 {
 				e.cancel()
 			}
 		})
@@ -85,6 +91,3 @@ func (m *Manager) suspendBuildProcess(e *entry, process driver.Suspender) (drive
 	}
 	return m.suspendProcess(e, process)
 }
-
-// hasStartBesideBuild is for a caller whose own build is in bootCount.
-func (s *service) hasStartBesideBuild() bool { return s.startingCount > 0 || s.bootCount > 1 }

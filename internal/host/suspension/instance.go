@@ -13,7 +13,7 @@ import (
 )
 
 // handoverTimeout bounds how long a wake waits for an aborted suspension, and then for the
-// connections of a stopping instance, which can hold a lock that the new one needs.
+// exit of a stopping instance, which can store data or hold a lock that the new one needs.
 const handoverTimeout = 2 * time.Second
 
 // Identity describes an instance to Track.
@@ -61,6 +61,7 @@ func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance
 	instance := &Instance{manager: m, identity: identity, mode: mode, isRunning: true}
 	m.updateService(identity.ServiceKey, func(row *service) {
 		row.runningCount++
+		row.hasRunDuringBoot = true
 		instance.mayResume = row.entry != nil && row.entry.hasSameRevision(identity)
 		if row.costlyExitRevision == identity.Revision {
 			instance.benefit.Store(new("the exit of a clone takes more CPU time than a checkpoint"))
@@ -94,9 +95,9 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	case i.mode == clusterv1.SuspendMode_SUSPEND_MODE_AUTO && start.Mode == driver.StartBoot:
 		i.benefit.Store(new(benefitOfBoot))
 	}
-	defer m.beginStart(i.identity.ServiceKey)()
+	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	m.waitForConnections(ctx, i.identity.ServiceKey)
+	m.waitForPredecessors(ctx, i.identity.ServiceKey)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
 	return process, err
@@ -171,9 +172,7 @@ func (i *Instance) MarkIdle() {
 		if !i.isRunning {
 			return
 		}
-		i.isRunning = false
-		row.runningCount--
-		m.sendFinalNoticeLocked(row, i.identity.ServiceKey)
+		i.endRunningLocked(row)
 		if row.runningCount == 0 {
 			row.idleProcess = i.process
 		}
@@ -183,6 +182,15 @@ func (i *Instance) MarkIdle() {
 			i.entry = row.entry
 		}
 	})
+}
+
+func (i *Instance) endRunningLocked(row *service) {
+	i.isRunning = false
+	row.runningCount--
+	if i.process != nil {
+		row.exitingCount++
+	}
+	i.manager.sendFinalNoticeLocked(row, i.identity.ServiceKey)
 }
 
 func (m *Manager) canAddEntryLocked(row *service, revision naming.Revision) bool {
@@ -210,9 +218,7 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 	var refusalReason string
 	m.updateService(i.identity.ServiceKey, func(row *service) {
 		if i.isRunning {
-			i.isRunning = false
-			row.runningCount--
-			m.sendFinalNoticeLocked(row, i.identity.ServiceKey)
+			i.endRunningLocked(row)
 		}
 		if i.benefit.Load() != nil && m.canAddEntryLocked(row, i.identity.Revision) {
 			refusalReason = i.refusalReason
@@ -239,6 +245,7 @@ func (i *Instance) forgetIdleProcess(isTakenOver bool) {
 		}
 	}
 	i.manager.updateService(i.identity.ServiceKey, func(row *service) {
+		row.exitingCount--
 		if row.idleProcess == i.process {
 			row.idleProcess = nil
 		}

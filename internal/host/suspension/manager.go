@@ -75,13 +75,15 @@ type service struct {
 	entry *entry
 	// connectedBuilds has the entries that suspendBuildProcess is saving.
 	connectedBuilds []*entry
+	// hasRunDuringBoot means that an instance, on any host, may have changed data that a boot in bootCount has loaded.
+	hasRunDuringBoot bool
 	// idleProcess is the service's last instance from MarkIdle until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
 	runningCount       int                    // calls of Track without their Instance.End
+	exitingCount       int                    // processes that have left runningCount, and have neither exited nor been taken over
 	bootCount          int                    // calls of BeginBoot without their end
-	startingCount      int                    // calls of beginStart without their end
 	notices            *noticeState           // set while repeatNotices runs
 	remoteStops        map[string]*remoteStop // by host name
 	refusal            refusal
@@ -97,7 +99,7 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.bootCount+s.startingCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }

@@ -33,7 +33,10 @@ func (m *Manager) RecordAcknowledgement(key string, sequence uint64) {
 
 // RecordRemoteStart takes another host's call of Config.SendStartNotice. It does not block.
 func (m *Manager) RecordRemoteStart(key string) {
-	m.updateService(key, func(row *service) { m.stopEntryLocked(row, errOtherStart) })
+	m.updateService(key, func(row *service) {
+		row.hasRunDuringBoot = true
+		m.stopEntryLocked(row, errOtherStart)
+	})
 }
 
 // BeginBoot stops the service's suspended instance and waits for its end, so that it
@@ -46,24 +49,17 @@ func (m *Manager) BeginBoot(key string) (endBoot func()) {
 		stopping = slices.Clone(row.stopping)
 	})
 	waitForLocks(m.ctx, stopping)
+	m.updateService(key, func(row *service) {
+		if row.bootCount == 1 {
+			row.hasRunDuringBoot = row.runningCount+row.exitingCount+len(row.stopping) > 0
+		}
+	})
 	m.startNotices(key)
 	return func() {
 		m.updateService(key, func(row *service) {
 			row.bootCount--
 			m.sendFinalNoticeLocked(row, key)
 		})
-	}
-}
-
-// beginStart keeps suspended instances from holding a lock for which a new instance may wait until endStart.
-func (m *Manager) beginStart(key string) (endStart func()) {
-	m.updateService(key, func(row *service) {
-		row.startingCount++
-		m.stopEntryLocked(row, errOtherStart) // A build may have added it since takeEntry.
-	})
-	m.startNotices(key)
-	return func() {
-		m.updateService(key, func(row *service) { row.startingCount-- })
 	}
 }
 

@@ -116,3 +116,45 @@ func TestWakeWaitsForAConnectedPredecessor(t *testing.T) {
 		f.requireCalls("start", "stop within 0s", "start")
 	})
 }
+
+func TestStartWaitsForASuspendedPredecessorWithoutConnections(t *testing.T) {
+	runTest(t, "whose revision has lost its traffic", func(f *fixture) {
+		f.app.cost.ConnectionCount, f.app.shutdownDuration = 0, handoverTimeout/2
+		require.True(f, endIdleInstance(f.startInstance()))
+		f.applyRecords("host", 2)
+		f.startInstance()
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
+	})
+}
+
+func TestDeploySuspendsNoBootBesideAnotherInstance(t *testing.T) {
+	runInstance := func(f *fixture) {
+		instance := f.startInstance()
+		instance.End(nil)
+		instance.process.Stop(0)
+	}
+	doNothing := func(*fixture) {}
+	for name, test := range map[string]struct {
+		beforeBoot, duringBoot func(*fixture)
+		expectsSuspension      bool
+	}{
+		"running":               {func(f *fixture) { f.startInstance() }, doNothing, false},
+		"shutting down":         {func(f *fixture) { f.startInstance().End(nil) }, doNothing, false},
+		"exited during boot":    {doNothing, runInstance, false},
+		"on another host":       {doNothing, func(f *fixture) { f.RecordRemoteStart(serviceKey) }, false},
+		"started during save":   {doNothing, func(f *fixture) { time.AfterFunc(time.Millisecond, func() { runInstance(f) }) }, false},
+		"exited before boot":    {runInstance, doNothing, true},
+		"suspended before boot": {func(f *fixture) { require.True(f, endIdleInstance(f.startInstance())) }, doNothing, true},
+	} {
+		runTest(t, name, func(f *fixture) {
+			f.app.cost.ConnectionCount = 0
+			test.beforeBoot(f)
+			synctest.Wait()
+			defer f.BeginBoot(serviceKey)()
+			test.duringBoot(f)
+			offerInstance := f.NewBuildCallback(&hostv1.BuildSnapshotRequest{ServiceKey: serviceKey, Revision: 1, SuspendsBoot: true, Spec: &hostv1.BootSpec{}})
+			offerInstance(f.app.startProcess("build"), driver.RestoreSpec{}, logs.NewRedactor(nil), func() {})
+			require.Equal(f, test.expectsSuspension, f.DescribeService(serviceKey, 1, f.app.start).IsSuspended)
+		})
+	}
+}

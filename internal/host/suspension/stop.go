@@ -126,18 +126,18 @@ func waitForLocks(ctx context.Context, entries []*entry) {
 	}
 }
 
-// waitForConnections waits, up to handoverTimeout, for the service's stopping instances that have connections.
-// They may hold a lock that the new instance needs, or take a job that it enqueues.
-func (m *Manager) waitForConnections(ctx context.Context, key string) {
-	var connected []*entry
+// waitForPredecessors waits, up to handoverTimeout, for the stops of the service's suspended instances, and for an idle one
+// that has connections. They may store data or hold a lock that the new instance needs, or take a job that it enqueues.
+func (m *Manager) waitForPredecessors(ctx context.Context, key string) {
+	var stopping []*entry
 	var idleProcess driver.Suspender
 	m.updateService(key, func(row *service) {
-		connected = slices.DeleteFunc(slices.Clone(row.stopping), func(e *entry) bool { return !e.hasKeptConnectionsLocked() })
+		stopping = slices.Clone(row.stopping)
 		idleProcess = row.idleProcess
 	})
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
-	waitForLocks(ctx, connected)
+	waitForLocks(ctx, stopping)
 	if idleProcess != nil && idleProcess.HasOutboundConnection() {
 		select {
 		case <-idleProcess.Exited():

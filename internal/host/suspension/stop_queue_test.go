@@ -47,7 +47,7 @@ func TestStartWaitsForTheTimeThatAStopWasQueued(t *testing.T) {
 	}{
 		"short shutdown":      {1, 4 * time.Second, 4 * time.Second},
 		"long shutdown":       {1, time.Minute, queuedDuration + handoverTimeout},
-		"without connections": {0, time.Minute, queuedDuration},
+		"without connections": {0, time.Minute, queuedDuration + handoverTimeout},
 	} {
 		runTest(t, name, func(f *fixture) {
 			f.app.cost.ConnectionCount, f.app.shutdownDuration = test.connectionCount, test.shutdownDuration
