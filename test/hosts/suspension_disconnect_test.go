@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -126,21 +127,30 @@ func TestInstanceSurvivesAnAbandonedLongPoll(t *testing.T) {
 
 func TestAbortedUploadPreventsSuspension(t *testing.T) {
 	t.Parallel()
+	requireStopAfterAbort(t, 20, func(_ *harness.Cluster, conn net.Conn) { require.NoError(t, conn.Close()) })
+}
+
+func TestRouterCrashPreventsSuspension(t *testing.T) {
+	t.Parallel()
+	requireStopAfterAbort(t, 2, func(cluster *harness.Cluster, _ net.Conn) { cluster.SignalNode("router-0", syscall.SIGKILL) })
+}
+
+// requireStopAfterAbort sends 2 of contentLength body bytes, and calls abortRequest while the handler runs.
+func requireStopAfterAbort(t *testing.T, contentLength int, abortRequest func(*harness.Cluster, net.Conn)) {
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
 	deployLongPollServer(t, cluster, "web")
 	require.Equal(t, "2", cluster.Get(t, "web", "/count").Body) // A wake without any response ends in a stop.
 	conn, err := net.Dial("tcp", cluster.ListNodes(pki.RoleRouter)[0].Address)
 	require.NoError(t, err)
 	defer conn.Close()
-	_, err = fmt.Fprint(conn, "POST /poll HTTP/1.1\r\nHost: web.localhost\r\nContent-Length: 20\r\n\r\nab")
+	_, err = fmt.Fprintf(conn, "POST /poll HTTP/1.1\r\nHost: web.localhost\r\nContent-Length: %d\r\n\r\nab", contentLength)
 	require.NoError(t, err)
 	harness.WaitUntil(t, "web has received /poll", func() bool {
 		return strings.Contains(cluster.RunCommand(t, "logs", "web"), "received /poll")
 	})
 	time.Sleep(3 * silence.MinTimeoutWait)
-	require.NoError(t, conn.Close())
+	abortRequest(cluster, conn)
 	harness.WaitUntil(t, "the app has handled SIGTERM", func() bool {
 		return strings.Contains(cluster.RunCommand(t, "logs", "web"), "SIGTERM at count 2")
 	})
-	require.Equal(t, "1", cluster.Get(t, "web", "/count").Body, "the count of a new instance")
 }

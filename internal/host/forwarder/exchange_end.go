@@ -103,8 +103,8 @@ func (e *exchange) ReturnToRouter() (isReturned bool) {
 func (e *exchange) release(outcome Outcome) {
 	if e.isAbandoned(outcome) {
 		e.endpoint.RecordAbandonedRequest()
-		// The silence of an app that lacks a part of the request, or may not speak its protocol, is no sign of a hang.
-		if e.hasRequestEnded && !e.isProtocolOverridden {
+		// A lost session is no sign of a hang. Nor is the silence of an app that lacks a part of the request, or may not speak its protocol.
+		if outcome != OutcomeSessionLost && e.hasRequestEnded && !e.isProtocolOverridden {
 			e.endpoint.RecordTimeout(e.connection.detachTimedOut)
 		}
 	}
@@ -130,7 +130,7 @@ func (e *exchange) release(outcome Outcome) {
 
 // isAbandoned reports whether outcome ends an unanswered request whose handler had time to start.
 func (e *exchange) isAbandoned(outcome Outcome) bool {
-	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded) && e.state == stateRelaying &&
+	return (outcome == OutcomeCanceled || outcome == OutcomeDeadlineExceeded || outcome == OutcomeSessionLost) && e.state == stateRelaying &&
 		!e.hasResponse && !e.connection.isClosed &&
 		e.router.loop.Now()-e.startTime-e.leased.WakeDuration >= silence.MinTimeoutWait
 }

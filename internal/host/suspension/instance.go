@@ -53,7 +53,10 @@ type Instance struct {
 	// Guarded by Manager.mutex.
 	isRunning     bool   // counted in service.runningCount
 	entry         *entry // set by MarkIdle
-	refusalReason string // set by MarkUnhealthy
+	refusalReason string // set by MarkUnhealthy or MarkIdle
+	// initialRemoteStartCount is service.remoteStartCount before a resume, or after a new instance's start,
+	// which may have waited for the lock of the other host's instance.
+	initialRemoteStartCount int
 }
 
 // Track registers an instance that is about to start.
@@ -62,6 +65,7 @@ func (m *Manager) Track(identity Identity, mode clusterv1.SuspendMode) *Instance
 	m.updateService(identity.ServiceKey, func(row *service) {
 		row.runningCount++
 		row.hasRunDuringBoot = true
+		instance.initialRemoteStartCount = row.remoteStartCount
 		instance.mayResume = row.entry != nil && row.entry.hasSameRevision(identity)
 		if row.costlyExitRevision == identity.Revision {
 			instance.benefit.Store(new("the exit of a clone takes more CPU time than a checkpoint"))
@@ -100,6 +104,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	m.waitForPredecessors(ctx, i.identity.ServiceKey)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
+	m.updateService(i.identity.ServiceKey, func(row *service) { i.initialRemoteStartCount = row.remoteStartCount })
 	return process, err
 }
 
@@ -175,6 +180,10 @@ func (i *Instance) MarkIdle() {
 		i.endRunningLocked(row)
 		if row.runningCount == 0 {
 			row.idleProcess = i.process
+		}
+		if row.remoteStartCount != i.initialRemoteStartCount {
+			i.refusalReason = "ran beside one on another host" // which may have changed the data that this one has loaded
+			return
 		}
 		mayBenefit := i.process != nil && (i.benefit.Load() != nil || i.hadSlowRequest.Load())
 		if mayBenefit && row.bootCount == 0 && m.canAddEntryLocked(row, i.identity.Revision) {

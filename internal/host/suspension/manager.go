@@ -77,6 +77,8 @@ type service struct {
 	connectedBuilds []*entry
 	// hasRunDuringBoot means that an instance, on any host, may have changed data that a boot in bootCount has loaded.
 	hasRunDuringBoot bool
+	// remoteStartCount counts the calls of RecordRemoteStart.
+	remoteStartCount int
 	// idleProcess is the service's last instance from MarkIdle until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.

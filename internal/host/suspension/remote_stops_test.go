@@ -152,9 +152,17 @@ func TestHomeResumesNoInstanceAfterAnotherHostHasServed(t *testing.T) {
 		time.Sleep(2 * startNoticeInterval)
 		require.False(p, p.startInstance().IsResumed())
 	})
-	runPairTest(t, "and the suspension followed its last periodic notice", func(p *hostPair) {
+	runPairTest(t, "while the home's instance was awake", func(p *hostPair) {
 		instance := p.startInstance()
-		p.serveOnOtherHost(func() { require.True(p, endIdleInstance(instance)) })
+		p.serveOnOtherHost(func() {})
+		time.Sleep(time.Minute)
+		require.False(p, endIdleInstance(instance))
+		require.Contains(p, p.getReason(), "another host")
+		instance.process.Stop(0)
+		require.True(p, endIdleInstance(p.startInstance()))
+	})
+	runPairTest(t, "and the suspension followed its last periodic notice", func(p *hostPair) {
+		p.serveOnOtherHost(func() { require.True(p, endIdleInstance(p.startInstance())) })
 		require.False(p, p.startInstance().IsResumed())
 	})
 }

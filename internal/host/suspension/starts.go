@@ -35,6 +35,7 @@ func (m *Manager) RecordAcknowledgement(key string, sequence uint64) {
 func (m *Manager) RecordRemoteStart(key string) {
 	m.updateService(key, func(row *service) {
 		row.hasRunDuringBoot = true
+		row.remoteStartCount++
 		m.stopEntryLocked(row, errOtherStart)
 	})
 }
