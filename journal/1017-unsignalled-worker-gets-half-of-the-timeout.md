@@ -4,7 +4,14 @@
 
 **Cause.** While a wrapper outlives the server, the host delays the workers' SIGTERM, in case the wrapper has sent one.
 
-**Open.** The wrapper is blocked in the same `wait` whether or not it has signalled the worker, and a permanent handler leaves no trace.
-Unchanged context switch counts would prove that no signal arrived, but not for a worker that polls a queue, so that was not built. Signalling at once would bring back the second SIGTERM of 896.
+The wrapper is blocked in the same `wait` whether or not it has signalled the worker, and a permanent handler leaves no trace in procfs.
 
-**Test.** `TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout` shows it as a [known issue](../docs/known-issues.md).
+**Fix.** During a stop, the host traces the workers that handle SIGTERM with `ptrace`, which reports each signal. If none has had one, and the wrappers only wait for children that existed before the stop, the workers get SIGTERM at once. Of the host's SIGTERM and a wrapper's, the tracer drops the second, which also protects a worker whose wrapper exits first. A first attempt dropped only the wrapper's copy, and failed when two threads took the copies at once. A worker that cannot be traced keeps the delay.
+
+**Rejected.** Unchanged context switch counts prove nothing for a worker that polls a queue. Stopped workers cannot serve a trap that needs them. A later SIGKILL would break the promises in [1102](1102-redirected-input-halves-the-shutdown-timeout.md).
+
+**Open.** A wrapper that polls or runs an event loop may still need the worker, so it keeps its half. So does one that waits for a signalled worker. That is a [known issue](../docs/known-issues.md).
+
+**Test.** Four cases of `TestServerGetsOneSIGTERMUnderAnyWrapper` time out without the fix, and `shell that signals a worker last` is the control. `TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout` shows the rest.
+
+**Cost.** Such a stop occupies one thread of the host, which polls each traced thread every millisecond. Each signal to a worker waits for that poll.

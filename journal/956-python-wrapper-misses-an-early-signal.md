@@ -5,15 +5,18 @@ Found by `TestServerGetsOneSIGTERMUnderAnyWrapper/program_that_writes_to_a_pipe`
 The wrapper's handler wrote to the server's pipe only after the server had died, and got `EPIPE`. The instance was 92 ms old.
 
 CPython runs a handler between bytecodes, or when a system call fails with `EINTR`. A signal that arrives just before `wait4` interrupts nothing, so its handler runs when the child has exited.
-The inferred cause is that a restored process stands just before its call until it is first scheduled, and that the test stops the instance by then.
 
-| Wrapper, six or eight copies of the test on two cores | Failures of 72 |
+**Cause.** A restore releases processes in stages, so the server can answer while its wrapper is still in the restorer, with all signals blocked. Samples at the start of the failing stops showed the wrapper reading the release pipe.
+Its SIGTERM stayed pending, and arrived just before the repeated `wait4`. The host then saw a wrapper that only waits for its child, and signalled the server. By the code, the blocked SIGCONT also made any such wrapper pass for an init.
+
+**Fix.** A stop first waits until each wrapper's main thread is blocked in a system call outside the restorer's addresses, or has used three clock ticks of CPU time.
+
+| Six or eight copies of the test on two cores | Failures |
 | --- | --- |
-| Writes in its Python handler | 27 |
-| The same, but the stop comes 1 s later | 0 |
-| Writes through `signal.set_wakeup_fd`, in the C handler | 0 |
+| Before the fix | 27 of 72 |
+| A first attempt, which knew only the restorer's `futex` wait | 20 of 48 |
+| With the fix | 0 of 72 |
 
-The test now uses the last form, with the same assertion and no delay.
+**Test.** The case `Python handler that writes` of `TestServerGetsOneSIGTERMUnderAnyWrapper`.
 
-Not fixed: an app with such a wrapper can meet the same race if its instance stops right after a restore on a busy host. Its server then gets SIGTERM in place of the wrapper's message.
-`TestPythonWrapperHandlesSIGTERMRightAfterARestore` keeps the first form as a known bug.
+**Cost.** A busy wrapper gets SIGTERM up to 30 ms of its CPU time later. The wait ends after an eighth of the shutdown timeout.

@@ -35,7 +35,7 @@ func (d *signalDelivery) hasRequestFrom(wrapper processTree) bool {
 	var wrapperFiles []string
 	for pid, process := range wrapper {
 		wrapperPID = d.hostPIDs[pid]
-		for _, link := range process.listEntries("/fd/*") {
+		for _, link := range process.listEntries("/fd/[1-9]*") { // Its own input, such as a here-document, is no message.
 			target, _ := os.Readlink(link) // fails if it has been closed
 			wrapperFiles = append(wrapperFiles, target)
 		}

@@ -3,10 +3,10 @@
 package sandbox
 
 import (
+	"crypto/sha256"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -17,51 +17,87 @@ import (
 // comparedStackSize covers the frames in which a shell keeps the job that it waits for.
 const comparedStackSize = 1024
 
+// maxComparedHeapSize bounds the memory that the host reads from one shell.
+const maxComparedHeapSize = 4 << 20
+
+// shellState has the memory of a shell that does not change during its wait for a foreground job. An unknown part is empty.
+type shellState struct{ stack, heapDigest string }
+
 // isForegroundJobHeld takes the children of shell in the order of their creation. A signal ends the wait builtin,
 // but not the wait for a foreground job, and a shell creates no child after those of that job.
 func (d *signalDelivery) isForegroundJobHeld(shellPID int, shell appProcess, childPIDs []int) bool {
-	if stack := d.initialStacks[shellPID]; stack == "" || stack != shell.readShellStack() {
+	initial := d.initialShells[shellPID]
+	if initial.stack == "" || initial.stack != shell.readShellStack() {
 		return false
 	}
 	first := len(childPIDs) - 1
 	for first > 0 && isPipedInto(d.hostPIDs[childPIDs[first-1]], d.hostPIDs[childPIDs[first]]) {
 		first--
 	}
-	return d.isHeld(childPIDs[first]) && canBeForegroundCommand(d.hostPIDs[shellPID], d.hostPIDs[childPIDs[first]])
+	if d.isHeld(childPIDs[first]) && canBeForegroundCommand(d.hostPIDs[shellPID], d.hostPIDs[childPIDs[first]]) {
+		return true // also if the exit of another child has changed the heap
+	}
+	return slices.ContainsFunc(childPIDs[first:], d.isHeld) && initial.heapDigest != "" && initial.heapDigest == shell.readHeapDigest()
 }
 
-// recordShellStacks must run before the first SIGTERM. It keeps the stacks that it has already read.
-func (d *signalDelivery) recordShellStacks(wrappers processTree) {
+// recordShellStates must run before the first SIGTERM. It keeps the states that it has already read.
+func (d *signalDelivery) recordShellStates(wrappers processTree) {
 	for pid, wrapper := range wrappers {
-		if d.initialStacks[pid] == "" {
-			d.initialStacks[pid] = wrapper.readShellStack()
+		if d.initialShells[pid].stack != "" {
+			continue
 		}
+		state := shellState{stack: wrapper.readShellStack()}
+		if childPIDs, _ := readChildPIDs(wrapper.getMainThreadDirectory()); state.stack != "" && len(childPIDs) > 1 {
+			state.heapDigest = wrapper.readHeapDigest()
+		}
+		d.initialShells[pid] = state
 	}
+}
+
+// readHeapDigest tells a wait for a foreground job from a loop that repeats the wait builtin: bash cannot run a trap without
+// changing its heap. dash can, but its builtin does not block in wait4. The result is "" for another call, or after an error.
+func (p appProcess) readHeapDigest() string {
+	text, _ := os.ReadFile(p.directory + "/maps") // fails after an exit
+	areas, _ := procfs.ParseAreas(string(text))
+	areas = slices.DeleteFunc(areas, func(area procfs.Area) bool { return area.Path != "[heap]" })
+	if len(areas) == 0 || readSystemCall(p.directory) != unix.SYS_WAIT4 {
+		return ""
+	}
+	size := areas[len(areas)-1].End - areas[0].Start
+	if size > maxComparedHeapSize {
+		return ""
+	}
+	heap := p.readMemory(int64(areas[0].Start), int(size))
+	if heap == nil {
+		return ""
+	}
+	digest := sha256.Sum256(heap)
+	return string(digest[:])
 }
 
 // readShellStack returns the top of the stack, since all waits of bash make the same
 // system call. It returns "" unless p is a shell that is blocked or stopped.
 func (p appProcess) readShellStack() string {
 	executable, _ := os.Readlink(p.directory + "/exe") // Both calls fail after an exit.
-	call, _ := os.ReadFile(p.directory + "/syscall")
-	fields := strings.Fields(string(call)) // the last two are the stack pointer and the program counter
-	if !slices.Contains([]string{"bash", "dash", "sh"}, filepath.Base(executable)) || len(fields) < 3 {
+	call, _ := readBlockedCall(p.directory)
+	if !slices.Contains([]string{"bash", "dash", "sh"}, filepath.Base(executable)) || call.stackPointer == 0 {
 		return ""
 	}
-	stackPointer, err := strconv.ParseInt(fields[len(fields)-2], 0, 64)
-	if err != nil {
-		return ""
-	}
+	return string(p.readMemory(call.stackPointer, comparedStackSize))
+}
+
+// readMemory returns nil after an error.
+func (p appProcess) readMemory(address int64, size int) []byte {
 	memory, err := os.Open(p.directory + "/mem")
 	if err != nil {
-		return ""
+		return nil
 	}
 	defer memory.Close()
-	stack := make([]byte, comparedStackSize)
-	if _, err := memory.ReadAt(stack, stackPointer); err != nil {
-		return ""
+	data := make([]byte, size)
+	if _, err := memory.ReadAt(data, address); err != nil {
+		return nil
 	}
-	return string(stack)
+	return data
 }
 
 // isPipedInto takes pids of the host. Redirections can move the pipe to any descriptor of the writer.

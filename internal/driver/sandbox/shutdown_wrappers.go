@@ -5,6 +5,7 @@ package sandbox
 import (
 	"cmp"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
+	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
 
 // blockedWrapperSampleCount consecutive samples prove that a wrapper is blocked, because one is not read atomically.
@@ -33,7 +35,8 @@ type signalDelivery struct {
 	inits processTree
 	// signaled has the stopped processes on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
 	signaled      map[int]bool
-	initialStacks map[int]string // see recordShellStacks
+	initialShells map[int]shellState // see recordShellStates
+	tracer        *signalTracer      // see traceWorkers
 	killTime      time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
 	// A signal that it forwards later is the server's second.
@@ -47,6 +50,7 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 		servers.sendSignal(unix.SIGTERM)
 		return
 	}
+	d.waitForSystemCalls(wrappers)
 	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
 	wrapperPIDs := slices.SortedFunc(maps.Keys(wrappers), byDepth)
 	d.stopped, d.inits, d.signaled = maps.Clone(wrappers), processTree{}, map[int]bool{}
@@ -58,10 +62,10 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 		}
 	}
 	d.renewDeadline()
-	d.initialStacks = map[int]string{}
-	d.recordShellStacks(wrappers) // A shell may stop in its handler for the SIGCHLD of a stopped child.
+	d.initialShells = map[int]shellState{}
+	d.recordShellStates(wrappers) // A shell may stop in its handler for the SIGCHLD of a stopped child.
 	d.stopProcesses()
-	d.recordShellStacks(wrappers) // for those that were running
+	d.recordShellStates(wrappers) // for those that were running
 	released := processTree{}
 	for _, pid := range wrapperPIDs {
 		wereAllSignaled := len(d.stopped) > 0 && d.areAllSignaled()
@@ -76,6 +80,28 @@ func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
 	}
 	for pid := range servers {
 		d.releaseProcess(pid)
+	}
+}
+
+// waitForSystemCalls waits until the main thread of each wrapper is blocked in a call of its own, or has proved busy.
+// A wrapper can still be in the restorer when its server answers. A signal that is pending then arrives before the saved call
+// is repeated and causes no EINTR, so a runtime that defers its handlers, such as CPython, blocks without running them.
+func (d *signalDelivery) waitForSystemCalls(wrappers processTree) {
+	const busyTickCount = 3
+	d.deadline = time.Now().Add(time.Until(d.killTime) / 8)
+	for _, wrapper := range wrappers {
+		initialTickCount := math.MaxInt
+		d.pollUntil(time.Millisecond, func() bool {
+			stat, err := readTaskStat(wrapper.directory)
+			if err != nil || !slices.Contains([]string{"R", "S", "D"}, stat[0]) {
+				return true
+			}
+			tickCount := stat.getInteger(userTimeField) + stat.getInteger(systemTimeField)
+			initialTickCount = min(initialTickCount, tickCount)
+			call, err := readBlockedCall(wrapper.directory)
+			isInRestorer := call.programCounter >= syscallvm.ReservedStart && call.programCounter < syscallvm.ReservedEnd
+			return err != nil || call.number >= 0 && !isInRestorer || tickCount-initialTickCount >= busyTickCount
+		})
 	}
 }
 
@@ -232,12 +258,11 @@ func (t processTree) isIdle() bool {
 func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
 	for wrapperPID, process := range wrapper {
 		for _, directory := range process.listEntries("/task/*") {
-			number := readSystemCall(directory)
-			children, err := os.ReadFile(directory + "/children")
-			if err != nil || !slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, number) {
+			isWaiting := isWaitingForChild(directory)
+			childPIDs, err := readChildPIDs(directory)
+			if err != nil || !isWaiting {
 				return false
 			}
-			childPIDs := parsePIDs(string(children))
 			if slices.ContainsFunc(childPIDs, func(pid int) bool { return !d.isHeld(pid) }) && !d.isForegroundJobHeld(wrapperPID, process, childPIDs) {
 				return false
 			}
@@ -248,26 +273,43 @@ func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
 
 // isHeld reports whether pid is still to be released.
 func (d *signalDelivery) isHeld(pid int) bool {
-	return d.stopped[pid].directory != "" || d.inits[pid].directory != ""
+	return d.stopped.hasProcess(pid) || d.inits.hasProcess(pid)
 }
 
-func parsePIDs(list string) (pids []int) {
-	for field := range strings.FieldsSeq(list) {
+func isWaitingForChild(taskDirectory string) bool {
+	return slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, readSystemCall(taskDirectory))
+}
+
+func readChildPIDs(taskDirectory string) (pids []int, err error) {
+	list, err := os.ReadFile(taskDirectory + "/children")
+	for field := range strings.FieldsSeq(string(list)) {
 		pid, _ := strconv.Atoi(field) // the kernel writes only numbers
 		pids = append(pids, pid)
 	}
-	return pids
+	return pids, err
+}
+
+// blockedCall has the number -1 outside a system call, and no addresses for a task that runs.
+type blockedCall struct {
+	number                       int
+	stackPointer, programCounter int64
+}
+
+func readBlockedCall(taskDirectory string) (blockedCall, error) {
+	text, err := os.ReadFile(taskDirectory + "/syscall")
+	call := blockedCall{number: -1}
+	if fields := strings.Fields(string(text)); len(fields) >= 3 { // The kernel then writes only numbers.
+		call.number, _ = strconv.Atoi(fields[0])
+		call.stackPointer, _ = strconv.ParseInt(fields[len(fields)-2], 0, 64)
+		call.programCounter, _ = strconv.ParseInt(fields[len(fields)-1], 0, 64)
+	}
+	return call, err
 }
 
 // readSystemCall returns the number of the call in which the task is blocked, or -1.
 func readSystemCall(taskDirectory string) int {
-	call, _ := os.ReadFile(taskDirectory + "/syscall") // an unreadable call is no wait
-	name, _, _ := strings.Cut(string(call), " ")
-	number, err := strconv.Atoi(name)
-	if err != nil {
-		return -1
-	}
-	return number
+	call, _ := readBlockedCall(taskDirectory) // an unreadable call is no wait
+	return call.number
 }
 
 func (p appProcess) hasStoppedThread() bool {
