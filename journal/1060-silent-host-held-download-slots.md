@@ -8,6 +8,6 @@
 
 **Rejected.** `HTTP2Config.WriteByteTimeout` would apply to every connection between nodes.
 
-**Tests.** `TestDownloadEndsOnABlockedHTTP2Connection`, `TestOneHostCannotTakeEveryLocalSlot`.
+**Tests.** `TestDownloadEndsOnABlockedHTTP2Connection`, `TestSlowHostsCannotTakeEverySlot`.
 
-**Cost.** The other calls on that connection fail too. Two slow hosts still delay the others, and one can for blobs from a bucket or another controller.
+**Cost.** The other calls on that connection fail too. [1130](1130-slow-hosts-held-download-slots.md) replaces the limit per host.

@@ -22,7 +22,7 @@ import (
 )
 
 func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
-	const downloadSlotCount = 32
+	const hostSlotCount = 8 // the most that one host holds
 	c := startCluster(t, clusterOptions{})
 	c.deployApp("web", "content")
 	var stalledCount atomic.Int32
@@ -52,11 +52,11 @@ func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
 	httpClient := node.NewRPCClient(c.hosts[0].Config.Identity, pki.RoleController, "")
 	defer httpClient.CloseIdleConnections()
 	client := clusterv1connect.NewClusterServiceClient(httpClient, node.FormatRPCURL(c.configs[0].ClusterListen))
-	for index := range 4 * downloadSlotCount {
+	for index := range 16 * hostSlotCount {
 		downloads.Go(func() {
 			_, _ = client.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: "default", Digest: artifact.ComputeDigest(fmt.Append(nil, index))}))
 		})
 	}
-	harness.WaitUntil(t, "the downloads wait for the bucket", func() bool { return stalledCount.Load() >= downloadSlotCount })
+	harness.WaitUntil(t, "the downloads wait for the bucket", func() bool { return stalledCount.Load() >= hostSlotCount })
 	require.Equal(t, "content", c.fetchApp("web"))
 }

@@ -29,7 +29,8 @@ import (
 // Timeouts of one attempt on one controller.
 const (
 	callTimeout = 4 * time.Second
-	blobTimeout = 20 * time.Second
+	// blobTimeout applies to a download that makes progress; see blobIdleTimeout.
+	blobTimeout = 10 * time.Minute
 )
 
 // MaxHolderChanges bounds an UpdateHoldersRequest, which becomes one store transaction.
@@ -108,7 +109,7 @@ func (c *Client) getController(cursor uint64) clusterv1connect.ClusterServiceCli
 func (c *Client) getControllerAt(address string) clusterv1connect.ClusterServiceClient {
 	controller, found := c.controllers.Load(address)
 	if !found {
-		controller = clusterv1connect.NewClusterServiceClient(c.httpClient, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil))
+		controller = clusterv1connect.NewClusterServiceClient(progressClient{c.httpClient}, node.FormatRPCURL(address), connect.WithAcceptCompression("gzip", nil, nil))
 		c.controllers.Store(address, controller)
 	}
 	return controller.(clusterv1connect.ClusterServiceClient)
@@ -175,19 +176,6 @@ func (c *Client) FetchArtifact(ctx context.Context, project, digest, directory, 
 // FetchManifest returns the manifest of an artifact.
 func (c *Client) FetchManifest(ctx context.Context, project, digest string) (*artifact.Manifest, error) {
 	return artifact.FetchManifest(ctx, c.newBlobFetcher(project), digest)
-}
-
-func (c *Client) newBlobFetcher(project string) artifact.FetchFunc {
-	return func(ctx context.Context, blobDigest string) (content []byte, err error) {
-		err = c.callWithTimeout(ctx, blobTimeout, func(ctx context.Context, controller clusterv1connect.ClusterServiceClient) error {
-			response, err := controller.GetBlob(ctx, connect.NewRequest(&clusterv1.GetBlobRequest{Project: project, Digest: blobDigest}))
-			if err == nil {
-				content, err = artifact.DecodeBlob(blobDigest, response.Msg.Data)
-			}
-			return err
-		})
-		return content, err
-	}
 }
 
 // RenewCertificates runs renewal.Run for a host or router, whose keys a controller signs.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -16,16 +17,22 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/model/artifact"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-// slowTransport answers each request with body, at one byte per interval.
+// slowTransport answers each request with interimCount interim responses and body, at one response or byte per interval.
 type slowTransport struct {
-	body     []byte
-	interval time.Duration
+	interimCount int
+	body         []byte
+	interval     time.Duration
 }
 
 func (s slowTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	for range s.interimCount {
+		time.Sleep(s.interval)
+		if trace := httptrace.ContextClientTrace(request.Context()); trace != nil {
+			_ = trace.Got1xxResponse(http.StatusProcessing, nil)
+		}
+	}
 	reader := io.NopCloser(slowReader{request.Context(), iotest.OneByteReader(bytes.NewReader(s.body)), s.interval})
 	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": {"application/proto"}}, Body: reader}, nil
 }
@@ -52,13 +59,14 @@ func TestDownloadContinuesWhileItMakesProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		body, err := proto.Marshal(&clusterv1.GetBlobResponse{Data: artifact.EncodeBlob(content)})
 		require.NoError(t, err)
-		downloadBlob := func(duration time.Duration) error {
-			transport := slowTransport{body, duration / time.Duration(len(body))}
+		downloadBlob := func(interimCount int, interval time.Duration) error {
+			transport := slowTransport{interimCount, body, interval}
 			client := &Client{httpClient: &http.Client{Transport: transport}, list: controllerlist.Open(t.TempDir(), []string{"controller:7401"})}
 			_, err := client.newBlobFetcher("default")(t.Context(), artifact.ComputeDigest(content))
 			return err
 		}
-		require.NoError(t, downloadBlob(blobTimeout/2))
-		knownbug.Expect(t, "a blob's timeout ignores its progress", downloadBlob(2*blobTimeout))
+		require.NoError(t, downloadBlob(0, blobIdleTimeout/2))
+		require.NoError(t, downloadBlob(5, blobIdleTimeout/2))
+		require.ErrorIs(t, downloadBlob(0, 2*blobIdleTimeout), errDownloadStalled)
 	})
 }

@@ -4,21 +4,13 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"cirrus.example/cirrus/internal/cluster/node"
 )
 
 const (
-	// maxConcurrentDownloads bounds the local blobs in memory, and the remote ones. Further calls wait for a slot.
-	maxConcurrentDownloads = 32
-	// maxLocalDownloadsPerHost keeps one slow host from taking every local slot.
-	maxLocalDownloadsPerHost = maxConcurrentDownloads / 2
-	// A download that takes longer than chunkTimeout for downloadChunkSize bytes fails and frees its
-	// slot. At that rate, a large blob would miss the host's own timeout several times over.
+	// A download that takes longer than chunkTimeout for downloadChunkSize bytes fails and frees its slot.
 	downloadChunkSize = 64 << 10
 	chunkTimeout      = 5 * time.Second
 	// In HTTP/2, a write deadline takes effect only once RST_STREAM is written, which
@@ -29,57 +21,60 @@ const (
 // downloadLimiter has separate slots for the blobs on this controller's disk, so
 // that they do not wait behind the downloads from a bucket or a peer that has stalled.
 type downloadLimiter struct {
-	localSlots, remoteSlots *semaphore.Weighted
-	// localSlotsByHost maps each host's name to a semaphore of size maxLocalDownloadsPerHost.
-	localSlotsByHost sync.Map
-}
-
-func newDownloadLimiter() *downloadLimiter {
-	return &downloadLimiter{localSlots: semaphore.NewWeighted(maxConcurrentDownloads), remoteSlots: semaphore.NewWeighted(maxConcurrentDownloads)}
+	localSlots, remoteSlots slotPool
 }
 
 // download is the state of one call under superviseDownloads.
 type download struct {
-	heldSlots []*semaphore.Weighted
+	response http.ResponseWriter
+	// pool and releaseSlot are nil until the call has a slot.
+	pool        *slotPool
+	releaseSlot func()
+	// hasFailed means that the body is an error, which is no progress for the calls that wait.
+	hasFailed bool
 }
 
 type downloadKey struct{}
 
-// acquireSlot takes the slot of the call with context ctx. superviseDownloads releases it.
+// acquireSlot takes the slot of the call with context ctx. superviseDownloads releases it. While the downloads
+// ahead of the call make progress, interim responses reset the host's idle timeout. Otherwise the host fails over.
 func (l *downloadLimiter) acquireSlot(ctx context.Context, hostName string, isLocal bool) error {
-	limits := []*semaphore.Weighted{l.remoteSlots}
+	pool := &l.remoteSlots
 	if isLocal {
-		hostSlots, _ := l.localSlotsByHost.LoadOrStore(hostName, semaphore.NewWeighted(maxLocalDownloadsPerHost))
-		limits = []*semaphore.Weighted{hostSlots.(*semaphore.Weighted), l.localSlots}
+		pool = &l.localSlots
 	}
 	state := ctx.Value(downloadKey{}).(*download)
-	for _, slots := range limits {
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		state.heldSlots = append(state.heldSlots, slots)
+	release, err := pool.acquireSlot(ctx, hostName, func() { state.response.WriteHeader(http.StatusProcessing) })
+	if err == nil {
+		state.pool, state.releaseSlot = pool, release
 	}
-	return nil
+	return err
 }
 
 // superviseDownloads makes a response fail if its client stops reading. It releases the call's slot when
 // handler returns: the blob is in memory until then, which can be after the end of the request's context.
 func superviseDownloads(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		state := &download{}
+		state := &download{response: w}
 		defer func() {
-			for _, slots := range state.heldSlots {
-				slots.Release(1)
+			if state.pool != nil {
+				state.releaseSlot()
 			}
 		}()
 		ctx := context.WithValue(r.Context(), downloadKey{}, state)
-		handler.ServeHTTP(deadlineWriter{w, func() { node.AbortConnection(ctx) }}, r.WithContext(ctx))
+		handler.ServeHTTP(deadlineWriter{w, state, func() { node.AbortConnection(ctx) }}, r.WithContext(ctx))
 	})
 }
 
 type deadlineWriter struct {
 	http.ResponseWriter
+	download        *download
 	abortConnection func()
+}
+
+func (w deadlineWriter) WriteHeader(status int) {
+	w.download.hasFailed = status != http.StatusOK
+	w.ResponseWriter.WriteHeader(status)
 }
 
 func (w deadlineWriter) Write(data []byte) (total int, err error) {
@@ -93,6 +88,9 @@ func (w deadlineWriter) Write(data []byte) (total int, err error) {
 		total += count
 		if err != nil {
 			return total, err
+		}
+		if pool := w.download.pool; pool != nil && !w.download.hasFailed {
+			pool.sentBytes.Add(int64(count))
 		}
 	}
 	return total, nil

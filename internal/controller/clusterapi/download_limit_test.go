@@ -2,6 +2,8 @@ package clusterapi
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -28,11 +30,11 @@ func (stalledWriter) WriteHeader(int)     {}
 func TestStalledDownloadsHoldBoundedMemoryAndFreeTheirSlots(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var loadedCount atomic.Int32
-		limiter := newDownloadLimiter()
+		limiter := &downloadLimiter{}
 		handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithCancel(r.Context()) // as http.Server does
 			defer cancel()
-			assert.NoError(t, limiter.acquireSlot(ctx, "host", false))
+			assert.NoError(t, limiter.acquireSlot(ctx, rand.Text(), false))
 			loadedCount.Add(1)
 			_, _ = w.Write([]byte("blob"))
 		}))
@@ -50,38 +52,81 @@ func TestStalledDownloadsHoldBoundedMemoryAndFreeTheirSlots(t *testing.T) {
 
 func TestDownloadKeepsItsSlotAfterItsContextEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newDownloadLimiter()
+		limiter := &downloadLimiter{}
 		superviseDownloads(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			ctx, cancel := context.WithCancel(r.Context())
 			assert.NoError(t, limiter.acquireSlot(ctx, "host", true))
 			cancel()
 			synctest.Wait()
-			assert.False(t, limiter.localSlots.TryAcquire(maxConcurrentDownloads), "the handler still has its blob")
+			assert.Equal(t, 1, limiter.localSlots.heldCount, "the handler still has its blob")
 		})).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", nil))
-		require.True(t, limiter.localSlots.TryAcquire(maxConcurrentDownloads))
+		require.Zero(t, limiter.localSlots.heldCount)
 	})
 }
 
-func TestOneHostCannotTakeEveryLocalSlot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newDownloadLimiter()
-		handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			assert.NoError(t, limiter.acquireSlot(r.Context(), r.Host, true))
-			_, _ = w.Write([]byte("blob"))
-		}))
-		var downloads sync.WaitGroup
-		for range 2 * maxConcurrentDownloads {
-			connection, _ := net.Pipe()
-			downloads.Go(func() {
-				handler.ServeHTTP(stalledWriter{connection}, httptest.NewRequest(http.MethodPost, "http://slow/", nil))
-			})
-		}
-		synctest.Wait()
-		startTime := time.Now()
-		handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://fast/", nil))
-		assert.Zero(t, time.Since(startTime))
-		downloads.Wait()
-	})
+func TestSlowHostsCannotTakeEverySlot(t *testing.T) {
+	const slowHostCount = 9
+	for _, isLocal := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := &downloadLimiter{}
+			handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				assert.NoError(t, limiter.acquireSlot(r.Context(), r.Host, isLocal))
+				_, _ = w.Write([]byte("blob"))
+			}))
+			var downloads sync.WaitGroup
+			for index := range slowHostCount {
+				for range maxConcurrentDownloads {
+					connection, _ := net.Pipe()
+					downloads.Go(func() {
+						handler.ServeHTTP(stalledWriter{connection}, httptest.NewRequest(http.MethodPost, fmt.Sprintf("http://slow-%d/", index), nil))
+					})
+				}
+				synctest.Wait()
+			}
+			startTime := time.Now()
+			handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "http://fast/", nil))
+			assert.Zero(t, time.Since(startTime), "isLocal %v", isLocal)
+			downloads.Wait()
+		})
+	}
+}
+
+type statusRecorder struct {
+	http.ResponseWriter
+	statuses []int
+}
+
+func (r *statusRecorder) WriteHeader(status int) { r.statuses = append(r.statuses, status) }
+
+func (*statusRecorder) SetWriteDeadline(time.Time) error { return nil }
+
+func TestQueuedDownloadGetsInterimResponsesOnlyWhileOthersProgress(t *testing.T) {
+	for holderStatus, expected := range map[int][]int{http.StatusOK: {http.StatusProcessing}, http.StatusServiceUnavailable: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			limiter := &downloadLimiter{}
+			handler := superviseDownloads(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if limiter.acquireSlot(r.Context(), rand.Text(), true) == nil {
+					time.Sleep(queueProgressInterval / 2)
+					w.WriteHeader(holderStatus)
+					_, _ = w.Write([]byte("body"))
+					time.Sleep(time.Hour)
+				}
+			}))
+			var downloads sync.WaitGroup
+			for range maxConcurrentDownloads {
+				holder := &statusRecorder{ResponseWriter: httptest.NewRecorder()}
+				downloads.Go(func() { handler.ServeHTTP(holder, httptest.NewRequest(http.MethodPost, "/", nil)) })
+			}
+			synctest.Wait()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			queued := &statusRecorder{}
+			handler.ServeHTTP(queued, httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil))
+			assert.Equal(t, expected, queued.statuses)
+			downloads.Wait()
+			assert.Empty(t, limiter.localSlots.heldCountByHost, "the canceled call must not get a slot")
+		})
+	}
 }
 
 // stallingListener accepts connections whose socket buffer is full after one chunk.

@@ -59,13 +59,11 @@ type Server struct {
 	Repository  *artifacts.Repository
 	Usage       *usage.Ledger
 
-	// downloads is set by Register.
-	downloads *downloadLimiter
+	downloads downloadLimiter
 }
 
 // Register adds the procedures to the mux of the cluster listener.
 func (s *Server) Register(mux *http.ServeMux) {
-	s.downloads = newDownloadLimiter()
 	_, handler := clusterv1connect.NewClusterServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes))
 	for procedure, roles := range allowedRoles {
 		limited := handler
