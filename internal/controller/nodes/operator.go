@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,8 @@ const replicaCopyTimeout = 10 * time.Minute
 
 // ErrLastInService is why RemoveNode refuses the only host, or the only router, that is in service.
 var ErrLastInService = errors.New("no other node of the role is in service")
+
+var errOnlyCopy = errors.New("the other hosts in service have not copied all its snapshots")
 
 // FindOtherInService returns a node in service that has the role of the named one, or nil.
 func (s *Service) FindOtherInService(name string) *clusterv1.NodeRecord {
@@ -49,28 +52,28 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 }
 
 // RemoveNode removes a host or router for good. A running node first drains and
-// exits, so that no stream is cut. A silent host is removed once its survival
+// exits, so that no stream is cut. A draining host admits nothing, so its drain begins only once
+// each of its shards has a copy on another host. A silent host is removed once its survival
 // deadline has passed. If that takes too long,
 // RemoveNode returns an error and the removal continues. isGone is the operator's word that
 // the node has stopped, for Record.RequestRemoval. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
-	err := s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
-		if store.IsInService(s.store.Nodes.Get(name)) {
-			other := s.FindOtherInService(name)
-			if other == nil {
-				return ErrLastInService
-			}
-			s.store.Nodes.Expect(txn, other.Name, other.StoreRevision) // A concurrent call may remove it.
+	copyDeadline := time.Now().Add(replicaCopyTimeout)
+	err := s.requestRemoval(ctx, name, isGone)
+	for errors.Is(err, errOnlyCopy) {
+		if time.Now().After(copyDeadline) || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the removal of node %q has not begun, because %w; repeat the command, or drain the node first to remove it anyway", name, errOnlyCopy))
 		}
-		record.RequestRemoval(isGone)
-		return nil
-	})
+		err = s.requestRemoval(ctx, name, isGone)
+		if errors.Is(err, ErrLastInService) && slices.ContainsFunc(s.store.Nodes.List(), mayHostReturn) {
+			err = errOnlyCopy // The successor may be restarting.
+		}
+	}
 	if err != nil {
 		return err
 	}
 	timing := s.config.Timing
 	fenceTimeout := 2 * (timing.SuspectTimeout + timing.FenceDelay())
-	copyDeadline := time.Now().Add(replicaCopyTimeout)
 	for startTime := time.Now(); ; {
 		record := wire.DecodeRecord(s.store.Nodes.Get(name))
 		state, timeout := record.State, fenceTimeout
@@ -97,6 +100,28 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 		}
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is not removed yet, because %s; the removal continues in the background", name, reason))
 	}
+}
+
+// requestRemoval stores the request, which starts the node's drain. It fails with ErrLastInService or errOnlyCopy if that would cause an outage.
+func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) error {
+	return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
+		if store.IsInService(s.store.Nodes.Get(name)) {
+			other := s.FindOtherInService(name)
+			if other == nil {
+				return ErrLastInService
+			}
+			successors, err := s.findSuccessors(name)
+			if err != nil {
+				return err
+			}
+			successors[other.Name] = other.StoreRevision
+			for successor, revision := range successors {
+				s.store.Nodes.Expect(txn, successor, revision) // A concurrent call may remove it.
+			}
+		}
+		record.RequestRemoval(isGone)
+		return nil
+	})
 }
 
 // updateNode applies an operator's change to the record of a node.

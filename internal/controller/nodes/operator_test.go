@@ -1,6 +1,7 @@
 package nodes
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -65,6 +66,7 @@ func TestRemovedHostRunsUntilItsReplicasAreCopied(t *testing.T) {
 	removed := c.startNode(c.buildNodeConfig(pki.RoleHost, "removed"))
 	c.waitUntil("the first host has all homes", func() bool { return c.countHomes("removed") == testShardCount })
 	successor := c.startNodes(pki.RoleHost, 1)[0]
+	require.NoError(t, c.service.DrainNode(t.Context(), "removed", true))
 	result := make(chan error, 1)
 	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
 	c.waitUntil("the host drains", func() bool { return removed.status.Load().Draining })
@@ -74,6 +76,30 @@ func TestRemovedHostRunsUntilItsReplicasAreCopied(t *testing.T) {
 	case <-time.After(c.timing.RenewInterval):
 	}
 
+	c.isCopyingPaused.Store(false)
+	for index := range uint32(testShardCount) {
+		successor.ConfirmReplica(index)
+	}
+	<-removed.RemovalRequested()
+	c.waitUntil("the host is deregistered", func() bool { return removed.Deregister(t.Context()) == nil })
+	require.NoError(t, <-result)
+}
+
+func TestRemovedHostServesUntilAnotherHasACopy(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, membership.DefaultTiming(), testShardCount)
+	c.isCopyingPaused.Store(true)
+	removed := c.startNode(c.buildNodeConfig(pki.RoleHost, "removed"))
+	c.waitUntil("the first host has all homes", func() bool { return c.countHomes("removed") == testShardCount })
+	successor := c.startNodes(pki.RoleHost, 1)[0]
+	ctx, cancel := context.WithTimeout(t.Context(), c.timing.RenewInterval)
+	defer cancel()
+	require.Error(t, c.service.RemoveNode(ctx, "removed", false))
+	require.False(t, c.service.store.Nodes.Get("removed").Draining)
+	require.Equal(t, testShardCount, c.countHomes("removed"))
+
+	result := make(chan error, 1)
+	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
 	c.isCopyingPaused.Store(false)
 	for index := range uint32(testShardCount) {
 		successor.ConfirmReplica(index)

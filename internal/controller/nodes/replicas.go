@@ -48,13 +48,10 @@ func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[
 func (s *Service) hasUncopiedReplicas(hostName string) bool {
 	isInService, minCopyCount := map[string]bool{}, 0
 	for _, record := range s.store.Nodes.List() {
-		if record.Role != clusterv1.NodeRole_NODE_ROLE_HOST || record.State == clusterv1.NodeState_NODE_STATE_REMOVED {
-			continue
-		}
-		if store.IsInService(record) {
+		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && store.IsInService(record) {
 			isInService[record.Name] = true
-		} else if !record.DrainRequested && !record.RemovalRequested {
-			minCopyCount = 1 // The host may be restarting.
+		} else if mayHostReturn(record) {
+			minCopyCount = 1
 		}
 	}
 	for _, shard := range s.store.Shards.List() {
@@ -73,4 +70,37 @@ func (s *Service) hasUncopiedReplicas(hostName string) bool {
 		}
 	}
 	return false
+}
+
+// mayHostReturn reports whether record is of a host that is out of service without an operator's request, as during a restart.
+func mayHostReturn(record *clusterv1.NodeRecord) bool {
+	return record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && record.State != clusterv1.NodeState_NODE_STATE_REMOVED &&
+		!store.IsInService(record) && !record.DrainRequested && !record.RemovalRequested
+}
+
+// findSuccessors returns, by name, the store revisions of hosts that together can serve
+// every shard that the named host can. It returns errOnlyCopy if one shard has no such host.
+func (s *Service) findSuccessors(hostName string) (map[string]int64, error) {
+	successors := map[string]int64{}
+	for _, shard := range s.store.Shards.List() {
+		var isSource bool
+		var successor *clusterv1.NodeRecord
+		for _, name := range shard.Replicas {
+			switch record := s.store.Nodes.Get(name); {
+			case !store.IsInService(record) || record.LacksSnapshots || slices.Contains(shard.Joining, name):
+			case name == hostName:
+				isSource = true
+			default:
+				successor = record
+			}
+		}
+		if !isSource {
+			continue
+		}
+		if successor == nil {
+			return nil, errOnlyCopy
+		}
+		successors[successor.Name] = successor.StoreRevision
+	}
+	return successors, nil
 }

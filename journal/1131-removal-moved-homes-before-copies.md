@@ -1,0 +1,13 @@
+# 1131: A removal moved homes before their copies existed
+
+**Found by** a tester, once, and then reproduced. The only host was replaced by one at 2 Mbit/s. Of 501 requests in the next 330 s, 497 failed. [689](689-slow-link-never-finishes-downloads.md) kept the copies from finishing.
+
+**Cause.** The request for a removal starts the drain, and a draining host admits nothing. [1062](1062-removal-dropped-uncopied-replicas.md) kept the host only as a source.
+
+**Fix.** The request is stored once each shard that the host can serve has a caught-up replica on another host in service. The transaction expects those hosts' records, so concurrent removals cannot rely on each other. With both fixes, none of 106 requests failed.
+
+**Rejected.** Leaving the homes on the draining host would not help, since its gate is closed.
+
+**Test.** `TestRemovedHostServesUntilAnotherHasACopy`.
+
+**Cost.** A command that is interrupted during that wait must be repeated. `cirrus node drain` and SIGTERM still act at once, also on the only copy.
