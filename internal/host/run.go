@@ -194,13 +194,14 @@ func pollUntil(ctx context.Context, isDone func() bool) {
 	}
 }
 
-// isReplacingSnapshots is true from a start with another compatibility class until the end of the first prefetch.
+// isReplacingSnapshots is true from a start with another compatibility class until no snapshot is pending.
 func (h *host) isReplacingSnapshots() bool {
 	if !h.snapshots.HasClassChanged() || h.hasReplacedSnapshots.Load() {
 		return false
 	}
-	if h.hasLoadedRecords.Load() && !h.provisioner.IsPrefetching() {
+	if h.hasLoadedRecords.Load() && !h.provisioner.HasPendingSnapshots() {
 		h.hasReplacedSnapshots.Store(true)
+		go h.snapshots.CompleteClassChange() // A lease renewal must not wait for the disk.
 	}
 	return !h.hasReplacedSnapshots.Load()
 }

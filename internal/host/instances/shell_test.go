@@ -313,7 +313,7 @@ func TestDormantServiceCostsUnderOneKilobyte(t *testing.T) {
 	shell := newTestShell(t, &fakedriver.Driver{})
 	measureHeap := func() int64 {
 		// What a prefetch allocates during a collection would count as live.
-		require.Eventually(t, func() bool { return !shell.config.Provisioner.IsPrefetching() }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return !shell.config.Provisioner.HasPendingSnapshots() }, time.Minute, time.Millisecond)
 		var statistics runtime.MemStats
 		runtime.GC()
 		runtime.GC() // A sync.Pool keeps its items for one collection.

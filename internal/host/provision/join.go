@@ -42,7 +42,7 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 // its snapshot either, so waiting would only block the shard's move.
 func (p *Provisioner) prepareShard(serviceKeys []string) (isComplete bool) {
 	for _, serviceKey := range serviceKeys {
-		err := p.prefetchService(serviceKey)
+		_, err := p.prefetchService(serviceKey)
 		if _, isAppFailure := errors.AsType[*driver.BuildError](err); err != nil && !isAppFailure {
 			return false
 		}

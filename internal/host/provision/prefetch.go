@@ -26,6 +26,8 @@ type prefetchQueue struct {
 type prefetchRetry struct {
 	timer   *time.Timer
 	backoff time.Duration
+	// isSnapshotPending means that only a snapshot is missing, and not because its app fails to boot.
+	isSnapshotPending bool
 }
 
 // HandleCatalogChange takes the result of Catalog.Apply. In the background it
@@ -60,10 +62,16 @@ func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
 	}
 }
 
-// IsPrefetching reports whether a service is queued or in progress. One that waits for a retry is neither.
-func (p *Provisioner) IsPrefetching() bool {
+// HasPendingSnapshots reports whether a service is queued, in progress, or waits to retry a snapshot that the platform
+// has failed to obtain, as on a full disk. An app that no longer boots or a lost artifact does not count.
+func (p *Provisioner) HasPendingSnapshots() bool {
 	p.prefetchQueue.mutex.Lock()
 	defer p.prefetchQueue.mutex.Unlock()
+	for _, retry := range p.prefetchQueue.retries {
+		if retry.isSnapshotPending {
+			return true
+		}
+	}
 	return p.prefetchQueue.workerCount > 0
 }
 
@@ -85,29 +93,40 @@ func (q *prefetchQueue) takeNext() string {
 func (p *Provisioner) runPrefetchWorker() {
 	for serviceKey := p.prefetchQueue.takeNext(); serviceKey != ""; serviceKey = p.prefetchQueue.takeNext() {
 		if p.ctx.Err() == nil {
-			p.scheduleRetry(serviceKey, p.prefetchService(serviceKey))
+			isSnapshotPending, err := p.prefetchService(serviceKey)
+			p.scheduleRetry(serviceKey, isSnapshotPending, err)
 		}
 	}
 }
 
-func (p *Provisioner) prefetchService(serviceKey string) (lastError error) {
+func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool, lastError error) {
 	revisions, shard := p.config.Catalog.FindService(serviceKey)
 	for _, revision := range revisions {
 		if !revision.HasTraffic() || !p.config.Catalog.IsReplica(shard) {
 			continue
 		}
-		files, err := p.Acquire(p.ctx, newPrefetchRequest(serviceKey, revision))
+		request := newPrefetchRequest(serviceKey, revision)
+		files, err := p.Acquire(p.ctx, request)
 		if err != nil {
 			lastError = err
+			isSnapshotPending = isSnapshotPending || (DescribeBuildFailure(err) == nil && p.hasArtifact(request))
 			continue
 		}
 		files.Release()
 	}
-	return lastError
+	return isSnapshotPending, lastError
+}
+
+func (p *Provisioner) hasArtifact(request Request) bool {
+	artifact, isFound := p.config.Artifacts.Find(formatArtifactKey(request.ServiceKey, request.ArtifactDigest))
+	if isFound {
+		artifact.Release()
+	}
+	return isFound
 }
 
 // scheduleRetry keeps one timer for a service whose prefetch failed, and none after a success.
-func (p *Provisioner) scheduleRetry(serviceKey string, err error) {
+func (p *Provisioner) scheduleRetry(serviceKey string, isSnapshotPending bool, err error) {
 	queue := &p.prefetchQueue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
@@ -125,5 +144,5 @@ func (p *Provisioner) scheduleRetry(serviceKey string, err error) {
 		queue.retries = map[string]*prefetchRetry{}
 	}
 	timer := time.AfterFunc(backoff/2+rand.N(backoff), func() { p.enqueuePrefetch(serviceKey) })
-	queue.retries[serviceKey] = &prefetchRetry{timer: timer, backoff: backoff}
+	queue.retries[serviceKey] = &prefetchRetry{timer: timer, backoff: backoff, isSnapshotPending: isSnapshotPending}
 }

@@ -61,7 +61,10 @@ func TestFailedRebuildIsNotRepeatedForEachWake(t *testing.T) {
 	require.LessOrEqual(t, int(fake.BuildCount.Load()), 1+int(time.Since(startTime)/minRebuildBackoff))
 
 	isDatabaseUp.Store(true)
-	require.Eventually(t, func() bool { return hosts[2].prefetchService(testRequest.ServiceKey) == nil }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool {
+		_, err := hosts[2].prefetchService(testRequest.ServiceKey)
+		return err == nil
+	}, time.Minute, 50*time.Millisecond)
 }
 
 func TestRebuildBackoffDoublesUpToItsMaximum(t *testing.T) {

@@ -43,10 +43,11 @@ type Config struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config          Config
-	classDirectory  string
-	loads           singleflight.Group
-	hasClassChanged bool
+	config         Config
+	classDirectory string
+	loads          singleflight.Group
+	// otherClassPaths are the emptied directories of other classes. It is constant after Open.
+	otherClassPaths []string
 
 	mutex    sync.Mutex
 	verified map[binaryKey]*entry
@@ -60,11 +61,15 @@ func Open(config Config) (*Store, error) {
 	if err := store.createDirectories(); err != nil {
 		return nil, fmt.Errorf("open snapshot store: %w", err)
 	}
+	EmptyOtherClasses(config.Directory, class)
 	entries, err := os.ReadDir(config.Directory)
 	for _, entry := range entries {
-		if entry.Name() != class && entry.Name() != workingSetDirectoryName {
-			store.hasClassChanged = store.hasClassChanged || entry.Name() != temporaryDirectoryName
-			err = errors.Join(err, os.RemoveAll(filepath.Join(config.Directory, entry.Name())))
+		switch path := filepath.Join(config.Directory, entry.Name()); entry.Name() {
+		case class, workingSetDirectoryName:
+		case temporaryDirectoryName:
+			err = errors.Join(err, os.RemoveAll(path))
+		default:
+			store.otherClassPaths = append(store.otherClassPaths, path)
 		}
 	}
 	if err != nil {
@@ -73,7 +78,7 @@ func Open(config Config) (*Store, error) {
 	return store, nil
 }
 
-// EmptyOtherClasses frees the space of the snapshots that Open will delete. It keeps their directories for HasClassChanged.
+// EmptyOtherClasses deletes the snapshots of every class but the given one. It keeps their directories for HasClassChanged.
 func EmptyOtherClasses(directory, class string) {
 	entries, _ := os.ReadDir(directory) // Open reports errors.
 	for _, entry := range entries {
@@ -87,8 +92,16 @@ func EmptyOtherClasses(directory, class string) {
 	}
 }
 
-// HasClassChanged reports whether Open deleted the snapshots of another class.
-func (s *Store) HasClassChanged() bool { return s.hasClassChanged }
+// HasClassChanged reports whether Open, in this process or an earlier one, has deleted the
+// snapshots of another class, and no earlier process has called CompleteClassChange since.
+func (s *Store) HasClassChanged() bool { return len(s.otherClassPaths) > 0 }
+
+// CompleteClassChange records for later processes that the deleted snapshots have been replaced.
+func (s *Store) CompleteClassChange() {
+	for _, path := range s.otherClassPaths {
+		_ = os.Remove(path) // After a failure, the next process verifies its snapshots before it is ready.
+	}
+}
 
 // binaryKey is the first half of a key. A collision would only repeat a verification.
 type binaryKey [16]byte

@@ -127,3 +127,13 @@ func TestKeyCannotNameAnotherFile(t *testing.T) {
 		require.ErrorContains(t, store.Import(key, &bytes.Buffer{}), "lowercase hexadecimal")
 	}
 }
+
+func TestClassChangeOutlastsRestartsUntilItIsComplete(t *testing.T) {
+	directory := t.TempDir()
+	openTestStore(t, directory, &fakedriver.Driver{Class: "1"})
+	openTestStore(t, directory, &fakedriver.Driver{Class: "2"})
+	restarted := openTestStore(t, directory, &fakedriver.Driver{Class: "2"})
+	require.True(t, restarted.HasClassChanged())
+	restarted.CompleteClassChange()
+	require.False(t, openTestStore(t, directory, &fakedriver.Driver{Class: "2"}).HasClassChanged())
+}

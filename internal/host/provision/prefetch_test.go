@@ -1,0 +1,65 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/fakedriver"
+)
+
+// failingBuildDriver returns buildError from each build until isRepaired is set.
+type failingBuildDriver struct {
+	driver.Driver
+	buildError error
+	isRepaired atomic.Bool
+}
+
+func (d *failingBuildDriver) BuildSnapshot(ctx context.Context, spec driver.BuildSpec) error {
+	if !d.isRepaired.Load() {
+		return d.buildError
+	}
+	return d.Driver.BuildSnapshot(ctx, spec)
+}
+
+func TestSnapshotStaysPendingOnlyAfterAFailureOfThePlatform(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		buildError                      error
+		isArtifactLost, expectedPending bool
+	}{
+		"full disk":     {buildError: syscall.ENOSPC, expectedPending: true},
+		"failing app":   {buildError: &driver.BuildError{Cause: errors.New("exit status 1")}},
+		"lost artifact": {isArtifactLost: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newTestCluster(t)
+			cluster.areControllersDown.Store(scenario.isArtifactLost)
+			provisioner := cluster.addHost("a", &fakedriver.Driver{})
+			failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: scenario.buildError}
+			provisioner.config.Driver = failing
+			waitForRetryCount := func(expected int) {
+				require.Eventually(t, func() bool {
+					queue := &provisioner.prefetchQueue
+					queue.mutex.Lock()
+					defer queue.mutex.Unlock()
+					return queue.workerCount == 0 && len(queue.retries) == expected
+				}, time.Minute, time.Millisecond)
+			}
+			provisioner.enqueuePrefetch("web")
+			waitForRetryCount(1)
+			if scenario.expectedPending {
+				require.True(t, provisioner.HasPendingSnapshots())
+				failing.isRepaired.Store(true)
+				provisioner.enqueuePrefetch("web")
+				waitForRetryCount(0)
+			}
+			require.Eventually(t, func() bool { return !provisioner.HasPendingSnapshots() }, time.Minute, time.Millisecond)
+		})
+	}
+}
