@@ -148,3 +148,13 @@ func TestControllerExitsWhenCloneHasResumedItsMember(t *testing.T) {
 	})
 	require.Error(t, original.wait())
 }
+
+func TestRemovalOfANodeThatTheSurvivorNeverSawCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	site.controllers[0].stopProcess(syscall.SIGTERM)
+	site.controllers[0].recoverCluster()
+	output, err := site.newCommand("node", "remove", "unknown").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "is now revoked")
+}

@@ -200,7 +200,7 @@ type ClusterRecord struct {
 	FormatVersion     uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// If not empty, the proof that the store has lost writes. It then serves nothing until `cirrus recover`.
 	RollbackEvidence string `protobuf:"bytes,10,opt,name=rollback_evidence,json=rollbackEvidence,proto3" json:"rollback_evidence,omitempty"`
-	// When `cirrus restore` created the store, or zero. The placement before that time is unknown.
+	// When `cirrus restore` or `cirrus recover` last ran, or zero. The placement before that time is unknown.
 	RestoreTimeUnixMillis int64 `protobuf:"varint,11,opt,name=restore_time_unix_millis,json=restoreTimeUnixMillis,proto3" json:"restore_time_unix_millis,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -38,6 +39,7 @@ func (s *Store) ReplaceClusterID(ctx context.Context) error {
 		return errors.New("the store has no cluster record")
 	}
 	record.ClusterId, record.RollbackEvidence = rand.Text(), ""
+	record.RestoreTimeUnixMillis = time.Now().UnixMilli()
 	txn := s.Begin()
 	s.Cluster.Put(txn, SingletonKey, record)
 	_, err := txn.Commit(ctx)
