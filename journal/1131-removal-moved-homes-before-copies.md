@@ -10,4 +10,4 @@
 
 **Test.** `TestRemovedHostServesUntilAnotherHasACopy`.
 
-**Cost.** A command that is interrupted during that wait must be repeated. `cirrus node drain` and SIGTERM still act at once, also on the only copy.
+**Cost.** A command that is interrupted during that wait must be repeated. `cirrus node drain` and SIGTERM still act at once, also on the only copy. `TestDrainedHostServesUntilAnotherHasACopy` marks the former as a known bug: a drain is also the way to remove a host whose copies cannot finish.

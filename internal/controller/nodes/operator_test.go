@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -12,8 +13,10 @@ import (
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
@@ -107,4 +110,21 @@ func TestRemovedHostServesUntilAnotherHasACopy(t *testing.T) {
 	<-removed.RemovalRequested()
 	c.waitUntil("the host is deregistered", func() bool { return removed.Deregister(t.Context()) == nil })
 	require.NoError(t, <-result)
+}
+
+func TestDrainedHostServesUntilAnotherHasACopy(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	for _, name := range []string{"drained", "successor"} {
+		storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{
+			Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, Phase: clusterv1.NodePhase(membership.Running),
+		})
+	}
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"drained", "successor"}, Joining: []string{"successor"}})
+	require.NoError(t, New(s, Config{}).DrainNode(t.Context(), "drained", true))
+	var err error
+	if !store.IsInService(s.Nodes.Get("drained")) {
+		err = errors.New("the host with the only copy admits nothing")
+	}
+	knownbug.Expect(t, "a drain begins before the host's shards have another copy", err)
 }
