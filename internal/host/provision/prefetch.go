@@ -21,6 +21,8 @@ type prefetchQueue struct {
 	byPriority  [2][]string
 	workerCount int
 	retries     map[string]*prefetchRetry
+	// firstAttempts holds the services that are queued or in progress, and are not in retries.
+	firstAttempts map[string]bool
 }
 
 type prefetchRetry struct {
@@ -50,6 +52,12 @@ func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
 	for _, serviceKey := range serviceKeys {
+		if queue.firstAttempts == nil {
+			queue.firstAttempts = map[string]bool{}
+		}
+		if queue.retries[serviceKey] == nil {
+			queue.firstAttempts[serviceKey] = true
+		}
 		priority := 1
 		if _, shard := p.config.Catalog.FindService(serviceKey); p.config.Catalog.IsHome(shard) {
 			priority = 0
@@ -62,7 +70,7 @@ func (p *Provisioner) enqueuePrefetch(serviceKeys ...string) {
 	}
 }
 
-// HasPendingSnapshots reports whether a service is queued, in progress, or waits to retry a snapshot that the platform
+// HasPendingSnapshots reports whether a service has not ended its first attempt, or must retry a snapshot that the platform
 // has failed to obtain, as on a full disk. An app that no longer boots or a lost artifact does not count.
 func (p *Provisioner) HasPendingSnapshots() bool {
 	p.prefetchQueue.mutex.Lock()
@@ -72,7 +80,7 @@ func (p *Provisioner) HasPendingSnapshots() bool {
 			return true
 		}
 	}
-	return p.prefetchQueue.workerCount > 0
+	return len(p.prefetchQueue.firstAttempts) > 0
 }
 
 // takeNext returns "" when the queue is empty, and the calling worker must then end.
@@ -130,6 +138,10 @@ func (p *Provisioner) scheduleRetry(serviceKey string, isSnapshotPending bool, e
 	queue := &p.prefetchQueue
 	queue.mutex.Lock()
 	defer queue.mutex.Unlock()
+	delete(queue.firstAttempts, serviceKey)
+	if len(queue.firstAttempts) == 0 {
+		queue.firstAttempts = nil
+	}
 	backoff := minPrefetchBackoff
 	if previous := queue.retries[serviceKey]; previous != nil {
 		previous.timer.Stop()

@@ -63,3 +63,13 @@ func TestSnapshotStaysPendingOnlyAfterAFailureOfThePlatform(t *testing.T) {
 		})
 	}
 }
+
+func TestRetryOfAFailingAppIsNotPending(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	provisioner.prefetchQueue.workerCount = prefetchWorkerCount // No worker starts, so the service stays queued.
+	provisioner.enqueuePrefetch("web")
+	require.True(t, provisioner.HasPendingSnapshots())
+	provisioner.scheduleRetry("web", false, &driver.BuildError{Cause: errors.New("exit status 1")})
+	provisioner.enqueuePrefetch("web")
+	require.False(t, provisioner.HasPendingSnapshots())
+}
