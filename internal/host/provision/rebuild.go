@@ -76,12 +76,17 @@ func (p *Provisioner) rebuildLocally(request Request) error {
 		if p.verifySnapshot(key) == nil {
 			return nil, nil
 		}
-		if err := p.rebuildFailures.checkBackoff(key); err != nil {
+		_, shard := p.config.Catalog.FindService(request.ServiceKey)
+		if err := p.rebuildFailures.checkBackoff(key, shard.GetHome()); err != nil {
 			return nil, err
 		}
 		defer p.mayHaveGarbage.Store(true)
 		err := p.buildSnapshot(request)
-		p.rebuildFailures.recordResult(key, err)
+		// The wakes that followed a new home have joined a build that the previous one may have made fail.
+		if _, current := p.config.Catalog.FindService(request.ServiceKey); current.GetHome() != shard.GetHome() && DescribeBuildFailure(err) != nil {
+			shard, err = current, p.buildSnapshot(request)
+		}
+		p.rebuildFailures.recordResult(key, shard.GetHome(), err)
 		return nil, err
 	})
 	return err
@@ -97,19 +102,22 @@ type rebuildFailure struct {
 	err       error
 	backoff   time.Duration
 	retryTime time.Time
+	// home is the service's home at the start of the build. A change ends the back-off,
+	// because an instance there may have held a lock that the boot needs.
+	home string
 }
 
-func (f *rebuildFailures) checkBackoff(key string) error {
+func (f *rebuildFailures) checkBackoff(key, home string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if failure := f.byKey[key]; time.Now().Before(failure.retryTime) {
+	if failure := f.byKey[key]; failure.home == home && time.Now().Before(failure.retryTime) {
 		return failure.err
 	}
 	return nil
 }
 
 // recordResult ignores an error of the platform, after which the app has not run or has not failed.
-func (f *rebuildFailures) recordResult(key string, err error) {
+func (f *rebuildFailures) recordResult(key, home string, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err == nil {
@@ -122,7 +130,7 @@ func (f *rebuildFailures) recordResult(key string, err error) {
 		f.byKey = map[string]rebuildFailure{}
 	}
 	backoff := min(max(2*f.byKey[key].backoff, minRebuildBackoff), maxRebuildBackoff)
-	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff)}
+	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff), home: home}
 }
 
 func (f *rebuildFailures) retainKeys(isReferenced map[string]bool) {

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 )
@@ -71,11 +73,38 @@ func TestRebuildBackoffDoublesUpToItsMaximum(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var failures rebuildFailures
 		for _, expectedSeconds := range []time.Duration{2, 4, 8, 16, 30, 30} {
-			failures.recordResult("key", errDatabaseDown)
+			failures.recordResult("key", "home", errDatabaseDown)
 			time.Sleep(expectedSeconds*time.Second - time.Millisecond)
-			require.ErrorIs(t, failures.checkBackoff("key"), errDatabaseDown)
+			require.ErrorIs(t, failures.checkBackoff("key", "home"), errDatabaseDown)
 			time.Sleep(time.Millisecond)
-			require.NoError(t, failures.checkBackoff("key"))
+			require.NoError(t, failures.checkBackoff("key", "home"))
 		}
 	})
+}
+
+func TestMoveOfTheHomeRepeatsAFailedRebuild(t *testing.T) {
+	for _, isMovedDuringBuild := range []bool{false, true} {
+		fake := &fakedriver.Driver{}
+		provisioner := newTestCluster(t).addHost("a", fake)
+		moveHome := func() {
+			provisioner.config.Catalog.Apply(&clusterclient.Update{Shards: []*clusterv1.ShardRecord{{Replicas: []string{"a"}, Home: "a", StoreRevision: 2}}})
+		}
+		var hasFailed atomic.Bool
+		fake.BeforeBuild = func(driver.BuildSpec) error {
+			if hasFailed.Swap(true) {
+				return nil
+			}
+			if isMovedDuringBuild {
+				moveHome()
+			}
+			return errDatabaseDown
+		}
+		if !isMovedDuringBuild {
+			_, err := provisioner.Acquire(t.Context(), testRequest)
+			require.ErrorContains(t, err, "the database is down")
+			moveHome()
+		}
+		_, err := provisioner.prefetchService(testRequest.ServiceKey)
+		require.NoError(t, err, "isMovedDuringBuild %v", isMovedDuringBuild)
+	}
 }

@@ -1,0 +1,11 @@
+# 1135: An upgrade refused the requests of an app that holds a lock
+
+**Found by** the `manual` tester. Four awake apps took an exclusive database lock at boot. When the last old host stopped, they got 503 `restore_failed` for up to 7 s.
+
+**Cause.** The rebuilds on the upgraded hosts timed out while the old instance had the lock. Their back-off of up to 30 s outlasted that instance.
+
+**Fix.** A move of the service's home ends the back-off. A build that fails after such a move is repeated once, since wakes have joined it.
+
+**Test.** `TestMoveOfTheHomeRepeatsAFailedRebuild`.
+
+**Cost.** One more boot of a failing app for each move of its home.
