@@ -43,7 +43,7 @@ func (s *Service) RebuildSnapshot(_ context.Context, request *connect.Request[ho
 
 func (s *Service) checkClass(class string) error {
 	if class != s.CompatibilityClass {
-		return connect.NewError(connect.CodeNotFound, fmt.Errorf("compatibility_class %q differs from this host's %q", class, s.CompatibilityClass))
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("compatibility_class %q differs from this host's %q", class, s.CompatibilityClass))
 	}
 	return nil
 }

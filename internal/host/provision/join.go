@@ -38,12 +38,12 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	}
 }
 
-// prepareShard ignores an app that no longer boots. No other host could supply
-// its snapshot either, so waiting would only block the shard's move.
+// prepareShard ignores an app that no longer boots and a lost revision. No other host could
+// supply its snapshot either, so waiting would only block the shard's move.
 func (p *Provisioner) prepareShard(serviceKeys []string) (isComplete bool) {
 	for _, serviceKey := range serviceKeys {
 		_, err := p.prefetchService(serviceKey)
-		if _, isAppFailure := errors.AsType[*driver.BuildError](err); err != nil && !isAppFailure {
+		if _, isAppFailure := errors.AsType[*driver.BuildError](err); err != nil && !isAppFailure && !errors.Is(err, errRevisionLost) {
 			return false
 		}
 	}

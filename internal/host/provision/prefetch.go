@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -116,7 +117,11 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 		request := newPrefetchRequest(serviceKey, revision)
 		files, err := p.Acquire(p.ctx, request)
 		if err != nil {
-			lastError = err
+			if !p.isRevisionLost(request, err) {
+				lastError = err
+			} else if lastError == nil {
+				lastError = fmt.Errorf("%w: %w", errRevisionLost, err)
+			}
 			isSnapshotPending = isSnapshotPending || (DescribeBuildFailure(err) == nil && p.hasArtifact(request))
 			continue
 		}
