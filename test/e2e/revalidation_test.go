@@ -14,28 +14,88 @@ import (
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-func TestCachedPageIsReplacedAfterRollback(t *testing.T) {
-	t.Parallel()
-	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
-	for index, content := range []string{"good", "broken"} {
-		path := filepath.Join(directory, "page.txt")
-		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-		require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000+int64(index), 0)))
-		cluster.Deploy(t, "site", directory, nil, fileServerCommand)
-	}
-	cached := cluster.Get(t, "site", "/page.txt")
-	cluster.RunCommand(t, "rollback", "site")
-	require.Equal(t, "good", cluster.Get(t, "site", "/page.txt").Body)
+// deployDatedPage returns the Last-Modified of the deployed page.
+func deployDatedPage(t *testing.T, cluster *harness.Cluster, content string, offsetSeconds int64) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "page.txt")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000+offsetSeconds, 0)))
+	cluster.Deploy(t, "site", filepath.Dir(path), nil, fileServerCommand)
+	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
+}
 
+func revalidatePage(t *testing.T, cluster *harness.Cluster, lastModified string) (status int) {
+	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("site", "/page.txt"), nil)
 	require.NoError(t, err)
-	request.Header.Set("If-Modified-Since", cached.Header.Get("Last-Modified"))
+	request.Header.Set("If-Modified-Since", lastModified)
 	response, err := cluster.NewHTTPClient().Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
+	return response.StatusCode
+}
+
+func TestCachedPageIsReplacedAfterRollback(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	firstDate, secondDate, thirdDate := deployDatedPage(t, cluster, "1", 0), deployDatedPage(t, cluster, "2", 10), deployDatedPage(t, cluster, "3", 20)
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, thirdDate))
+
+	cluster.RunCommand(t, "rollback", "site", "r1")
+	require.Equal(t, "1", cluster.Get(t, "site", "/page.txt").Body)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, thirdDate))
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, secondDate))
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, firstDate))
+
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, thirdDate))
+}
+
+func TestCachedPageIsReplacedAfterDeployWithAConstantFileTime(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	deployDatedPage(t, cluster, "2", 0)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+}
+
+func TestRunningRevisionConfirmsNoPageOfItsCanary(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	deployDatedPage(t, cluster, "1", 0)
+	cluster.RunCommand(t, "update", "site", "--idle-timeout=5m")
+	pinnedClient := cluster.NewHTTPClient()
+	pinnedClient.Transport.(*http.Transport).DisableKeepAlives = false
+	defer pinnedClient.CloseIdleConnections()
+	fetchStatus := func(lastModified string) (status int, revision string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodHead, harness.FormatURL("site", "/page.txt"), nil)
+		require.NoError(t, err)
+		request.Header.Set("If-Modified-Since", lastModified)
+		response, err := pinnedClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode, response.Header.Get("Cirrus-Revision")
+	}
+	fetchStatus("")
+	canaryDate := deployDatedPage(t, cluster, "2", 10)
+	cluster.RunCommand(t, "traffic", "site", "r2=90", "r3=10")
+	status, revision := fetchStatus(canaryDate)
+	require.Equal(t, "r2", revision)
+	require.Equal(t, http.StatusOK, status)
+
+	cluster.RunCommand(t, "traffic", "site", "r3=100")
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, canaryDate))
+}
+
+func TestCachedPageOfADeletedServiceIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	cluster.RunCommand(t, "delete", "site")
+	deployDatedPage(t, cluster, "2", 0)
 	var violation error
-	if response.StatusCode == http.StatusNotModified {
+	if revalidatePage(t, cluster, date) == http.StatusNotModified {
 		violation = errors.New("the conditional request got 304")
 	}
-	knownbug.Expect(t, "a static file server confirms a cached page that a rollback has changed", violation)
+	knownbug.Expect(t, "a static file server confirms a cached page of a deleted service with the same name", violation)
 }

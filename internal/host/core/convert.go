@@ -7,6 +7,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/host/core/escrow"
 	"cirrus.example/cirrus/internal/host/core/gate"
+	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/model/naming"
 )
 
@@ -38,6 +39,7 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		for _, target := range record.Traffic {
 			if target.Revision == revision.Revision {
 				converted.Revisions[i].Weight += uint16(target.Percent)
+				converted.Revisions[i].AmbiguousDates = dateset.New(target.AmbiguousDates)
 			}
 		}
 		converted.Revisions[i].IsPreviewDisabled = converted.Revisions[i].Weight == 0 && !slices.Contains(record.PreviewRevisions, revision.Revision)

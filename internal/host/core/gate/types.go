@@ -14,6 +14,7 @@ package gate
 import (
 	"time"
 
+	"cirrus.example/cirrus/internal/model/dateset"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/transport/session"
@@ -74,6 +75,8 @@ type Revision struct {
 	IdleTimeout         time.Duration
 	// Deadline limits the duration of a lease.
 	Deadline time.Duration
+	// AmbiguousDates is TrafficTarget.ambiguous_dates.
+	AmbiguousDates *dateset.Set
 }
 
 // Request asks for a lease.
@@ -126,6 +129,8 @@ type Decision struct {
 	WaitTimeout time.Duration
 	// Deadline is the revision's limit on the lease's duration, which the caller enforces.
 	Deadline time.Duration
+	// AmbiguousDates is that of the Revision.
+	AmbiguousDates *dateset.Set
 	// Hosts lists, for Rejected, the hosts to try next.
 	Hosts []string
 }
