@@ -1,19 +1,21 @@
-# 521: Open: a stale router presents a previous owner's certificate
+# 521: A stale router presented a previous owner's certificate
 
-A known limit, which a tester reproduced: a router that was down during a domain's move, and restarts without a controller, presents the old certificate. Hosts refuse the request, so the old page is never served.
+A known limit, which a tester reproduced: a router that was down during a domain's move, and restarted without a controller, presented the old certificate. Hosts refused the request, so the old page was never served.
 
 ## Cause
 
-The router answers handshakes from its stored records.
+The router answered handshakes from its stored records, and only requests were checked by a host.
 
 ## Fix
 
-None was built. Refusing handshakes without a controller would fail every custom domain in each outage. Dropping the certificate after a host's rejection leaves the first handshake, and that rejection is `unavailable`, which a stale or overloaded host also gives. A fix needs a new session message with which a router asks a host during the handshake.
+While its feed is interrupted, a router asks the service's replicas during the handshake, with the new call `DomainService.CheckDomain`. A host that may admit requests reports a removal if its record is newer than the router's and lacks the domain. The router then treats the name as unknown. A first version failed the handshake, which differed from a current router's answer for a removed domain.
+
+A router that reaches neither a controller nor a host of this release cannot know, and presents the stored certificate.
 
 ## Test
 
-`TestStaleRouterPresentsNoCertificateOfAPreviousOwner` is expected to fail.
+`TestStaleRouterPresentsNoCertificateOfAPreviousOwner`, which now uses real nodes, and also covers a deleted service and a domain that has not moved.
 
 ## Cost
 
-None.
+Without a controller, each handshake with a supplied certificate makes a call to each replica, and waits for the first answer, for at most 1 s.

@@ -222,5 +222,7 @@ func (h *host) newRPCHandler() http.Handler {
 		Rebuild:            h.provisioner.RebuildForPeer,
 	})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleHost))
+	path, handler = hostv1connect.NewDomainServiceHandler(&domainService{h})
+	mux.Handle(path, node.RequireRole(handler, pki.RoleRouter))
 	return mux
 }

@@ -51,6 +51,7 @@ type router struct {
 	table        routing.Table
 	acmeStorage  *certificates.ClusterStorage
 	certificates *certificates.Store
+	domains      *domainChecker
 	ingress      ingress.Config
 
 	tableLoaded chan struct{}
@@ -95,6 +96,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer r.certificates.Close()
+	r.domains = &domainChecker{table: &r.table, identity: config.Identity}
+	r.certificates.IsDomainRemoved = r.domains.isDomainRemoved
 	accessLog, closeAccessLog, err := r.openAccessLog()
 	if err != nil {
 		return err
@@ -216,7 +219,7 @@ func (r *router) followTable(ctx context.Context, follower *clusterclient.Follow
 
 func (r *router) newFollower() *clusterclient.Follower {
 	markLoaded := sync.OnceFunc(func() { close(r.tableLoaded) })
-	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), Apply: func(update *clusterclient.Update) {
+	return clusterclient.NewFollower(r.controllers, clusterclient.FollowerConfig{CachePath: r.getTablePath(), ObserveMessage: r.domains.recordFeedMessage, Apply: func(update *clusterclient.Update) {
 		r.applyStoredDrainRequest(update.Nodes)
 		if r.table.Apply(update); r.table.IsLoaded() {
 			markLoaded()

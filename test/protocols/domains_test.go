@@ -1,8 +1,10 @@
 package protocols
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -34,6 +36,45 @@ func TestCustomDomainWithASuppliedCertificate(t *testing.T) {
 	}
 	cluster.RunCommand(t, "domain", "remove", "shop.test")
 	waitForStatus(t, "404", router.Address, "http://shop.test/")
+}
+
+func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	cluster.DeployTestApp(t, "next")
+	cluster.DeployTestApp(t, "deleted")
+	router := cluster.GetNode("router-0")
+	certificateFile, keyFile := createCertificate(t, "DNS:kept.test,DNS:moved.test,DNS:deleted.test")
+	for domain, service := range map[string]string{"kept.test": "app", "moved.test": "app", "deleted.test": "deleted"} {
+		cluster.RunCommand(t, "domain", "add", service, domain, "--certificate", certificateFile, "--key", keyFile)
+		harness.WaitUntil(t, "the router has stored "+domain, func() bool {
+			table, _ := os.ReadFile(filepath.Join(router.DataDir, "routing-table"))
+			return strings.Contains(string(table), domain)
+		})
+	}
+	cluster.SignalNode(router.Name, syscall.SIGSTOP)
+	cluster.RunCommand(t, "domain", "remove", "moved.test")
+	cluster.RunCommand(t, "domain", "add", "next", "moved.test")
+	cluster.RunCommand(t, "delete", "deleted")
+	cluster.SignalNode("controller-0", syscall.SIGSTOP)
+	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
+	cluster.SignalNode(router.Name, syscall.SIGKILL)
+	harness.WaitUntil(t, "the router has restarted", func() bool {
+		return cluster.GetNode(router.Name).PID != router.PID && isListening(router.TLSAddress)
+	})
+
+	waitForStatus(t, "200", router.TLSAddress, "--cacert", certificateFile, "https://kept.test/")
+	for _, domain := range []string{"moved.test", "deleted.test"} {
+		// On a loaded machine, a check can time out.
+		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool {
+			connection, err := tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: domain, InsecureSkipVerify: true})
+			if err != nil {
+				return false
+			}
+			defer connection.Close()
+			return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
+		})
+	}
 }
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {

@@ -25,6 +25,112 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CheckDomainRequest has fields of the router's cirrus.cluster.v1.DomainRecord.
+type CheckDomainRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	ServiceKey    string                 `protobuf:"bytes,2,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	StoreRevision int64                  `protobuf:"varint,3,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDomainRequest) Reset() {
+	*x = CheckDomainRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDomainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDomainRequest) ProtoMessage() {}
+
+func (x *CheckDomainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDomainRequest.ProtoReflect.Descriptor instead.
+func (*CheckDomainRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *CheckDomainRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CheckDomainRequest) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+func (x *CheckDomainRequest) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
+type CheckDomainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The service's record is newer than store_revision, and lacks the domain.
+	IsRemoved     bool `protobuf:"varint,1,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDomainResponse) Reset() {
+	*x = CheckDomainResponse{}
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDomainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDomainResponse) ProtoMessage() {}
+
+func (x *CheckDomainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDomainResponse.ProtoReflect.Descriptor instead.
+func (*CheckDomainResponse) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckDomainResponse) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
 // BootSpec is everything that determines the contents of a snapshot.
 type BootSpec struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -69,7 +175,7 @@ type BootSpec struct {
 
 func (x *BootSpec) Reset() {
 	*x = BootSpec{}
-	mi := &file_host_v1_host_proto_msgTypes[0]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -81,7 +187,7 @@ func (x *BootSpec) String() string {
 func (*BootSpec) ProtoMessage() {}
 
 func (x *BootSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[0]
+	mi := &file_host_v1_host_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -94,7 +200,7 @@ func (x *BootSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootSpec.ProtoReflect.Descriptor instead.
 func (*BootSpec) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{0}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BootSpec) GetSnapshotKey() string {
@@ -248,7 +354,7 @@ type StartDecision struct {
 
 func (x *StartDecision) Reset() {
 	*x = StartDecision{}
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +366,7 @@ func (x *StartDecision) String() string {
 func (*StartDecision) ProtoMessage() {}
 
 func (x *StartDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[1]
+	mi := &file_host_v1_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +379,7 @@ func (x *StartDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartDecision.ProtoReflect.Descriptor instead.
 func (*StartDecision) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{1}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StartDecision) GetMode() string {
@@ -324,7 +430,7 @@ type Suspension struct {
 
 func (x *Suspension) Reset() {
 	*x = Suspension{}
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +442,7 @@ func (x *Suspension) String() string {
 func (*Suspension) ProtoMessage() {}
 
 func (x *Suspension) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[2]
+	mi := &file_host_v1_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +455,7 @@ func (x *Suspension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspension.ProtoReflect.Descriptor instead.
 func (*Suspension) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{2}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Suspension) GetIsSuspended() bool {
@@ -391,7 +497,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +509,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[3]
+	mi := &file_host_v1_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +522,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{3}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Peer) GetName() string {
@@ -451,7 +557,7 @@ type BuildSnapshotRequest struct {
 
 func (x *BuildSnapshotRequest) Reset() {
 	*x = BuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +569,7 @@ func (x *BuildSnapshotRequest) String() string {
 func (*BuildSnapshotRequest) ProtoMessage() {}
 
 func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[4]
+	mi := &file_host_v1_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +582,7 @@ func (x *BuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{4}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildSnapshotRequest) GetServiceKey() string {
@@ -534,7 +640,7 @@ type BuildSnapshotResponse struct {
 
 func (x *BuildSnapshotResponse) Reset() {
 	*x = BuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +652,7 @@ func (x *BuildSnapshotResponse) String() string {
 func (*BuildSnapshotResponse) ProtoMessage() {}
 
 func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[5]
+	mi := &file_host_v1_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +665,7 @@ func (x *BuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*BuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{5}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -601,7 +707,7 @@ type DescribeSnapshotRequest struct {
 
 func (x *DescribeSnapshotRequest) Reset() {
 	*x = DescribeSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +719,7 @@ func (x *DescribeSnapshotRequest) String() string {
 func (*DescribeSnapshotRequest) ProtoMessage() {}
 
 func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[6]
+	mi := &file_host_v1_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +732,7 @@ func (x *DescribeSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DescribeSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{6}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeSnapshotRequest) GetSnapshotKey() string {
@@ -661,7 +767,7 @@ type BuildFailure struct {
 
 func (x *BuildFailure) Reset() {
 	*x = BuildFailure{}
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +779,7 @@ func (x *BuildFailure) String() string {
 func (*BuildFailure) ProtoMessage() {}
 
 func (x *BuildFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[7]
+	mi := &file_host_v1_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +792,7 @@ func (x *BuildFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFailure.ProtoReflect.Descriptor instead.
 func (*BuildFailure) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{7}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildFailure) GetMessage() string {
@@ -715,7 +821,7 @@ type ReplicateSnapshotRequest struct {
 
 func (x *ReplicateSnapshotRequest) Reset() {
 	*x = ReplicateSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +833,7 @@ func (x *ReplicateSnapshotRequest) String() string {
 func (*ReplicateSnapshotRequest) ProtoMessage() {}
 
 func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[8]
+	mi := &file_host_v1_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +846,7 @@ func (x *ReplicateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{8}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicateSnapshotRequest) GetServiceKey() string {
@@ -779,7 +885,7 @@ type ReplicateSnapshotResponse struct {
 
 func (x *ReplicateSnapshotResponse) Reset() {
 	*x = ReplicateSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +897,7 @@ func (x *ReplicateSnapshotResponse) String() string {
 func (*ReplicateSnapshotResponse) ProtoMessage() {}
 
 func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[9]
+	mi := &file_host_v1_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +910,7 @@ func (x *ReplicateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReplicateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{9}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
 }
 
 type PrefetchArtifactRequest struct {
@@ -817,7 +923,7 @@ type PrefetchArtifactRequest struct {
 
 func (x *PrefetchArtifactRequest) Reset() {
 	*x = PrefetchArtifactRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +935,7 @@ func (x *PrefetchArtifactRequest) String() string {
 func (*PrefetchArtifactRequest) ProtoMessage() {}
 
 func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[10]
+	mi := &file_host_v1_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +948,7 @@ func (x *PrefetchArtifactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactRequest.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{10}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrefetchArtifactRequest) GetServiceKey() string {
@@ -867,7 +973,7 @@ type PrefetchArtifactResponse struct {
 
 func (x *PrefetchArtifactResponse) Reset() {
 	*x = PrefetchArtifactResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +985,7 @@ func (x *PrefetchArtifactResponse) String() string {
 func (*PrefetchArtifactResponse) ProtoMessage() {}
 
 func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[11]
+	mi := &file_host_v1_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +998,7 @@ func (x *PrefetchArtifactResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefetchArtifactResponse.ProtoReflect.Descriptor instead.
 func (*PrefetchArtifactResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{11}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
 }
 
 type ApplyRecordRequest struct {
@@ -907,7 +1013,7 @@ type ApplyRecordRequest struct {
 
 func (x *ApplyRecordRequest) Reset() {
 	*x = ApplyRecordRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1025,7 @@ func (x *ApplyRecordRequest) String() string {
 func (*ApplyRecordRequest) ProtoMessage() {}
 
 func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[12]
+	mi := &file_host_v1_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1038,7 @@ func (x *ApplyRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRecordRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{12}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ApplyRecordRequest) GetRecord() []byte {
@@ -957,7 +1063,7 @@ type ApplyRecordResponse struct {
 
 func (x *ApplyRecordResponse) Reset() {
 	*x = ApplyRecordResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1075,7 @@ func (x *ApplyRecordResponse) String() string {
 func (*ApplyRecordResponse) ProtoMessage() {}
 
 func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[13]
+	mi := &file_host_v1_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1088,7 @@ func (x *ApplyRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRecordResponse.ProtoReflect.Descriptor instead.
 func (*ApplyRecordResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{13}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
 }
 
 type ListLeasesRequest struct {
@@ -996,7 +1102,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1114,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[14]
+	mi := &file_host_v1_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1127,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{14}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListLeasesRequest) GetServiceKey() string {
@@ -1048,7 +1154,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1166,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[15]
+	mi := &file_host_v1_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1179,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{15}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -1106,7 +1212,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1224,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[16]
+	mi := &file_host_v1_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1237,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{16}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Lease) GetId() uint64 {
@@ -1186,7 +1292,7 @@ type ListInstancesRequest struct {
 
 func (x *ListInstancesRequest) Reset() {
 	*x = ListInstancesRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1304,7 @@ func (x *ListInstancesRequest) String() string {
 func (*ListInstancesRequest) ProtoMessage() {}
 
 func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[17]
+	mi := &file_host_v1_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1317,7 @@ func (x *ListInstancesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesRequest.ProtoReflect.Descriptor instead.
 func (*ListInstancesRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{17}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListInstancesRequest) GetServiceKeys() []string {
@@ -1234,7 +1340,7 @@ type ListInstancesResponse struct {
 
 func (x *ListInstancesResponse) Reset() {
 	*x = ListInstancesResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1352,7 @@ func (x *ListInstancesResponse) String() string {
 func (*ListInstancesResponse) ProtoMessage() {}
 
 func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[18]
+	mi := &file_host_v1_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1365,7 @@ func (x *ListInstancesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListInstancesResponse.ProtoReflect.Descriptor instead.
 func (*ListInstancesResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{18}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListInstancesResponse) GetInstances() []*Instance {
@@ -1293,7 +1399,7 @@ type FailingRevision struct {
 
 func (x *FailingRevision) Reset() {
 	*x = FailingRevision{}
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1411,7 @@ func (x *FailingRevision) String() string {
 func (*FailingRevision) ProtoMessage() {}
 
 func (x *FailingRevision) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[19]
+	mi := &file_host_v1_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1424,7 @@ func (x *FailingRevision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailingRevision.ProtoReflect.Descriptor instead.
 func (*FailingRevision) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{19}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FailingRevision) GetServiceKey() string {
@@ -1351,7 +1457,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1469,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[20]
+	mi := &file_host_v1_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1482,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{20}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Wake) GetServiceIdentity() string {
@@ -1443,7 +1549,7 @@ type Instance struct {
 
 func (x *Instance) Reset() {
 	*x = Instance{}
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1561,7 @@ func (x *Instance) String() string {
 func (*Instance) ProtoMessage() {}
 
 func (x *Instance) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[21]
+	mi := &file_host_v1_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1574,7 @@ func (x *Instance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Instance.ProtoReflect.Descriptor instead.
 func (*Instance) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{21}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Instance) GetId() string {
@@ -1529,7 +1635,7 @@ type ReadLogsRequest struct {
 
 func (x *ReadLogsRequest) Reset() {
 	*x = ReadLogsRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1647,7 @@ func (x *ReadLogsRequest) String() string {
 func (*ReadLogsRequest) ProtoMessage() {}
 
 func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[22]
+	mi := &file_host_v1_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1660,7 @@ func (x *ReadLogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogsRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{22}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadLogsRequest) GetServiceKey() string {
@@ -1601,7 +1707,7 @@ type ReadLogsResponse struct {
 
 func (x *ReadLogsResponse) Reset() {
 	*x = ReadLogsResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1719,7 @@ func (x *ReadLogsResponse) String() string {
 func (*ReadLogsResponse) ProtoMessage() {}
 
 func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[23]
+	mi := &file_host_v1_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1732,7 @@ func (x *ReadLogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogsResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogsResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{23}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadLogsResponse) GetEntries() []*LogEntry {
@@ -1650,7 +1756,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1768,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[24]
+	mi := &file_host_v1_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1781,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{24}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LogEntry) GetTime() *timestamppb.Timestamp {
@@ -1716,7 +1822,7 @@ type FetchSnapshotRequest struct {
 
 func (x *FetchSnapshotRequest) Reset() {
 	*x = FetchSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1834,7 @@ func (x *FetchSnapshotRequest) String() string {
 func (*FetchSnapshotRequest) ProtoMessage() {}
 
 func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[25]
+	mi := &file_host_v1_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1847,7 @@ func (x *FetchSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{25}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchSnapshotRequest) GetSnapshotKey() string {
@@ -1767,7 +1873,7 @@ type FetchSnapshotResponse struct {
 
 func (x *FetchSnapshotResponse) Reset() {
 	*x = FetchSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1885,7 @@ func (x *FetchSnapshotResponse) String() string {
 func (*FetchSnapshotResponse) ProtoMessage() {}
 
 func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[26]
+	mi := &file_host_v1_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1898,7 @@ func (x *FetchSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*FetchSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{26}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchSnapshotResponse) GetData() []byte {
@@ -1815,7 +1921,7 @@ type RebuildSnapshotRequest struct {
 
 func (x *RebuildSnapshotRequest) Reset() {
 	*x = RebuildSnapshotRequest{}
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1933,7 @@ func (x *RebuildSnapshotRequest) String() string {
 func (*RebuildSnapshotRequest) ProtoMessage() {}
 
 func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[27]
+	mi := &file_host_v1_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1946,7 @@ func (x *RebuildSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{27}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RebuildSnapshotRequest) GetServiceKey() string {
@@ -1888,7 +1994,7 @@ type RebuildSnapshotResponse struct {
 
 func (x *RebuildSnapshotResponse) Reset() {
 	*x = RebuildSnapshotResponse{}
-	mi := &file_host_v1_host_proto_msgTypes[28]
+	mi := &file_host_v1_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +2006,7 @@ func (x *RebuildSnapshotResponse) String() string {
 func (*RebuildSnapshotResponse) ProtoMessage() {}
 
 func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_host_v1_host_proto_msgTypes[28]
+	mi := &file_host_v1_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +2019,7 @@ func (x *RebuildSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*RebuildSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_host_v1_host_proto_rawDescGZIP(), []int{28}
+	return file_host_v1_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
@@ -1927,7 +2033,15 @@ var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\a\n" +
+	"\x12host/v1/host.proto\x12\x0ecirrus.host.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"p\n" +
+	"\x12CheckDomainRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vservice_key\x18\x02 \x01(\tR\n" +
+	"serviceKey\x12%\n" +
+	"\x0estore_revision\x18\x03 \x01(\x03R\rstoreRevision\"4\n" +
+	"\x13CheckDomainResponse\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x01 \x01(\bR\tisRemoved\"\x9d\a\n" +
 	"\bBootSpec\x12!\n" +
 	"\fsnapshot_key\x18\x01 \x01(\tR\vsnapshotKey\x12\x18\n" +
 	"\aproject\x18\x02 \x01(\tR\aproject\x12\x1d\n" +
@@ -2106,7 +2220,9 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\bReadLogs\x12\x1f.cirrus.host.v1.ReadLogsRequest\x1a .cirrus.host.v1.ReadLogsResponse0\x012\xd1\x01\n" +
 	"\vPeerService\x12^\n" +
 	"\rFetchSnapshot\x12$.cirrus.host.v1.FetchSnapshotRequest\x1a%.cirrus.host.v1.FetchSnapshotResponse0\x01\x12b\n" +
-	"\x0fRebuildSnapshot\x12&.cirrus.host.v1.RebuildSnapshotRequest\x1a'.cirrus.host.v1.RebuildSnapshotResponseB*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
+	"\x0fRebuildSnapshot\x12&.cirrus.host.v1.RebuildSnapshotRequest\x1a'.cirrus.host.v1.RebuildSnapshotResponse2g\n" +
+	"\rDomainService\x12V\n" +
+	"\vCheckDomain\x12\".cirrus.host.v1.CheckDomainRequest\x1a#.cirrus.host.v1.CheckDomainResponseB*Z(cirrus.example/cirrus/api/host/v1;hostv1b\x06proto3"
 
 var (
 	file_host_v1_host_proto_rawDescOnce sync.Once
@@ -2120,93 +2236,97 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_host_v1_host_proto_goTypes = []any{
-	(*BootSpec)(nil),                  // 0: cirrus.host.v1.BootSpec
-	(*StartDecision)(nil),             // 1: cirrus.host.v1.StartDecision
-	(*Suspension)(nil),                // 2: cirrus.host.v1.Suspension
-	(*Peer)(nil),                      // 3: cirrus.host.v1.Peer
-	(*BuildSnapshotRequest)(nil),      // 4: cirrus.host.v1.BuildSnapshotRequest
-	(*BuildSnapshotResponse)(nil),     // 5: cirrus.host.v1.BuildSnapshotResponse
-	(*DescribeSnapshotRequest)(nil),   // 6: cirrus.host.v1.DescribeSnapshotRequest
-	(*BuildFailure)(nil),              // 7: cirrus.host.v1.BuildFailure
-	(*ReplicateSnapshotRequest)(nil),  // 8: cirrus.host.v1.ReplicateSnapshotRequest
-	(*ReplicateSnapshotResponse)(nil), // 9: cirrus.host.v1.ReplicateSnapshotResponse
-	(*PrefetchArtifactRequest)(nil),   // 10: cirrus.host.v1.PrefetchArtifactRequest
-	(*PrefetchArtifactResponse)(nil),  // 11: cirrus.host.v1.PrefetchArtifactResponse
-	(*ApplyRecordRequest)(nil),        // 12: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),       // 13: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),         // 14: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 15: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                     // 16: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),      // 17: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),     // 18: cirrus.host.v1.ListInstancesResponse
-	(*FailingRevision)(nil),           // 19: cirrus.host.v1.FailingRevision
-	(*Wake)(nil),                      // 20: cirrus.host.v1.Wake
-	(*Instance)(nil),                  // 21: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 22: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 23: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 24: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),      // 25: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 26: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 27: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 28: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 29: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 30: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 32: google.protobuf.Timestamp
+	(*CheckDomainRequest)(nil),        // 0: cirrus.host.v1.CheckDomainRequest
+	(*CheckDomainResponse)(nil),       // 1: cirrus.host.v1.CheckDomainResponse
+	(*BootSpec)(nil),                  // 2: cirrus.host.v1.BootSpec
+	(*StartDecision)(nil),             // 3: cirrus.host.v1.StartDecision
+	(*Suspension)(nil),                // 4: cirrus.host.v1.Suspension
+	(*Peer)(nil),                      // 5: cirrus.host.v1.Peer
+	(*BuildSnapshotRequest)(nil),      // 6: cirrus.host.v1.BuildSnapshotRequest
+	(*BuildSnapshotResponse)(nil),     // 7: cirrus.host.v1.BuildSnapshotResponse
+	(*DescribeSnapshotRequest)(nil),   // 8: cirrus.host.v1.DescribeSnapshotRequest
+	(*BuildFailure)(nil),              // 9: cirrus.host.v1.BuildFailure
+	(*ReplicateSnapshotRequest)(nil),  // 10: cirrus.host.v1.ReplicateSnapshotRequest
+	(*ReplicateSnapshotResponse)(nil), // 11: cirrus.host.v1.ReplicateSnapshotResponse
+	(*PrefetchArtifactRequest)(nil),   // 12: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),  // 13: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),        // 14: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),       // 15: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),         // 16: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 17: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                     // 18: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),      // 19: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),     // 20: cirrus.host.v1.ListInstancesResponse
+	(*FailingRevision)(nil),           // 21: cirrus.host.v1.FailingRevision
+	(*Wake)(nil),                      // 22: cirrus.host.v1.Wake
+	(*Instance)(nil),                  // 23: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),           // 24: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),          // 25: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                  // 26: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),      // 27: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),     // 28: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),    // 29: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),   // 30: cirrus.host.v1.RebuildSnapshotResponse
+	nil,                               // 31: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                               // 32: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),       // 33: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	29, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	30, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	31, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	31, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
-	2,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
-	0,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	3,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	31, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
-	7,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	1,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
-	0,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
-	3,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	16, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	32, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	32, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
-	21, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
-	20, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
-	19, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
-	32, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	31, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
-	31, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
-	31, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
-	31, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
-	32, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	32, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
-	24, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	32, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
-	7,  // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
-	4,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
-	8,  // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	10, // 30: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	6,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	12, // 32: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	14, // 33: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	17, // 34: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	22, // 35: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	25, // 36: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	27, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	5,  // 38: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	9,  // 39: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	11, // 40: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	1,  // 41: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	13, // 42: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	15, // 43: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	18, // 44: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	23, // 45: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	26, // 46: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	28, // 47: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	38, // [38:48] is the sub-list for method output_type
-	28, // [28:38] is the sub-list for method input_type
+	31, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	32, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	33, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	33, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
+	4,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
+	2,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	5,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	33, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	9,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	3,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
+	2,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
+	5,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
+	18, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
+	34, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	34, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	23, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
+	22, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
+	21, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
+	34, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	33, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	33, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	33, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	33, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	34, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	34, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	26, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
+	34, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	9,  // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
+	6,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
+	10, // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
+	12, // 30: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	8,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	14, // 32: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	16, // 33: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	19, // 34: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	24, // 35: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	27, // 36: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	29, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	0,  // 38: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
+	7,  // 39: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	11, // 40: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	13, // 41: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	3,  // 42: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	15, // 43: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	17, // 44: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	20, // 45: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	25, // 46: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	28, // 47: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	30, // 48: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	1,  // 49: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
+	39, // [39:50] is the sub-list for method output_type
+	28, // [28:39] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2223,9 +2343,9 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_host_v1_host_proto_goTypes,
 		DependencyIndexes: file_host_v1_host_proto_depIdxs,

@@ -240,6 +240,15 @@ func (c *Core) GetTotals() gate.Totals {
 	return totals
 }
 
+// CheckDomain reports whether the service key has lost domain after storeRevision.
+func (c *Core) CheckDomain(key, domain string, storeRevision int64, now time.Duration) (isRemoved, isKnown bool) {
+	service := c.escrow.FindService(key)
+	if service == nil || !c.gate.CanAdmit(now) {
+		return false, false
+	}
+	return service.Record.Generation > storeRevision && !service.Record.Domains[domain], true
+}
+
 // GetGrantedSlots returns this host's share of the cap of the service key.
 func (c *Core) GetGrantedSlots(key string) int {
 	if service := c.escrow.FindService(key); service != nil {

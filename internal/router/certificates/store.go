@@ -4,6 +4,7 @@
 package certificates
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -34,6 +35,9 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
+	// IsDomainRemoved, if set before the first handshake, is asked before a domain's supplied certificate is used.
+	IsDomainRemoved func(context.Context, *routing.Domain) bool
+
 	table         *routing.Table
 	files         []*keyPairFile
 	acme          *acmeClient // nil if ACME is disabled
@@ -75,6 +79,9 @@ func (s *Store) BuildTLSConfig() *tls.Config {
 
 func (s *Store) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	domain := s.table.GetDomain(routing.NormalizeHost(hello.ServerName))
+	if domain != nil && domain.GetCertificate != nil && s.IsDomainRemoved != nil && s.IsDomainRemoved(hello.Context(), domain) {
+		domain = nil
+	}
 	if domain != nil && domain.GetCertificate != nil {
 		certificate, err := domain.GetCertificate()
 		if err != nil {

@@ -49,6 +49,8 @@ func (h *Host) IsAdmitting() bool {
 // Domain is a custom domain.
 type Domain struct {
 	name, service string
+	// StoreRevision is that of the domain's record.
+	StoreRevision int64
 	// GetCertificate is nil unless a certificate was supplied. It parses it on first use.
 	GetCertificate func() (*tls.Certificate, error)
 }
@@ -59,8 +61,11 @@ func (d *Domain) GetProject() string {
 	return project
 }
 
+// GetRoute returns the route of requests for the domain.
+func (d *Domain) GetRoute() Route { return Route{Service: d.service, Domain: d.name} }
+
 func newDomain(record *clusterv1.DomainRecord) *Domain {
-	domain := &Domain{name: record.GetName(), service: record.GetServiceKey()}
+	domain := &Domain{name: record.GetName(), service: record.GetServiceKey(), StoreRevision: record.GetStoreRevision()}
 	if len(record.GetCertificatePem()) > 0 {
 		domain.GetCertificate = sync.OnceValues(func() (*tls.Certificate, error) {
 			return keypair.Parse(record.GetCertificatePem(), record.GetPrivateKeyPem())
@@ -214,7 +219,7 @@ func (t *Table) Resolve(hostName string) Route {
 		}
 	}
 	if domain := t.GetDomain(hostName); domain != nil {
-		return Route{Service: domain.service, Domain: domain.name}
+		return domain.GetRoute()
 	}
 	return Route{}
 }

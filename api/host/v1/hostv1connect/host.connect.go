@@ -26,6 +26,8 @@ const (
 	HostServiceName = "cirrus.host.v1.HostService"
 	// PeerServiceName is the fully-qualified name of the PeerService service.
 	PeerServiceName = "cirrus.host.v1.PeerService"
+	// DomainServiceName is the fully-qualified name of the DomainService service.
+	DomainServiceName = "cirrus.host.v1.DomainService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -63,6 +65,9 @@ const (
 	// PeerServiceRebuildSnapshotProcedure is the fully-qualified name of the PeerService's
 	// RebuildSnapshot RPC.
 	PeerServiceRebuildSnapshotProcedure = "/cirrus.host.v1.PeerService/RebuildSnapshot"
+	// DomainServiceCheckDomainProcedure is the fully-qualified name of the DomainService's CheckDomain
+	// RPC.
+	DomainServiceCheckDomainProcedure = "/cirrus.host.v1.DomainService/CheckDomain"
 )
 
 // HostServiceClient is a client for the cirrus.host.v1.HostService service.
@@ -441,4 +446,76 @@ func (UnimplementedPeerServiceHandler) FetchSnapshot(context.Context, *connect.R
 
 func (UnimplementedPeerServiceHandler) RebuildSnapshot(context.Context, *connect.Request[v1.RebuildSnapshotRequest]) (*connect.Response[v1.RebuildSnapshotResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.PeerService.RebuildSnapshot is not implemented"))
+}
+
+// DomainServiceClient is a client for the cirrus.host.v1.DomainService service.
+type DomainServiceClient interface {
+	// CheckDomain fails with UNAVAILABLE unless this host has the service's record and may admit requests.
+	CheckDomain(context.Context, *connect.Request[v1.CheckDomainRequest]) (*connect.Response[v1.CheckDomainResponse], error)
+}
+
+// NewDomainServiceClient constructs a client for the cirrus.host.v1.DomainService service. By
+// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
+// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
+// connect.WithGRPC() or connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewDomainServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) DomainServiceClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	domainServiceMethods := v1.File_host_v1_host_proto.Services().ByName("DomainService").Methods()
+	return &domainServiceClient{
+		checkDomain: connect.NewClient[v1.CheckDomainRequest, v1.CheckDomainResponse](
+			httpClient,
+			baseURL+DomainServiceCheckDomainProcedure,
+			connect.WithSchema(domainServiceMethods.ByName("CheckDomain")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// domainServiceClient implements DomainServiceClient.
+type domainServiceClient struct {
+	checkDomain *connect.Client[v1.CheckDomainRequest, v1.CheckDomainResponse]
+}
+
+// CheckDomain calls cirrus.host.v1.DomainService.CheckDomain.
+func (c *domainServiceClient) CheckDomain(ctx context.Context, req *connect.Request[v1.CheckDomainRequest]) (*connect.Response[v1.CheckDomainResponse], error) {
+	return c.checkDomain.CallUnary(ctx, req)
+}
+
+// DomainServiceHandler is an implementation of the cirrus.host.v1.DomainService service.
+type DomainServiceHandler interface {
+	// CheckDomain fails with UNAVAILABLE unless this host has the service's record and may admit requests.
+	CheckDomain(context.Context, *connect.Request[v1.CheckDomainRequest]) (*connect.Response[v1.CheckDomainResponse], error)
+}
+
+// NewDomainServiceHandler builds an HTTP handler from the service implementation. It returns the
+// path on which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewDomainServiceHandler(svc DomainServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	domainServiceMethods := v1.File_host_v1_host_proto.Services().ByName("DomainService").Methods()
+	domainServiceCheckDomainHandler := connect.NewUnaryHandler(
+		DomainServiceCheckDomainProcedure,
+		svc.CheckDomain,
+		connect.WithSchema(domainServiceMethods.ByName("CheckDomain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/cirrus.host.v1.DomainService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case DomainServiceCheckDomainProcedure:
+			domainServiceCheckDomainHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedDomainServiceHandler returns CodeUnimplemented from all methods.
+type UnimplementedDomainServiceHandler struct{}
+
+func (UnimplementedDomainServiceHandler) CheckDomain(context.Context, *connect.Request[v1.CheckDomainRequest]) (*connect.Response[v1.CheckDomainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.DomainService.CheckDomain is not implemented"))
 }

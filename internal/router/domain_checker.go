@@ -1,0 +1,71 @@
+package router
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
+	"cirrus.example/cirrus/api/host/v1/hostv1connect"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
+	"cirrus.example/cirrus/internal/cluster/node"
+	"cirrus.example/cirrus/internal/cluster/pki"
+	"cirrus.example/cirrus/internal/router/routing"
+)
+
+const (
+	maxFeedAge         = 2 * clusterclient.HeartbeatInterval
+	domainCheckTimeout = time.Second
+)
+
+// domainChecker verifies the table's custom domains with hosts while the feed is interrupted.
+// It is safe for concurrent use.
+type domainChecker struct {
+	table           *routing.Table
+	identity        *pki.Identity
+	lastMessageTime atomic.Pointer[time.Time]
+	clients         sync.Map // host name to *http.Client
+}
+
+func (c *domainChecker) recordFeedMessage(*clusterv1.FeedUpdate) {
+	c.lastMessageTime.Store(new(time.Now()))
+}
+
+// isDomainRemoved reports whether its service has lost domain, according to the first replica that answers.
+// Without an answer it returns false: a host of an earlier release lacks the call, but serves the domain.
+func (c *domainChecker) isDomainRemoved(ctx context.Context, domain *routing.Domain) bool {
+	if messageTime := c.lastMessageTime.Load(); messageTime != nil && time.Since(*messageTime) < maxFeedAge {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, domainCheckTimeout)
+	defer cancel()
+	route := domain.GetRoute()
+	request := &hostv1.CheckDomainRequest{Name: route.Domain, ServiceKey: route.Service, StoreRevision: domain.StoreRevision}
+	replicas := c.table.ListReplicas(route.Service)
+	responses := make(chan *connect.Response[hostv1.CheckDomainResponse], len(replicas))
+	for _, host := range replicas {
+		go func() {
+			response, _ := c.getClient(host).CheckDomain(ctx, connect.NewRequest(request)) // nil after an error
+			responses <- response
+		}()
+	}
+	for range replicas {
+		if response := <-responses; response != nil {
+			return response.Msg.IsRemoved
+		}
+	}
+	return false
+}
+
+func (c *domainChecker) getClient(host *routing.Host) hostv1connect.DomainServiceClient {
+	client, isFound := c.clients.Load(host.Name)
+	if !isFound {
+		client, _ = c.clients.LoadOrStore(host.Name, node.NewRPCClient(c.identity, pki.RoleHost, host.Name))
+	}
+	return hostv1connect.NewDomainServiceClient(client.(*http.Client), node.FormatRPCURL(host.GetRecord().GetClusterAddress()))
+}
