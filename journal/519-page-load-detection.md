@@ -10,7 +10,17 @@ A resource was recognized only by `Referer`, and `fetch()` only by `Sec-Fetch-De
 
 `Sec-Fetch-Site: same-origin` also marks a resource.
 
-The second case stays open. Without `Sec-Fetch-*`, a script and a `fetch()` send the same fields, so one of them must be misjudged. A default `fetch()` follows the redirect, whereas a script from the old revision breaks the page.
+The second case stays open. On plain HTTP, Chromium 156 sent byte-identical requests for `<script src="/same">` and `fetch("/same", { redirect: "error" })`. The first must reach the new revision and the second the old one, so no rule on the request is right for both.
+
+Two other treatments of such a request (`Accept: */*` without `Sec-Fetch-Dest`) were built and run with Chromium:
+
+| Treatment | A new page's script on an old connection | The old page's `fetch()` |
+| --- | --- | --- |
+| 307 (kept) | Loads | Fails with `redirect: "error"` |
+| Send it to the old revision | Fails | Old revision |
+| Send it to the current revision, without a redirect | Loads | New revision |
+
+The second breaks ordinary pages. The third breaks the promise that a connection stays on its revision, and hides that from a caller who has refused redirects.
 
 ## Test
 
