@@ -3,6 +3,7 @@
 package process
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -27,6 +28,17 @@ func TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
 	time.AfterFunc(stallDuration, resumeGuard)
 	_, violation := fetchBody(app, "/read-cpu-time", "2000")
 	knownbug.ExpectIntermittent(t, "Go starts a thread for each blocked read of CPU time, up to the task limit", violation)
+}
+
+func TestSleepTrialWaitsForAStalledGuard(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot)).(*instance)
+	defer app.sandbox.PauseGuard()()
+	ctx, cancel := context.WithTimeout(t.Context(), maxCatchUpTime)
+	defer cancel()
+	require.NoError(t, app.waitForCatchUp(ctx))
+	require.Error(t, ctx.Err(), "the app counted as idle while the guard was paused")
 }
 
 func TestSignalDoesNotInterruptAGuardedCall(t *testing.T) {

@@ -60,12 +60,7 @@ func (s *workSampler) findWork() error {
 	if activity.EventCount != previousEventCount {
 		return errTransferringData
 	}
-	for _, thread := range s.sandbox.ListThreads() {
-		if thread.IsRunnable {
-			return errUsingCPU
-		}
-	}
-	if s.sandbox.IsGuardBusy() {
+	if s.sandbox.HasWorkingThread() {
 		return errUsingCPU
 	}
 	return nil

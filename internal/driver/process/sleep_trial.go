@@ -231,7 +231,7 @@ func (i *instance) waitForCatchUp(ctx context.Context) error {
 		previousCount := switchCount
 		switchCount = i.sandbox.CountVoluntarySwitches()
 		switch elapsed := time.Since(startTime); {
-		case switchCount-previousCount <= maxIdleSwitchCount && !i.sandbox.HasRunnableThread():
+		case switchCount-previousCount <= maxIdleSwitchCount && !i.sandbox.HasWorkingThread():
 			idleCount++
 		case elapsed > sleepTrialTimeout, elapsed > maxCatchUpTime && (switchCount > maxCatchUpSwitchCount || i.sandbox.ReadCPUTime() > maxCatchUpTime):
 			return errReplaysTicks

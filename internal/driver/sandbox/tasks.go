@@ -36,6 +36,30 @@ func (s *Sandbox) HasRunnableThread() bool {
 	return false
 }
 
+// HasWorkingThread is HasRunnableThread, and also counts threads that only appear to sleep: those that
+// wait for the guard, and those that are still on a run queue.
+func (s *Sandbox) HasWorkingThread() bool {
+	directories := s.listTaskDirectories("[0-9]*/task/*")
+	for _, directory := range directories {
+		waitChannel := readWaitChannel(directory)
+		stat, err := readTaskStat(directory)
+		if err != nil {
+			continue // the thread has been reaped
+		}
+		// wchan is also 0 if it is unreadable, and then that of init, the first directory, is too.
+		isOnRunQueue := stat[0] == "S" && waitChannel == "0" && readWaitChannel(directories[0]) != "0"
+		if stat.isRunnable() || isOnRunQueue {
+			return true
+		}
+	}
+	return s.IsGuardBusy()
+}
+
+func readWaitChannel(procDirectory string) string {
+	function, _ := os.ReadFile(procDirectory + "/wchan") // fails if the thread has been reaped
+	return string(function)
+}
+
 // ReadCPUTime returns the CPU time of the sandbox's current processes.
 func (s *Sandbox) ReadCPUTime() (total time.Duration) {
 	const clockTick = 10 * time.Millisecond // USER_HZ
@@ -76,7 +100,7 @@ func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
 		const exitingFlag = 0x4 // PF_EXITING
 		id, _ := strconv.Atoi(filepath.Base(directory))
 		tasks[id] = TaskStatus{
-			IsRunnable: stat[0] == "R" || stat[0] == "D",
+			IsRunnable: stat.isRunnable(),
 			IsExiting:  stat.getInteger(flagsField)&exitingFlag != 0,
 			WaitStatus: stat.getInteger(exitCodeField),
 		}
@@ -112,6 +136,8 @@ func readTaskStat(procDirectory string) (taskStat, error) {
 	}
 	return fields, nil
 }
+
+func (s taskStat) isRunnable() bool { return s[0] == "R" || s[0] == "D" }
 
 func (s taskStat) getInteger(field int) int {
 	value, _ := strconv.Atoi(s[field-stateField]) // the kernel wrote an integer
