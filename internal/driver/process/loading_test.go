@@ -31,6 +31,16 @@ while True: listener.accept()[0].close()`
 	require.NotContains(t, outputs[1].String(), "requests wait for 5s")
 }
 
+func TestCopyHistoryKeepsTheResultsOfWakes(t *testing.T) {
+	var previous, renewed snapshot
+	previous.hasUnansweredTimer.Store(true)
+	previous.lastLoadBytes.Store(1)
+	previous.unavailableStartCount.Store(2)
+	previous.loadingDelay.Store(3)
+	renewed.CopyHistory(&previous)
+	require.Equal(t, &previous, &renewed)
+}
+
 func TestUnavailableStartStopsDelayingAnAppThatPolls(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})

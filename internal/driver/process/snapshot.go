@@ -91,6 +91,15 @@ type snapshot struct {
 	hasUpperArchive bool
 }
 
+// CopyHistory implements snapshots.HistoryKeeper.
+func (s *snapshot) CopyHistory(previous driver.Snapshot) {
+	source := previous.(*snapshot)
+	s.hasUnansweredTimer.Store(source.hasUnansweredTimer.Load())
+	s.lastLoadBytes.Store(source.lastLoadBytes.Load())
+	s.unavailableStartCount.Store(source.unavailableStartCount.Load())
+	s.loadingDelay.Store(source.loadingDelay.Load())
+}
+
 // OpenSnapshot implements driver.Driver.
 func (d *Driver) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Snapshot, error) {
 	opened, err := d.openSnapshot(path, key)

@@ -8,6 +8,12 @@ type Repairer interface {
 	RepairFiles(intact driver.Snapshot) error
 }
 
+// HistoryKeeper is a driver.Snapshot that adapts later wakes to the results of earlier ones.
+type HistoryKeeper interface {
+	// CopyHistory takes those results from previous, which was opened from the same file.
+	CopyHistory(previous driver.Snapshot)
+}
+
 // Scrub verifies the file of key, if there is one, although it appears unchanged: a failing disk
 // updates no change time. It deletes a corrupt file. An intact one replaces an unused entry, which
 // renews the files that the driver has extracted from the snapshot. Those of an entry in use are repaired.
@@ -25,6 +31,9 @@ func (s *Store) Scrub(key string) error {
 	found := s.verified[parsedKey]
 	isUnused := found != nil && found.referenceCount == 0 && found.fileVersion == loaded.fileVersion
 	if isUnused {
+		if keeper, isKeeper := loaded.Snapshot.(HistoryKeeper); isKeeper {
+			keeper.CopyHistory(found.Snapshot)
+		}
 		found.Snapshot, loaded.Snapshot = loaded.Snapshot, found.Snapshot
 	}
 	s.mutex.Unlock()

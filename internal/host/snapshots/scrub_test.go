@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 )
 
@@ -24,4 +25,35 @@ func TestScrubReadsUnchangedFileAndDeletesCorruptOne(t *testing.T) {
 		require.NoFileExists(t, store.formatPath(keyA))
 		require.NoError(t, store.Scrub(keyA))
 	}
+}
+
+type historySnapshot struct {
+	driver.Snapshot
+	history string
+}
+
+func (s *historySnapshot) CopyHistory(previous driver.Snapshot) {
+	s.history = previous.(*historySnapshot).history
+}
+
+type historyVerifier struct{ Verifier }
+
+func (v historyVerifier) OpenSnapshot(path string, key driver.EncryptionKey) (driver.Snapshot, error) {
+	opened, err := v.Verifier.OpenSnapshot(path, key)
+	return &historySnapshot{Snapshot: opened}, err
+}
+
+func TestScrubKeepsTheHistoryOfWakes(t *testing.T) {
+	store := openTestStore(t, t.TempDir(), &fakedriver.Driver{})
+	createSnapshot(t, store, keyA)
+	store.config.Verifier = historyVerifier{store.config.Verifier}
+	handle := acquireSnapshot(t, store, keyA)
+	original := handle.Snapshot.(*historySnapshot)
+	original.history = "status 503"
+	handle.Release()
+
+	require.NoError(t, store.Scrub(keyA))
+	renewed := acquireSnapshot(t, store, keyA).Snapshot.(*historySnapshot)
+	require.NotSame(t, original, renewed)
+	require.Equal(t, original.history, renewed.history)
 }
