@@ -13,7 +13,8 @@ import (
 
 func TestLogsLeasesAndUsageNeverWakeAService(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1})
+	// With a second replica, one request can cause two wakes if the home is briefly silent.
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10ms", "--env=LOG_REQUESTS=1")
 	cluster.DeployTestApp(t, "dormant")
 	follow := cluster.NewCommand("logs", "web", "-f")
