@@ -147,5 +147,6 @@ func TestUnprivilegedHost(t *testing.T) {
 	t.Run("boot mode", TestBootedInstancesAreConfinedLikeClonesAndReuseSlots)
 	t.Run("recycling", TestRecycledSlotHoldsNothingOfEarlierInstance)
 	t.Run("suspension", TestSuspensionKeepsChangesToTheAppDirectory)
+	t.Run("deleted executables", TestDeletedExecutablesSurviveSuspensions)
 	t.Run("survival", TestDriverRecoversAfterSurvivalExpiry)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path"
 	"slices"
 	"time"
 
@@ -60,7 +59,7 @@ func (i *instance) mayHaveDelegatedWork() (mayHave bool) {
 		mayHave = mayHave || err == nil && stat.Numbers[childFaultsField] > 0
 		executable, _ := os.Readlink(procfs.FormatPath(process.pid, "exe"))
 		threadIDs, _ := procfs.ListNumbers(process.pid, "task") // Both fail if the process has ended.
-		if path.Base(executable) != "node" {
+		if procfs.ParseBaseName(executable) != "node" {
 			mayHave = mayHave || len(threadIDs) > 1 && !hasHeldProcess
 			return !mayHave
 		}

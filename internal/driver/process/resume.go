@@ -24,7 +24,7 @@ type instanceOrigin struct {
 	spec        driver.RestoreSpec
 	images      imageChain // zero unless the instance was resumed
 	isSuspended atomic.Bool
-	// usesReplacedFiles is the result of mountReplacedFiles.
+	// usesReplacedFiles means that the instance was resumed with a previous version of a system file.
 	usesReplacedFiles bool
 	sources           sourceBaseline
 	// omittedSleep is the time that the monotonic clocks have not yet counted.
@@ -45,6 +45,8 @@ type suspendedInstance struct {
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
 	writableBytes  int64         // the result of countWritableBytes
+	// hasReplacedExecutable means that the image contains a system executable that was deleted while it ran.
+	hasReplacedExecutable bool
 
 	mutex      sync.Mutex
 	key        driver.EncryptionKey // zero if isConsumed
@@ -122,7 +124,7 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 		s.releaseFiles()
 		return nil, err
 	}
-	resumed.origin.images, resumed.origin.usesReplacedFiles = s.images, usesReplacedFiles
+	resumed.origin.images, resumed.origin.usesReplacedFiles = s.images, usesReplacedFiles || s.hasReplacedExecutable
 	resumed.origin.sources = s.sources
 	go func() {
 		<-resumed.exited

@@ -63,6 +63,27 @@ func TestSuspendedInstanceSurvivesAnUpgradeOfItsSystemFiles(t *testing.T) {
 	}
 }
 
+func TestInstanceResumesWithAnExecutableThatWasReplacedWhileItRan(t *testing.T) {
+	t.Parallel()
+	if !enterPrivateSystem(t) {
+		return
+	}
+	const path = privateSystemDirectory + "/probe"
+	require.NoError(t, exec.Command("install", os.Getenv(artifactVariable)+"/probe", path).Run())
+	app := startProbeApp(t, driver.StartBoot, "exec "+path)
+	bootID := callApp(t, app.instance, "/", "")
+	require.NoError(t, exec.Command("sh", "-ec", `echo new > "$0.new"; mv "$0.new" "$0"`, path).Run())
+	const describeExecutable = "cd /proc/$PPID; readlink exe; cksum exe; stat -L -c '%a %h %y' exe"
+	expected := callApp(t, app.instance, "/shell", describeExecutable)
+	require.Contains(t, expected, path+" (deleted)")
+
+	app.resumeInstance(app.suspendInstance())
+	require.Equal(t, bootID, callApp(t, app.instance, "/", ""))
+	require.Equal(t, expected, callApp(t, app.instance, "/shell", describeExecutable))
+	_, err := app.trySuspend(t.Context())
+	require.ErrorIs(t, err, errUsesReplacedFiles)
+}
+
 func TestUpgradeOfALoadedSystemModuleInvalidatesTheSnapshot(t *testing.T) {
 	t.Parallel()
 	if !enterPrivateSystem(t) {

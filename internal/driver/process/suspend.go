@@ -134,7 +134,7 @@ func (s *suspension) saveInstance() (err error) {
 	defer cancel(nil)
 	go killIfUnstoppable(killContext, box, s.result.driver.checkpointTimeout, cancel)
 	options := &checkpoint.Suspension{
-		Parent: parent, CheckAbort: s.checkAbort, Awaited: s.ctx.Done(), Commit: s.commitImage,
+		Parent: parent, CheckAbort: s.checkAbort, Awaited: s.ctx.Done(), Commit: s.commitImage, RecreatesDirectory: s.isArchivedDirectory,
 		VerifyConnection: func(source, destination netip.AddrPort, unreadData []byte) error {
 			return s.pause.VerifyConnection(source, destination, unreadData)
 		},
@@ -240,6 +240,7 @@ func (s *suspension) commitImage() error {
 	if result.systemFiles, err = result.driver.retained.retainFiles(written, result.driver.isSystemFile); err != nil {
 		return err
 	}
+	result.hasReplacedExecutable = slices.ContainsFunc(written.Summary().DeletedExecutables, result.driver.isSystemFile)
 	if result.writableBytes, err = countWritableBytes(written); err != nil {
 		return err
 	}

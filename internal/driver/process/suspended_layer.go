@@ -9,9 +9,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 
 	"cirrus.example/cirrus/internal/driver/sandbox"
 	"cirrus.example/cirrus/internal/driver/sandbox/layer"
+	"cirrus.example/cirrus/internal/driver/sandbox/rootfs"
 )
 
 // maxSuspendedLayerBytes bounds the archive that each resume extracts.
@@ -45,6 +47,21 @@ func (s *suspension) saveLayer(output io.Writer) error {
 		return err
 	}
 	return layer.Archive(&archiveWriter{output: output, checkAbort: s.checkAbort}, upper, sandbox.ScratchBytes)
+}
+
+// isArchivedDirectory reports whether the resume extracts sandboxPath into its upper directory. It follows saveLayer.
+func (s *suspension) isArchivedDirectory(sandboxPath string) bool {
+	name, isInApp := strings.CutPrefix(sandboxPath, rootfs.AppDirectory+"/")
+	if !isInApp || !s.result.snapshot.hasUpperArchive {
+		return false
+	}
+	upper, err := s.instance.sandbox.OpenUpperDirectory()
+	if err != nil {
+		return false
+	}
+	defer upper.Close()
+	info, err := upper.Lstat(name)
+	return err == nil && info.IsDir()
 }
 
 func (s *suspension) retainLayer(lower *extractedLayer) error {

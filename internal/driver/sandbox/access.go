@@ -16,6 +16,7 @@ const (
 	streamSocketType = unix.SOCK_STREAM | unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
 	layerTreeFlags   = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_EMPTY_PATH
 	layerAttributes  = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+	tmpfsAttributes  = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 )
 
 // namespaceAccess performs the operations on a slot that need CAP_SYS_ADMIN.
@@ -25,6 +26,8 @@ type namespaceAccess interface {
 	// openLayer returns a detached, read-only mount of a host directory, in which the host's files belong
 	// to the slot's user. parent is AT_FDCWD, or the directory's own descriptor if directory is empty.
 	openLayer(s *slot, parent int, directory string) (int, error)
+	// openTmpfs returns a detached mount of a new tmpfs, to which every user can write.
+	openTmpfs() (int, error)
 }
 
 // directAccess is the namespaceAccess of a privileged host.
@@ -71,6 +74,18 @@ func (directAccess) openLayer(s *slot, parent int, directory string) (int, error
 	return tree, nil
 }
 
+func (directAccess) openTmpfs() (int, error) {
+	filesystem, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	defer unix.Close(filesystem)
+	if err := unix.FsconfigCreate(filesystem); err != nil {
+		return -1, err
+	}
+	return unix.Fsmount(filesystem, unix.FSMOUNT_CLOEXEC, tmpfsAttributes)
+}
+
 // delegatedAccess is the namespaceAccess of an unprivileged host. A process with
 // several threads cannot enter a user namespace, so the watchdog acts for it.
 type delegatedAccess struct {
@@ -103,4 +118,13 @@ func (a delegatedAccess) openLayer(_ *slot, parent int, directory string) (int, 
 	return a.supervisor.openInWatchdog(program, tree, func() {
 		addSetMountAttributes(program, tree, "", unix.AT_EMPTY_PATH, layerAttributes)
 	}, inputs...)
+}
+
+func (a delegatedAccess) openTmpfs() (int, error) {
+	program := syscallvm.NewProgram()
+	filesystem := program.Try("open a tmpfs", unix.SYS_FSOPEN, "tmpfs", unix.FSOPEN_CLOEXEC)
+	program.CallOptional("create the tmpfs", unix.SYS_FSCONFIG, filesystem, unix.FSCONFIG_CMD_CREATE, 0, 0, 0)
+	tree := program.Try("mount the tmpfs", unix.SYS_FSMOUNT, filesystem, unix.FSMOUNT_CLOEXEC, tmpfsAttributes) // fails if an earlier call has
+	program.CallOptional("close", unix.SYS_CLOSE, filesystem)
+	return a.supervisor.openInWatchdog(program, tree, nil)
 }

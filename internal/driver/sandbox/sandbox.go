@@ -137,7 +137,16 @@ func (s *Sandbox) sendRestorePrograms(snapshot *image.Image, mode plan.Mode, lay
 	if err != nil {
 		return err
 	}
-	defer closeDescriptors(descriptors)
+	defer func() { closeDescriptors(descriptors) }()
+	if len(snapshot.Summary().DeletedExecutables) > 0 {
+		tree, err := s.pool.access.openTmpfs()
+		if err != nil {
+			return fmt.Errorf("create a tmpfs for deleted executables: %w", err)
+		}
+		prologue.Call("enter the tmpfs for deleted executables", unix.SYS_FCHDIR, syscallvm.Received(len(descriptors)))
+		addClose(prologue, syscallvm.Received(len(descriptors)))
+		descriptors = append(descriptors, tree)
+	}
 	if err := s.target.StartPrologue(prologue, descriptors...); err != nil {
 		return fmt.Errorf("mount the app's directory: %w", err)
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"strings"
 
@@ -19,7 +18,7 @@ const providerPackage = "sun/security/provider/"
 
 // openHeap returns nil unless the process has loaded a JVM.
 func openHeap(space *memory.Space) (*heap, error) {
-	index := slices.IndexFunc(space.Areas, func(area procfs.Area) bool { return path.Base(area.Path) == "libjvm.so" })
+	index := slices.IndexFunc(space.Areas, func(area procfs.Area) bool { return procfs.ParseBaseName(area.Path) == "libjvm.so" })
 	if index < 0 {
 		return nil, nil
 	}

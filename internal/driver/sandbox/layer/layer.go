@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,10 +34,7 @@ const (
 func Archive(output io.Writer, upper *os.Root, maxBytes int64) error {
 	archive := tar.NewWriter(output)
 	remainingBytes := maxBytes
-	err := fs.WalkDir(upper.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err != nil || name == "." {
-			return err
-		}
+	err := walkInCreationOrder(upper, ".", func(name string) error {
 		header, err := buildHeader(upper, name)
 		if err != nil {
 			return fmt.Errorf("save %q: %w", name, err)
@@ -54,6 +52,29 @@ func Archive(output io.Writer, upper *os.Root, maxBytes int64) error {
 		return err
 	}
 	return archive.Flush() // without the trailer, an unchanged directory is an empty stream
+}
+
+// walkInCreationOrder calls visit for each entry below directory, parents first. tmpfs lists the
+// newest entry first, so an extraction in this order reproduces the listing, which an open scan needs.
+func walkInCreationOrder(root *os.Root, directory string, visit func(name string) error) error {
+	var entries []fs.DirEntry
+	if err := withFile(root, directory, func(file *os.File) (err error) {
+		entries, err = file.ReadDir(-1)
+		return err
+	}); err != nil {
+		return err
+	}
+	for _, entry := range slices.Backward(entries) {
+		name := path.Join(directory, entry.Name())
+		err := visit(name)
+		if err == nil && entry.IsDir() {
+			err = walkInCreationOrder(root, name, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func buildHeader(upper *os.Root, name string) (*tar.Header, error) {

@@ -44,7 +44,7 @@ func (s *saver) saveFile(index int, inherited map[int]int) (err error) {
 		case strings.HasPrefix(open.path, "/proc/"):
 			file.Kind = image.FileProc
 		case fileType == unix.S_IFDIR:
-			err = checkDirectoryPosition(open, file.Position)
+			file.Position, err = s.saveDirectoryPosition(open, file.Position)
 		case fileType == unix.S_IFREG && !strings.HasPrefix(open.path, "/sys/"):
 			file.Inode, err = s.internMappedPath(open.path), checkDatabaseFile(open, flags)
 		}

@@ -94,7 +94,7 @@ func (s *saver) saveDirectory(directory string) error {
 	if err := errors.Join(err, checkExtendedAttributes(file, directory), file.Close()); err != nil {
 		return err
 	}
-	for _, name := range names {
+	for _, name := range slices.Backward(names) { // tmpfs lists the newest entry first. See hasReproducibleOffsets.
 		if err := s.saveEntry(path.Join(directory, name)); err != nil {
 			return err
 		}
@@ -154,24 +154,60 @@ func (s *saver) saveUnlinkedFile(open *openFile) (int, error) {
 		return 0, err
 	}
 	defer file.Close()
+	defer func() { _, _ = file.Seek(int64(open.info.GetInt("pos")), io.SeekStart) }() // the position was valid
+	return s.saveUnlinkedInode(file, open.path, &open.status)
+}
+
+// saveDeletedExecutable returns the index of the inode of p's executable, which had the name sandboxPath.
+func (s *saver) saveDeletedExecutable(p *process, sandboxPath string) (int, error) {
+	unsupported := newUnsupportedError("the deleted or replaced executable %q", sandboxPath)
+	if s.Suspension == nil || strings.HasPrefix(sandboxPath, "/memfd:") { // Clones would run an outdated version indefinitely.
+		return 0, unsupported
+	}
+	file, err := os.Open(procfs.FormatPath(p.hostPID, "exe"))
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", unsupported, err)
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return 0, err
+	}
+	_, hasOtherName := s.scratchInode[procfs.FileID{Device: status.Dev, Inode: status.Ino}]
+	if hasOtherName || status.Mode&0o500 != 0o500 { // The app's user owns the restored file.
+		return 0, unsupported
+	}
+	index, err := s.saveUnlinkedInode(file, sandboxPath, &status)
+	if err != nil {
+		return 0, err
+	}
+	inode := &s.state.Inodes[index]
+	if inode.Path != sandboxPath || inode.Target != "" {
+		return 0, unsupported
+	}
+	inode.IsExecutable = true
+	return index, nil
+}
+
+// saveUnlinkedInode saves file once, and returns the index of its inode. It changes the position of file.
+func (s *saver) saveUnlinkedInode(file *os.File, sandboxPath string, status *unix.Stat_t) (int, error) {
 	id, err := readMappedFileID(file)
 	if index, found := s.unlinkedInode[id]; found || err != nil {
 		return index, err
 	}
-	defer func() { _, _ = file.Seek(int64(open.info.GetInt("pos")), io.SeekStart) }() // the position was valid
 	inode := image.Inode{
-		Kind: image.InodeUnlinked, Path: open.path,
-		Mode: open.status.Mode & permissionBits, Size: uint64(open.status.Size),
-		ModTime: open.status.Mtim.Nano(), AccessTime: open.status.Atim.Nano(),
+		Kind: image.InodeUnlinked, Path: sandboxPath,
+		Mode: status.Mode & permissionBits, Size: uint64(status.Size),
+		ModTime: status.Mtim.Nano(), AccessTime: status.Atim.Nano(),
 	}
-	if strings.HasPrefix(open.path, "/memfd:") {
+	if strings.HasPrefix(sandboxPath, "/memfd:") {
 		if inode.Seals, err = unix.FcntlInt(file.Fd(), unix.F_GET_SEALS, 0); err != nil {
 			return 0, err
 		}
 	}
-	if path.Base(open.path) == "#"+strconv.FormatUint(id.Inode, 10) { // It is from O_TMPFILE, so linkat can give it a name.
-		if info, err := s.root.Lstat("." + path.Dir(open.path)); err == nil && info.IsDir() && info.Mode()&0o300 == 0o300 {
-			inode.Target = path.Dir(open.path)
+	if path.Base(sandboxPath) == "#"+strconv.FormatUint(id.Inode, 10) { // It is from O_TMPFILE, so linkat can give it a name.
+		if info, err := s.root.Lstat("." + path.Dir(sandboxPath)); err == nil && info.IsDir() && info.Mode()&0o300 == 0o300 {
+			inode.Target = path.Dir(sandboxPath)
 		}
 	}
 	if err := s.writeFileContent(&inode, file); err != nil {

@@ -174,10 +174,15 @@ func (s *saver) saveAttributes(p *process) error {
 	executable, deleted, err := s.readPathLink(p.hostPID, "exe")
 	if err != nil {
 		return err
-	} else if deleted {
-		return newUnsupportedError("the deleted or replaced executable %q", executable)
 	}
-	p.Executable = s.internPath(executable)
+	if deleted {
+		p.Executable, err = s.saveDeletedExecutable(p, executable)
+		if err != nil {
+			return err
+		}
+	} else {
+		p.Executable = s.internPath(executable)
+	}
 	p.Umask = int(p.status.GetNumber("Umask", 8))
 
 	const queryPersonality = 0xffffffff

@@ -14,7 +14,10 @@ import (
 
 // checkPathAccess rejects a path that a restore, which has the app's permissions, could not open again.
 func (s *saver) checkPathAccess(p *process) error {
-	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK, s.state.Inodes[p.Executable].Path: unix.X_OK}
+	accessByPath := map[string]uint64{p.WorkingDirectory: unix.X_OK}
+	if executable := &s.state.Inodes[p.Executable]; executable.Kind != image.InodeUnlinked {
+		accessByPath[executable.Path] = unix.X_OK
+	}
 	for _, descriptor := range p.Descriptors {
 		file := &s.state.Files[descriptor.File]
 		// A restore opens the descriptors of scratch files before it sets their modes.
@@ -79,24 +82,4 @@ func (s *saver) checkWatchedTaskFiles() error {
 		}
 	}
 	return nil
-}
-
-// checkDirectoryPosition rejects a partly read directory, whose entries have another order after a restore.
-func checkDirectoryPosition(open *openFile, position int64) error {
-	if position == 0 {
-		return nil
-	}
-	directory, err := unix.Open(open.formatProcPath(), unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(directory)
-	if _, err := unix.Seek(directory, position, unix.SEEK_SET); err != nil {
-		return err
-	}
-	size, err := unix.Getdents(directory, make([]byte, image.PageSize))
-	if size > 0 {
-		return newUnsupportedError("a partly read directory")
-	}
-	return err
 }

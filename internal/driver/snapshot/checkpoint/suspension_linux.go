@@ -29,6 +29,9 @@ type Suspension struct {
 	// VerifyConnection accepts an outbound TCP connection if its other end has no data in transit. If that
 	// end has closed the connection, it must repeat unreadData and the close when the restore connects.
 	VerifyConnection func(source, destination netip.AddrPort, unreadData []byte) error
+	// RecreatesDirectory, if set, reports whether the caller restores the directory at sandboxPath on a new
+	// tmpfs, by creating each entry once, in the reverse order of its listing.
+	RecreatesDirectory func(sandboxPath string) bool
 	// Commit is called when the image is complete. If it returns nil, the app never runs again.
 	Commit func() error
 }

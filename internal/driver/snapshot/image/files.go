@@ -36,6 +36,8 @@ type Inode struct {
 	Segments   []Segment // the content; the rest is zero
 	// MappingLock is the operation of a flock that only a mapping keeps, or 0.
 	MappingLock int
+	// IsExecutable marks an InodeUnlinked that is the executable of a process.
+	IsExecutable bool
 }
 
 // Descriptor is one entry of a process's descriptor table.

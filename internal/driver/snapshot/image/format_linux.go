@@ -43,6 +43,9 @@ type Summary struct {
 	Listener Socket
 	// DescriptorLimit is above every descriptor number that the app uses.
 	DescriptorLimit int
+	// DeletedExecutables has the path of each Inode with IsExecutable. If there is one, the
+	// restore program must start in the root of an empty file system whose mount is detached.
+	DeletedExecutables []string
 }
 
 // Summarize returns the summary of a valid state.
@@ -56,6 +59,11 @@ func (s *State) Summarize() Summary {
 	for index := range s.Files {
 		for _, watch := range s.Files[index].Watches {
 			summary.DescriptorLimit = max(summary.DescriptorLimit, watch.Number+1)
+		}
+	}
+	for index := range s.Inodes {
+		if s.Inodes[index].IsExecutable {
+			summary.DeletedExecutables = append(summary.DeletedExecutables, s.Inodes[index].Path)
 		}
 	}
 	return summary

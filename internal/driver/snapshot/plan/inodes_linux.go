@@ -42,6 +42,10 @@ func (c *compiler) createInodes() {
 			c.writeContent(description, descriptor, inode)
 			c.closeDescriptor(descriptor)
 		case image.InodeUnlinked:
+			if inode.IsExecutable {
+				c.createDeletedExecutable(description, index)
+				continue
+			}
 			descriptor := c.createUnlinkedFile(description, inode)
 			c.writeContent(description, descriptor, inode)
 			// Each description is reopened through /proc, which needs the owner's access.
@@ -61,6 +65,26 @@ func (c *compiler) createUnlinkedFile(description string, inode *image.Inode) sy
 	}
 	name := fmt.Sprintf("%.60s", strings.TrimPrefix(path.Base(inode.Path), "memfd:"))
 	return c.CallResult(description, unix.SYS_MEMFD_CREATE, name, unix.MFD_ALLOW_SEALING)
+}
+
+// createDeletedExecutable creates the file below the working directory: see image.Summary.DeletedExecutables.
+// /proc shows its path from the root of that detached mount, so /proc/self/exe has its original target.
+func (c *compiler) createDeletedExecutable(description string, index int) {
+	inode := &c.state.Inodes[index]
+	name := strings.TrimPrefix(inode.Path, "/")
+	for end := range len(name) {
+		if name[end] == '/' {
+			c.Call(description, unix.SYS_MKDIR, name[:end], 0o700)
+			defer c.Call(description, unix.SYS_RMDIR, name[:end])
+		}
+	}
+	writer := c.CallResult(description, unix.SYS_OPEN, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, 0o600)
+	c.writeContent(description, writer, inode)
+	c.Call(description, unix.SYS_FCHMOD, writer, inode.Mode)
+	c.Call(description, unix.SYS_UTIMENSAT, writer, 0, c.encodeFileTimes(inode), 0)
+	c.closeDescriptor(writer) // A file that is open for writing cannot be executed.
+	c.moveDescriptor(c.CallResult(description, unix.SYS_OPEN, name, unix.O_RDONLY), c.unlinkedInodes[index])
+	c.Call(description, unix.SYS_UNLINK, name)
 }
 
 // restoreInodeAttributes follows createFiles, which binds sockets and fills FIFOs.
