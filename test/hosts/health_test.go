@@ -38,9 +38,12 @@ func TestNodesWithFrozenDisksAreUnhealthyAndAvoided(t *testing.T) {
 		for _, node := range nodes {
 			pattern := regexp.MustCompile(node.Name + ` +\w+ +` + state)
 			harness.WaitUntil(t, node.Name+" is "+state, func() bool { return pattern.MatchString(cluster.RunCommand(t, "nodes")) })
-			response, err := harness.Fetch(http.DefaultClient, "http://"+node.AdminAddress+"/readyz")
-			require.NoError(t, err)
-			require.Equal(t, expectedStatus, response.Status, "%s", response.Body)
+			// A host learns of its new state only after the controllers have recorded it.
+			harness.WaitUntil(t, node.Name+" answers /readyz with "+http.StatusText(expectedStatus), func() bool {
+				response, err := harness.Fetch(http.DefaultClient, "http://"+node.AdminAddress+"/readyz")
+				require.NoError(t, err)
+				return response.Status == expectedStatus
+			})
 		}
 	}
 	unblockHost, unblockController := blockDiskProbe(t, nodes[0]), blockDiskProbe(t, nodes[1])
