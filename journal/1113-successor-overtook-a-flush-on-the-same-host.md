@@ -6,6 +6,8 @@
 
 **Fix.** It waits for all of them, for up to 2 s. The script then passed.
 
+The start also reports that wait to the gate, as in [1092](1092-wait-for-queued-stop-exceeds-wake-timeout.md). The gate otherwise takes a clone's wait of 2 s for a slow restore, and begins a second one. On a loaded machine, Django in `TestRealAppsBehaveAsInContainers` had two instances after such a wait, and the unused one prevented the next suspension.
+
 **Test.** `TestStartWaitsForASuspendedPredecessorWithoutConnections`.
 
 **Cost.** Up to 2 s for a start during such a stop, also on a host that then refuses it for lack of memory.

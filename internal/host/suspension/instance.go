@@ -33,7 +33,7 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
 type Instance struct {
-	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's queued stop.
+	// OnStartDelay, if set, is called before Start waits up to delay for a suspended predecessor's exit.
 	OnStartDelay func(delay time.Duration)
 
 	manager   *Manager
@@ -101,7 +101,7 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	}
 	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	m.waitForPredecessors(ctx, i.identity.ServiceKey)
+	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.OnStartDelay)
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
 	m.updateService(i.identity.ServiceKey, func(row *service) { i.initialRemoteStartCount = row.remoteStartCount })

@@ -217,7 +217,7 @@ func (f *fixture) applyToCatalog(update *clusterclient.Update) {
 
 func (f *fixture) startInstance() *Instance {
 	instance := f.Track(Identity{ServiceKey: serviceKey, ServiceIdentity: "web", Revision: 1, ShutdownTimeout: time.Second}, clusterv1.SuspendMode_SUSPEND_MODE_AUTO)
-	instance.OnStartDelay = func(delay time.Duration) { f.app.reportedStartDelay = delay }
+	instance.OnStartDelay = func(delay time.Duration) { f.app.reportedStartDelay = max(f.app.reportedStartDelay, delay) }
 	_, err := instance.Start(f.Context(), driver.RestoreSpec{Snapshot: fakeSnapshot{app: f.app}})
 	require.NoError(f, err)
 	return instance

@@ -123,6 +123,7 @@ func TestStartWaitsForASuspendedPredecessorWithoutConnections(t *testing.T) {
 		require.True(f, endIdleInstance(f.startInstance()))
 		f.applyRecords("host", 2)
 		f.startInstance()
+		require.Equal(f, handoverTimeout, f.app.reportedStartDelay)
 		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
 	})
 }

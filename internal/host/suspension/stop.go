@@ -128,13 +128,17 @@ func waitForLocks(ctx context.Context, entries []*entry) {
 
 // waitForPredecessors waits, up to handoverTimeout, for the stops of the service's suspended instances, and for an idle one
 // that has connections. They may store data or hold a lock that the new instance needs, or take a job that it enqueues.
-func (m *Manager) waitForPredecessors(ctx context.Context, key string) {
+// Before it waits for a stop, it calls onDelay, which may be nil.
+func (m *Manager) waitForPredecessors(ctx context.Context, key string, onDelay func(time.Duration)) {
 	var stopping []*entry
 	var idleProcess driver.Suspender
 	m.updateService(key, func(row *service) {
 		stopping = slices.Clone(row.stopping)
 		idleProcess = row.idleProcess
 	})
+	if len(stopping) > 0 && onDelay != nil {
+		onDelay(handoverTimeout)
+	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	waitForLocks(ctx, stopping)
