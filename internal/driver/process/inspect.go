@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,6 +75,24 @@ func (i *instance) DetectServerModel() (model driver.ServerModel) {
 	})
 	return model
 }
+
+var nodeOrPythonPath = regexp.MustCompile(`/(node|nodejs|python[0-9.]*t?)$`)
+
+// detectConnectionCloseSupport reports whether each process with a socket runs Node or CPython. It misses a renamed executable.
+func (i *instance) detectConnectionCloseSupport() (isSupported bool) {
+	visitProcesses(i.sandbox, func(process appProcess) bool {
+		if !process.hasSocket() {
+			return true
+		}
+		executablePath, _ := os.Readlink(procfs.FormatPath(process.pid, "exe")) // fails if the process has ended
+		isSupported = nodeOrPythonPath.MatchString(executablePath)
+		return isSupported
+	})
+	return isSupported
+}
+
+// SupportsConnectionClose implements driver.Inspector.
+func (i *instance) SupportsConnectionClose() bool { return i.snapshot.manifest.SupportsConnectionClose }
 
 func (p appProcess) hasSocket() bool {
 	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended

@@ -29,6 +29,7 @@ type Instance interface {
 	Exited() <-chan struct{}
 	IsCrashing() bool
 	DetectServerModel() driver.ServerModel
+	SupportsConnectionClose() bool
 	ForksPerConnection() bool
 	WaitForWorker(client netip.AddrPort)
 	WatchForCrash(client netip.AddrPort) driver.CrashWatch

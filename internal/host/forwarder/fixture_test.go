@@ -47,6 +47,7 @@ type fakeInstance struct {
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
 	hidesSockets     atomic.Bool
+	supportsClose    atomic.Bool
 	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
 }
@@ -60,6 +61,8 @@ func (i *fakeInstance) DetectServerModel() driver.ServerModel {
 }
 func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
+
+func (i *fakeInstance) SupportsConnectionClose() bool { return i.supportsClose.Load() }
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(i.isCrashing.Load())

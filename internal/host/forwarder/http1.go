@@ -47,6 +47,7 @@ type http1Relay struct {
 	isSuccessful     bool // the status is 2xx
 	isAcknowledging  bool
 	mustClose        bool
+	expectsAppClose  bool // the request says "Connection: close", and so does the response once it has begun
 	hasAppClosed     bool
 	isWriteClosed    bool
 }
@@ -65,7 +66,14 @@ func (c *http1Conn) beginExchange(owner *exchange) {
 func (c *http1Conn) sendHead(head *session.RequestHead) {
 	c.phase, c.framing, c.isHeadMethod = phaseHead, head.Framing, head.IsHeadMethod
 	c.hasRequestEnded = head.Framing == session.BodyNone
-	c.conn.Write(head.Text)
+	// A server that closes after its response would discard the unread part of a request body.
+	c.expectsAppClose = head.Framing == session.BodyNone && c.pool.endpoint.instance.SupportsConnectionClose()
+	if !c.expectsAppClose {
+		c.conn.Write(head.Text)
+		return
+	}
+	c.conn.Write(bytes.TrimSuffix(head.Text, []byte("\r\n")))
+	c.conn.Write([]byte("Connection: close\r\n\r\n"))
 }
 
 func (c *http1Conn) sendData(data []byte) {
@@ -132,7 +140,9 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 		}
 	}
 	if c.body.IsDone() {
-		c.mustClose = c.mustClose || consumed < len(data)
+		if consumed < len(data) {
+			c.mustClose, c.expectsAppClose = true, false
+		}
 		c.endResponse()
 	} else {
 		c.acknowledgeInput()
@@ -189,7 +199,8 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 	// and a request body that the app has left unread would corrupt the next request.
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
-	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
+	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody || c.expectsAppClose
+	c.expectsAppClose = c.expectsAppClose && !c.body.IsCloseDelimited() && bytes.EqualFold(response.GetValue(http1.FieldConnection), []byte("close"))
 	switch {
 	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
@@ -240,6 +251,10 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
+	if c.expectsAppClose {
+		// The last byte of a response can precede the end of its handler, which would take a FIN for the client's disconnect.
+		c.startLingering(appCloseTimeout)
+	}
 	isReusable := !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
 	c.http1Relay = http1Relay{}
 	c.completeExchange(trailers, isReusable)

@@ -1,0 +1,39 @@
+//go:build linux
+
+package differential
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/test/harness"
+)
+
+// delayedEndServer ends the response of /file only at the next request, which reports whether its socket was still open.
+const delayedEndServer = `
+let download;
+require("node:http").createServer((request, response) => {
+  if (request.url === "/file") {
+    download = response.writeHead(200, { "Content-Length": 2 });
+    download.write("ok");
+    return;
+  }
+  setTimeout(() => {
+    response.end(download?.socket?.writable ? "open" : "closed");
+    download?.end();
+  }, 100);
+}).listen(process.env.PORT);
+`
+
+func TestCompleteResponseIsNoDisconnect(t *testing.T) {
+	cluster := startCluster(t)
+	for _, startMode := range []string{"auto", "boot"} {
+		cluster.Deploy(t, startMode, getAppDirectory(t, ""), []string{"--idle-timeout=10m", "--start-mode=" + startMode}, []string{"node", "-e", delayedEndServer})
+		// An attempt fails if the machine stalls for longer than the host waits for the app's close.
+		harness.WaitUntil(t, "the handler keeps its connection after its last byte", func() bool {
+			require.EqualValues(t, "ok", cluster.Get(t, startMode, "/file").Body)
+			return cluster.Get(t, startMode, "/").Body == "open"
+		})
+	}
+}
