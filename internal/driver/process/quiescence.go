@@ -27,10 +27,14 @@ var (
 // waitUntilQuiescent returns nil after idleSampleCount consecutive samples in
 // which the app has no runnable thread and no outbound I/O in progress. If ctx
 // ends first, the error completes the phrase "the app was still".
+//
+// A sample reads the threads in turn, and misses work that passes to a thread that it has already read.
+// So the samples continue, up to longIdleSampleCount, until no thread has blocked since the previous one.
 func waitUntilQuiescent(ctx context.Context, box *sandbox.Sandbox, idleSampleCount int) error {
 	startTime, lastWork := time.Now(), errUsingCPU
 	sampler := workSampler{sandbox: box, eventCount: box.ReadEgressActivity().EventCount}
-	for idleCount, interval := 0, idleSampleInterval; idleCount < idleSampleCount; {
+	switchCount := 0
+	for idleCount, interval := 0, idleSampleInterval; idleCount < longIdleSampleCount; {
 		select {
 		case <-ctx.Done():
 			return lastWork
@@ -40,6 +44,13 @@ func waitUntilQuiescent(ctx context.Context, box *sandbox.Sandbox, idleSampleCou
 			idleCount, interval, lastWork = 0, computePollInterval(startTime), work
 		} else {
 			idleCount, interval = idleCount+1, idleSampleInterval
+		}
+		if idleCount >= idleSampleCount-1 {
+			previousCount := switchCount
+			switchCount = box.CountVoluntarySwitches()
+			if idleCount >= idleSampleCount && switchCount == previousCount {
+				return nil
+			}
 		}
 	}
 	return nil
