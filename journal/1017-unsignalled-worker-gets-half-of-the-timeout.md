@@ -6,12 +6,11 @@
 
 The wrapper is blocked in the same `wait` whether or not it has signalled the worker, and a permanent handler leaves no trace in procfs.
 
-**Fix.** During a stop, the host traces the workers that handle SIGTERM with `ptrace`, which reports each signal. If none has had one, and the wrappers only wait for children that existed before the stop, the workers get SIGTERM at once. Of the host's SIGTERM and a wrapper's, the tracer drops the second, which also protects a worker whose wrapper exits first. A first attempt dropped only the wrapper's copy, and failed when two threads took the copies at once. A worker that cannot be traced keeps the delay.
+**Failed attempt.** During a stop, the host traced the workers that handle SIGTERM with `ptrace`, which reports each signal. If none had had one, and the wrappers only waited for children, the workers got SIGTERM at once. The tracer also dropped a second SIGTERM. That fixed the script, but the `tracers` tester found two regressions, so it was undone:
+
+- A signal is not the only start of a shutdown. In `node server.js | node shipper.js` below a trap, the shipper finished 0 of 5 flushes at EOF, against 5 of 5 without the tracer. The case `worker that flushes at EOF` now covers that.
+- Each signal waited for the tracer's poll of 1 ms. Under `node --cpu-prof`, a flush of 2.5 s missed the timeout of 10 s in 4 of 4 stops.
 
 **Rejected.** Unchanged context switch counts prove nothing for a worker that polls a queue. Stopped workers cannot serve a trap that needs them. A later SIGKILL would break the promises in [1102](1102-redirected-input-halves-the-shutdown-timeout.md).
 
-**Open.** A wrapper that polls or runs an event loop may still need the worker, so it keeps its half. So does one that waits for a signalled worker. That is a [known issue](../docs/known-issues.md).
-
-**Test.** Four cases of `TestServerGetsOneSIGTERMUnderAnyWrapper` time out without the fix, and `shell that signals a worker last` is the control. `TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout` shows the rest.
-
-**Cost.** Such a stop occupies one thread of the host, which polls each traced thread every millisecond. Each signal to a worker waits for that poll.
+**Open.** It is a [known issue](../docs/known-issues.md), shown by `TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout`.

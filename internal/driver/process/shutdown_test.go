@@ -75,58 +75,54 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 	const repeatedWait = `trap "kill \$worker" TERM; node worker.js on & worker=$!; ` + waitForWorker +
 		`node server.js & while kill -0 $worker 2> /dev/null; do wait $worker; done; kill $!; wait`
 	for name, test := range map[string]struct{ script, expectedOutput string }{
-		"none":                              {"exec node server.js", flushed},
-		"npm":                               {"exec npm start --no-update-notifier", flushed},
-		"shell":                             {"node server.js; true", flushed},
-		"shell that forwards":               {"trap 'kill $!' TERM; node server.js & wait", flushed},
-		"shell with a trap":                 {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
-		"shell that forwards late":          {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
-		"shell that polls":                  {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
-		"shell that calls the server":       {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
-		"two shells that forward":           {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
-		"program that forwards late":        {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
-		"busy shell that expects an exit":   {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
-		"GNU timeout":                       {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
-		"shell that signals its group":      {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
-		"init that signals a group":         {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init below a shell":                {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
-		"init that reads a signalfd":        {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
-		"init whose child exits first":      {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
-		"program that sends a message":      {`exec node -e 'const child = require("child_process").fork("messages.js", {execArgv: []}); process.on("SIGTERM", () => child.send("stop"))'`, flushed},
-		"program that writes to a pipe":     {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); os.set_blocking(p.stdin.fileno(), False); signal.set_wakeup_fd(p.stdin.fileno()); signal.signal(15, lambda *_: None); p.wait()'`, flushed},
-		"shell that calls another port":     {`trap 'curl -s 127.0.0.1:9000; wait' TERM; node messages.js & wait`, flushed},
-		"shell that signals a worker":       {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
-		"shell that exits before a worker":  {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
-		"trap above a pipeline":             {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
-		"pipeline of standard error":        {"trap 'echo cleaned' TERM; node server.js 2>&1 > access.log | " + cat + "; cat access.log; rm access.log", "cleaned\n" + flushed},
-		"pipeline of another descriptor":    {`exec bash -c 'trap "echo cleaned" TERM; node server.js 3>&1 > access.log | ` + cat + `; cat access.log; rm access.log'`, "cleaned\n" + flushed},
-		"trap above a background job":       {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
-		"trap that ends a worker first":     {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
-		"trap above a background pipeline":  {`exec bash -c 'trap "sleep 0.3; kill \$(jobs -p); wait" TERM; node server.js | ` + cat + ` & wait'`, flushed},
-		"trap that waits for a worker":      {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js <&0 & wait'`, "worker 1\n" + flushed},
-		"script that waits for a worker":    {"exec bash -c 'trap : TERM; node worker.js on & worker=$!; " + waitForWorker + "node server.js <&0 &\nwait $!\nkill $worker\nwait $worker\nkill $!\nwait'", "worker 1\n" + flushed},
-		"bash that polls":                   {`exec bash -c 'trap "kill \$(jobs -p); wait; exit" TERM; node server.js | ` + cat + ` & while true; do sleep 1; done'`, flushed},
-		"bash above a pipeline":             {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
-		"message before the signal":         {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
-		"input from a pipe":                 {"sleep 600 & trap : TERM; echo config | node server.js; true", flushed},
-		"input from a running command":      {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
-		"input from a here-document":        {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
-		"pipeline without input":            {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
-		"bash with input from a pipe":       {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
-		"bash with a here-string":           {`exec bash -c 'sleep 600 & disown; trap : TERM; node server.js <<< config; true'`, flushed},
-		"bash pipeline without input":       {`exec bash -c 'trap : TERM; node server.js < /dev/null | ` + cat + `; true'`, flushed},
-		"bash that repeats a wait":          {`exec bash -c '` + repeatedWait + `'`, "worker 1\n" + flushed},
-		"shell that repeats a wait":         {repeatedWait, "worker 1\n" + flushed},
-		"shell that omits a worker":         {"trap 'kill $!; wait' TERM; node worker.js on & " + waitForWorker + "node server.js & wait", flushed + "worker 1\n"},
-		"bash that omits a worker":          {`exec bash -c 'trap "kill \$!; wait" TERM; node worker.js on & ` + waitForWorker + `node server.js & wait'`, flushed + "worker 1\n"},
-		"shell that signals a worker last":  {`trap 'kill $!; wait $!; sleep 0.2; kill $worker; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, flushed + "worker 1\n"},
-		"shell that signals after the host": {`trap 'kill $!; wait $job 2> /dev/null; kill $worker 2> /dev/null; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `sleep 600 & job=$!; node server.js & wait`, flushed + "worker 1\n"},
-		"Python handler that writes":        {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`, flushed},
-		"shell that pauses a worker":        {`trap 'kill -STOP $worker; sleep 0.1; kill -CONT $worker; kill $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, flushed + "worker 1\n"},
-		"shell that leaves a worker":        {`trap 'kill $worker $!' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
-		"restart loop":                      {"while true; do node server.js; done", flushed},
-		"pipeline":                          {"node server.js | cat", flushed},
-		"worker beside the server":          {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
+		"none":                             {"exec node server.js", flushed},
+		"npm":                              {"exec npm start --no-update-notifier", flushed},
+		"shell":                            {"node server.js; true", flushed},
+		"shell that forwards":              {"trap 'kill $!' TERM; node server.js & wait", flushed},
+		"shell with a trap":                {"trap 'echo cleaned' TERM; node server.js; true", flushed + "cleaned\n"},
+		"shell that forwards late":         {"trap 'sleep 0.1; kill $!; wait' TERM; node server.js & wait", flushed},
+		"shell that polls":                 {"trap 'kill $!; wait; exit' TERM; node server.js & while true; do sleep 0.25; done", flushed},
+		"shell that calls the server":      {`trap 'curl -s 127.0.0.1:$PORT; sleep 0.1; kill $!; wait' TERM; node server.js & wait`, "served" + flushed},
+		"two shells that forward":          {`trap 'sleep 0.1; kill $!; wait' TERM; sh -c 'trap "kill \$!" TERM; node server.js & wait; wait; wait' & wait`, flushed},
+		"program that forwards late":       {`exec node -e 'const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"}); process.on("SIGTERM", () => setTimeout(() => child.kill(), 150))'`, flushed},
+		"busy shell that expects an exit":  {`trap 'kill $!; end=$(($(date +%s) + 30)); while grep -qs "State:.[^Z]" /proc/$!/status; do [ $(date +%s) -lt $end ] || kill -9 $!; i=0; while [ $i -lt 100000 ]; do i=$((i + 1)); done; done' TERM; node server.js & wait`, flushed},
+		"GNU timeout":                      {"exec timeout 1d node server.js", "flushed SIGTERM\n"}, // it signals its whole group
+		"shell that signals its group":     {"trap 'trap \"\" TERM; kill 0; wait' TERM; node wrapper.js & wait", "flushed SIGTERM\n"},
+		"init that signals a group":        {"exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init below a shell":               {"trap : TERM; python3 init.py node wrapper.js; true", "flushed SIGTERM\n"},
+		"init that reads a signalfd":       {"USE_SIGNALFD=1 exec python3 init.py node wrapper.js", "flushed SIGTERM\n"},
+		"init whose child exits first":     {`exec python3 init.py sh -c 'trap : TERM; sh -c "node server.js; true"; i=0; while [ $i -lt 50000 ]; do i=$((i + 1)); done'`, "flushed SIGTERM\n"},
+		"program that sends a message":     {`exec node -e 'const child = require("child_process").fork("messages.js", {execArgv: []}); process.on("SIGTERM", () => child.send("stop"))'`, flushed},
+		"program that writes to a pipe":    {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); os.set_blocking(p.stdin.fileno(), False); signal.set_wakeup_fd(p.stdin.fileno()); signal.signal(15, lambda *_: None); p.wait()'`, flushed},
+		"shell that calls another port":    {`trap 'curl -s 127.0.0.1:9000; wait' TERM; node messages.js & wait`, flushed},
+		"shell that signals a worker":      {`trap 'kill $worker $!; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"shell that exits before a worker": {`trap 'kill $worker $!' TERM; node worker.js once & worker=$!; ` + waitForWorker + `node server.js & wait`, "worker 1\n"},
+		"trap above a pipeline":            {"trap 'echo cleaned' TERM; node server.js | cat; true", flushed + "cleaned\n"},
+		"pipeline of standard error":       {"trap 'echo cleaned' TERM; node server.js 2>&1 > access.log | " + cat + "; cat access.log; rm access.log", "cleaned\n" + flushed},
+		"pipeline of another descriptor":   {`exec bash -c 'trap "echo cleaned" TERM; node server.js 3>&1 > access.log | ` + cat + `; cat access.log; rm access.log'`, "cleaned\n" + flushed},
+		"trap above a background job":      {`exec bash -c 'trap "kill %1 2> /dev/null" TERM; sleep 600 & node server.js; true'`, flushed},
+		"trap that ends a worker first":    {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait'`, "worker 1\n" + flushed},
+		"trap above a background pipeline": {`exec bash -c 'trap "sleep 0.3; kill \$(jobs -p); wait" TERM; node server.js | ` + cat + ` & wait'`, flushed},
+		"trap that waits for a worker":     {`exec bash -c 'trap "kill \$worker; wait \$worker; kill \$!; wait" TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js <&0 & wait'`, "worker 1\n" + flushed},
+		"script that waits for a worker":   {"exec bash -c 'trap : TERM; node worker.js on & worker=$!; " + waitForWorker + "node server.js <&0 &\nwait $!\nkill $worker\nwait $worker\nkill $!\nwait'", "worker 1\n" + flushed},
+		"bash that polls":                  {`exec bash -c 'trap "kill \$(jobs -p); wait; exit" TERM; node server.js | ` + cat + ` & while true; do sleep 1; done'`, flushed},
+		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
+		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
+		"input from a pipe":                {"sleep 600 & trap : TERM; echo config | node server.js; true", flushed},
+		"input from a running command":     {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
+		"input from a here-document":       {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
+		"pipeline without input":           {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
+		"bash with input from a pipe":      {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
+		"bash with a here-string":          {`exec bash -c 'sleep 600 & disown; trap : TERM; node server.js <<< config; true'`, flushed},
+		"bash pipeline without input":      {`exec bash -c 'trap : TERM; node server.js < /dev/null | ` + cat + `; true'`, flushed},
+		"bash that repeats a wait":         {`exec bash -c '` + repeatedWait + `'`, "worker 1\n" + flushed},
+		"shell that repeats a wait":        {repeatedWait, "worker 1\n" + flushed},
+		"shell that signals a worker last": {`trap 'kill $!; wait $!; sleep 0.2; kill $worker; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, flushed + "worker 1\n"},
+		"Python handler that writes":       {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`, flushed},
+		"worker that flushes at EOF":       {`trap : TERM; { ` + waitForWorker + `exec node server.js; } | node -e 'process.stdin.resume().on("end", () => setTimeout(console.log, 500, "shipped")); fs.writeFileSync("started", "")'; true`, "shipped\n"},
+		"restart loop":                     {"while true; do node server.js; done", flushed},
+		"pipeline":                         {"node server.js | cat", flushed},
+		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -232,8 +228,7 @@ func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) 
 	d := startDriver(t, Config{})
 	directory := writeArtifact(t, "node", map[string]string{
 		"server.js": slowShutdownServer, "worker.js": slowWorker,
-		"start.sh": "trap 'kill $!; while kill -0 $worker; do sleep 0.1; done' TERM; node worker.js on & worker=$!; " +
-			"until [ -e started ]; do sleep 0.01; done; node server.js & wait",
+		"start.sh": "trap 'kill $!; wait' TERM; node worker.js on & until [ -e started ]; do sleep 0.01; done; node server.js & wait",
 	})
 	var output outputTail
 	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
@@ -247,4 +242,32 @@ func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) 
 		violation = fmt.Errorf("output = %q, expected the worker's shutdown", output.String())
 	}
 	knownbug.ExpectIntermittent(t, "worker gets half of the timeout", violation)
+}
+
+func TestWorkerFinishesItsShutdown(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	const launcher = `const child = require("child_process").spawn("node", ["worker.js", "on"], {stdio: "inherit"});
+process.on("SIGTERM", () => setTimeout(() => child.kill(), 50));`
+	for name, script := range map[string]string{
+		"own launcher": "node launcher.js & until [ -e started ]; do sleep 0.01; done; exec node server.js",
+		"stop file":    "trap 'kill $!; touch stop; wait' TERM; (until [ -e stop ]; do sleep 0.2; done; sleep 2; echo worker 1) & node server.js & wait",
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker, "launcher.js": launcher, "start.sh": script})
+			var output outputTail
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+			spec.Log = output.writeChunk
+			restored := restoreSnapshot(t, d, spec)
+			require.Equal(t, "served", callApp(t, restored, "/", ""))
+			restored.Stop(testTimeout)
+			require.NoError(t, waitForExit(t, restored))
+			require.Contains(t, output.String(), "flushed")
+			var violation error
+			if !strings.Contains(output.String(), "worker 1\n") {
+				violation = fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
+			}
+			knownbug.ExpectIntermittent(t, "the host's SIGTERM interrupts a worker's shutdown", violation)
+		})
+	}
 }

@@ -74,7 +74,6 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 	if initPID, err := s.ReadInitPID(); err == nil && len(wrappers) > 0 {
 		mapHostPIDs(initPID, delivery.hostPIDs)
 	}
-	delivery.traceWorkers(tree, handlers, servers, wrappers)
 	delivery.terminateServers(servers, wrappers)
 
 	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {
@@ -85,6 +84,19 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 		}
 	}
 	delivery.terminateOthers(tree, handlers, wrappers)
+}
+
+// terminateOthers takes the handlers among others, which caught SIGTERM before the shutdown. None of them was stopped, since a
+// wrapper may need it, so a forwarded signal is not visible. A wrapper that outlives the servers may be waiting for their shutdown.
+func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree) {
+	d.renewDeadline()
+	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
+	for pid, process := range handlers {
+		if !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
+			delete(others, pid)
+		}
+	}
+	others.sendSignal(unix.SIGTERM)
 }
 
 // openProcessTree lists the app's processes through a descriptor of the sandbox's
@@ -193,8 +205,6 @@ func (p appProcess) hasAnyDescriptor(targets []string) bool {
 func (p appProcess) getMainThreadDirectory() string {
 	return p.directory + "/task/" + filepath.Base(p.directory)
 }
-
-func (p appProcess) isAlive() bool { return processTree{0: p}.hasThreadOutside("Z", "X") }
 
 func (t processTree) hasProcess(pid int) bool { return t[pid].directory != "" }
 

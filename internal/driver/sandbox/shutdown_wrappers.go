@@ -36,7 +36,6 @@ type signalDelivery struct {
 	// signaled has the stopped processes on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
 	signaled      map[int]bool
 	initialShells map[int]shellState // see recordShellStates
-	tracer        *signalTracer      // see traceWorkers
 	killTime      time.Time
 	// deadline ends the wait for a wrapper that handles SIGTERM, and neither forwards it nor exits.
 	// A signal that it forwards later is the server's second.
