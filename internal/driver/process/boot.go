@@ -112,7 +112,9 @@ func (i *instance) completeBoot(ctx context.Context, prepare func(context.Contex
 	running, reportExit := context.WithCancelCause(ctx)
 	defer reportExit(nil)
 	go func() { reportExit(i.waitForSandbox()) }()
+	enableThrottle := i.sandbox.DisableLookupThrottle()
 	err := prepare(running, i)
+	enableThrottle()
 	if running.Err() != nil {
 		return fmt.Errorf("%w before it was ready", context.Cause(running))
 	}

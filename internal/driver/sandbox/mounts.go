@@ -56,7 +56,16 @@ func (s *Sandbox) openLayer(directory string, isArtifact bool) (int, error) {
 		return -1, err
 	}
 	defer unix.Close(descriptor)
+	s.artifactDirectory, s.releaseArtifact = directory, s.pool.artifacts.AddInstance(directory, s.cpuMillicores)
 	return s.pool.access.openLayer(s.slot, descriptor, "")
+}
+
+// DisableLookupThrottle is artifactfs.Filesystem.AddBoot. It follows MountApp, and enableThrottle must precede Release.
+func (s *Sandbox) DisableLookupThrottle() (enableThrottle func()) {
+	if s.pool.artifacts == nil {
+		return func() {}
+	}
+	return s.pool.artifacts.AddBoot(s.artifactDirectory)
 }
 
 // addMountApp mounts a writable overlay of layers, uppermost first, as the app's

@@ -47,6 +47,11 @@ type Sandbox struct {
 	view          resourceview.View
 	hostnames     Hostnames
 
+	cpuMillicores int
+	// These are set when the app's directory is mounted, if the pool has an artifact file system.
+	artifactDirectory string
+	releaseArtifact   func()
+
 	sampleAccessesOnce func() workingset.Accesses // set by StartRestore
 
 	// A restore holds its permit until the app both runs and has a connection.
@@ -82,6 +87,7 @@ func (s *Sandbox) receiveHandles() error {
 // activate makes an idle sandbox usable.
 func (s *Sandbox) activate(limits cgroup.Limits) error {
 	s.view, s.hostnames = resourceview.NewView(limits), newHostnames()
+	s.cpuMillicores = limits.CPUMillicores
 	s.slot.guard.SetMachine(s.view)
 	s.slot.guard.SetCPULimit(float64(limits.CPUMillicores) / 1000)
 	if err := s.receiveHandles(); err != nil || s.slot.group == nil {
@@ -310,6 +316,9 @@ func (s *Sandbox) kill() {
 func (s *Sandbox) close() {
 	s.releasePermit()
 	s.releaseEndpoint()
+	if s.releaseArtifact != nil {
+		s.releaseArtifact()
+	}
 	s.channel.Close()
 	if s.memory != nil {
 		s.target.StopTracking()

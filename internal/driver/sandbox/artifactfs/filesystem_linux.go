@@ -38,6 +38,7 @@ type Filesystem struct {
 	mount              *fusemount.Mount
 	server             *fuse.Server
 	nodes              nodeTable
+	budgets            budgetTable
 	listings           listingCache
 	firstLookup        sync.Once
 

@@ -63,14 +63,14 @@ func (f *Filesystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name strin
 	}
 	status := f.readAttributes(file, &out.Attr)
 	if status == fuse.ENOENT && parent != nil {
-		parent.waitForTokens(1)
+		f.budgets.getBudget(file.directory).throttleMissingName()
 		*out = fuse.EntryOut{EntryValid: attributeTimeout} // The kernel caches the absence for further instances.
 		return fuse.OK
 	}
 	if !status.Ok() {
 		return status
 	}
-	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size, parent), attributeTimeout, attributeTimeout
+	out.NodeId, out.EntryValid, out.AttrValid = f.nodes.addLookup(file, out.Size), attributeTimeout, attributeTimeout
 	if directories := f.nodes.selectEvictions(); directories != nil {
 		go f.evictNodes(directories) // It needs a lock that this request holds.
 	}
@@ -129,7 +129,7 @@ func (f *Filesystem) Read(_ <-chan struct{}, input *fuse.ReadIn, buffer []byte) 
 		return fuse.ReadResultData(nil), fuse.OK
 	}
 	if input.ReadFlags&fuse.READ_LOCKOWNER != 0 { // Only O_DIRECT sets it.
-		file.waitForTokens(1 + int(input.Size)/bytesPerToken)
+		f.budgets.getBudget(file.directory).waitForTokens(1 + int(input.Size)/bytesPerToken)
 	}
 	buffer = buffer[:min(uint64(input.Size), file.size-input.Offset)]
 	if err := f.config.Reader.ReadAt(file.directory, file.name, buffer, int64(input.Offset)); err != nil {

@@ -19,31 +19,74 @@ type emptyReader struct{ driver.ArtifactReader }
 func (emptyReader) Lstat(string, string) (fs.FileInfo, error)  { return nil, fs.ErrNotExist }
 func (emptyReader) ReadAt(string, string, []byte, int64) error { return nil }
 
-func TestOnlyRepeatableRequestsAreThrottled(t *testing.T) {
-	buffer := make([]byte, 1)
-	newRead := func(flags uint32) func(*Filesystem, fuse.InHeader, int) {
-		return func(f *Filesystem, header fuse.InHeader, _ int) {
-			f.Read(nil, &fuse.ReadIn{InHeader: header, Size: 1, ReadFlags: flags}, buffer)
-		}
+type requestSender func(f *Filesystem, header fuse.InHeader, index int)
+
+func newReadSender(flags uint32) requestSender {
+	return func(f *Filesystem, header fuse.InHeader, _ int) {
+		f.Read(nil, &fuse.ReadIn{InHeader: header, Size: 1, ReadFlags: flags}, make([]byte, 1))
 	}
+}
+
+func lookUpMissingName(f *Filesystem, header fuse.InHeader, index int) {
+	f.Lookup(nil, &header, strconv.Itoa(index), &fuse.EntryOut{})
+}
+
+// requireDelay sends requestCount requests for the artifact "app", after addInstances.
+func requireDelay(t *testing.T, expected time.Duration, requestCount int, sendRequest requestSender, addInstances func(*Filesystem)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &Filesystem{config: Config{Reader: emptyReader{}}, nodes: newNodeTable()}
+		f.firstLookup.Do(func() {})
+		addInstances(f)
+		time.Sleep(time.Minute) // fills the token bucket
+		header, startTime := fuse.InHeader{NodeId: f.nodes.addLookup(location{"app", "."}, 1)}, time.Now()
+		for index := range requestCount {
+			sendRequest(f, header, index)
+		}
+		require.InDelta(t, expected, time.Since(startTime), float64(10*time.Millisecond))
+	})
+}
+
+func TestOnlyRepeatableRequestsAreThrottled(t *testing.T) {
 	for name, test := range map[string]struct {
-		sendRequest func(f *Filesystem, header fuse.InHeader, index int)
+		sendRequest requestSender
+		isBooting   bool
 		expected    time.Duration
 	}{
-		"readahead":   {newRead(0), 0},
-		"direct read": {newRead(fuse.READ_LOCKOWNER), time.Second},
-		"missing name": {func(f *Filesystem, header fuse.InHeader, index int) {
-			f.Lookup(nil, &header, strconv.Itoa(index), &fuse.EntryOut{})
-		}, time.Second},
+		"readahead":              {newReadSender(0), false, 0},
+		"direct read":            {newReadSender(fuse.READ_LOCKOWNER), false, time.Second},
+		"direct read in a boot":  {newReadSender(fuse.READ_LOCKOWNER), true, time.Second},
+		"missing name":           {lookUpMissingName, false, time.Second},
+		"missing name in a boot": {lookUpMissingName, true, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := &Filesystem{config: Config{Reader: emptyReader{}}, nodes: newNodeTable()}
-			f.firstLookup.Do(func() {})
-			header, startTime := fuse.InHeader{NodeId: f.nodes.addLookup(location{"app", "."}, 1, nil)}, time.Now()
-			for index := range maxTokenCount + tokensPerSecond {
-				test.sendRequest(f, header, index)
-			}
-			require.InDelta(t, test.expected, time.Since(startTime), float64(10*time.Millisecond), name)
+		t.Run(name, func(t *testing.T) {
+			requireDelay(t, test.expected, 2500, test.sendRequest, func(f *Filesystem) {
+				f.AddInstance("app", 250)
+				if test.isBooting {
+					f.AddBoot("app")
+				}
+			})
 		})
 	}
+}
+
+func TestThrottleFollowsTheCPULimitsOfTheArtifactsInstances(t *testing.T) {
+	for name, test := range map[string]struct {
+		addInstances func(*Filesystem)
+		expected     time.Duration
+	}{
+		"below the minimum": {func(f *Filesystem) { f.AddInstance("app", 10) }, 3 * time.Second},
+		"half a core":       {func(f *Filesystem) { f.AddInstance("app", 500) }, time.Second},
+		"two instances":     {func(f *Filesystem) { f.AddInstance("app", 250); f.AddInstance("app", 250) }, time.Second},
+		"removed instance":  {func(f *Filesystem) { f.AddInstance("app", 500); f.AddInstance("app", 2000)() }, time.Second},
+		"completed boot":    {func(f *Filesystem) { f.AddInstance("app", 500); f.AddBoot("app")() }, time.Second},
+		"other artifact":    {func(f *Filesystem) { f.AddInstance("app", 500); f.AddInstance("other", 2000); f.AddBoot("other") }, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) { requireDelay(t, test.expected, 5000, lookUpMissingName, test.addInstances) })
+	}
+}
+
+func TestBudgetIsDeletedWithItsLastInstance(t *testing.T) {
+	var f Filesystem
+	f.AddInstance("app", 250)()
+	require.Empty(t, f.budgets.byDirectory)
 }
