@@ -30,6 +30,9 @@ func (d *Driver) startFromBootPlan(ctx context.Context, spec driver.RestoreSpec)
 	if appFailure, isAppFailure := errors.AsType[*driver.BuildError](err); isAppFailure {
 		return nil, fmt.Errorf("%w: %w", driver.ErrRestoreFailed, appFailure.Cause)
 	}
+	if err == nil {
+		booted.sandbox.RaiseListenBacklog(appPort) // All requests that have waited for the boot connect at once.
+	}
 	return booted, err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
@@ -25,6 +26,25 @@ func (s *Sandbox) visitSockets(selectSocket func(source, destination netip.AddrP
 			visitors[formatSocketLink(socket.Inode)] = visit
 		}
 	}
+	visitTreeSockets(initPID, visitors)
+}
+
+// RaiseListenBacklog gives the app's listeners on port the backlog of a restored listener.
+// A listener that it cannot access keeps the app's backlog.
+func (s *Sandbox) RaiseListenBacklog(port int) {
+	initPID, err := s.ReadInitPID()
+	if err != nil {
+		return
+	}
+	visitors := map[string]func(int){}
+	for _, listener := range listListeners(procfs.FormatPath(initPID, ""), port) {
+		visitors[formatSocketLink(listener.Inode)] = func(descriptor int) { _ = unix.Listen(descriptor, plan.ListenBacklog) }
+	}
+	visitTreeSockets(initPID, visitors)
+}
+
+// visitTreeSockets calls each of visitors, whose keys are link targets, once if initPID or a descendant has that socket.
+func visitTreeSockets(initPID int, visitors map[string]func(int)) {
 	for pids := []int{initPID}; len(pids) > 0 && len(visitors) > 0; {
 		visitProcessSockets(pids[0], visitors)
 		children, _ := procfs.ListChildren(pids[0])
