@@ -12,6 +12,8 @@ While its feed is interrupted, a router asks the service's replicas during the h
 
 A router that reaches neither a controller nor a host of this release cannot know, and presents the stored certificate.
 
+[1172](1172-certificate-after-a-move.md) and [1173](1173-certificate-of-a-deleted-project.md) correct what counts as a removal.
+
 ## Test
 
 `TestStaleRouterPresentsNoCertificateOfAPreviousOwner`, which now uses real nodes, and also covers a deleted service and a domain that has not moved.

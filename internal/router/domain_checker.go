@@ -21,6 +21,9 @@ import (
 const (
 	maxFeedAge         = 2 * clusterclient.HeartbeatInterval
 	domainCheckTimeout = time.Second
+	// feedWaitTimeout covers the follower's failover from a silent controller, which starts 1 s after maxFeedAge.
+	feedWaitTimeout   = 3 * time.Second
+	tablePollInterval = 100 * time.Millisecond
 )
 
 // domainChecker verifies the table's custom domains with hosts while the feed is interrupted.
@@ -34,6 +37,27 @@ type domainChecker struct {
 
 func (c *domainChecker) recordFeedMessage(*clusterv1.FeedUpdate) {
 	c.lastMessageTime.Store(new(time.Now()))
+}
+
+// refreshDomain returns domain unless a host reports its removal. It may have been added again since,
+// so the result is then the table's next entry for the name, or nil after feedWaitTimeout.
+func (c *domainChecker) refreshDomain(ctx context.Context, domain *routing.Domain) *routing.Domain {
+	if !c.isDomainRemoved(ctx, domain) {
+		return domain
+	}
+	ctx, cancel := context.WithTimeout(ctx, feedWaitTimeout)
+	defer cancel()
+	return c.waitForReplacement(ctx, domain)
+}
+
+func (c *domainChecker) waitForReplacement(ctx context.Context, domain *routing.Domain) *routing.Domain {
+	for ctx.Err() == nil {
+		if current := c.table.GetDomain(domain.GetRoute().Domain); current != domain {
+			return current
+		}
+		time.Sleep(tablePollInterval)
+	}
+	return nil
 }
 
 // isDomainRemoved reports whether its service has lost domain, according to the first replica that answers.

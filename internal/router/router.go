@@ -97,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer r.certificates.Close()
 	r.domains = &domainChecker{table: &r.table, identity: config.Identity}
-	r.certificates.IsDomainRemoved = r.domains.isDomainRemoved
+	r.certificates.RefreshDomain = r.domains.refreshDomain
 	accessLog, closeAccessLog, err := r.openAccessLog()
 	if err != nil {
 		return err

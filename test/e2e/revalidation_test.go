@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,13 +15,20 @@ import (
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
+func writeDatedPage(t *testing.T, directory, content string, offsetSeconds int64) {
+	t.Helper()
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	path := filepath.Join(directory, "page.txt")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000+offsetSeconds, 0)))
+}
+
 // deployDatedPage returns the Last-Modified of the deployed page.
 func deployDatedPage(t *testing.T, cluster *harness.Cluster, content string, offsetSeconds int64) string {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "page.txt")
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
-	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1_700_000_000+offsetSeconds, 0)))
-	cluster.Deploy(t, "site", filepath.Dir(path), nil, fileServerCommand)
+	directory := t.TempDir()
+	writeDatedPage(t, directory, content, offsetSeconds)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
 	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 }
 
@@ -87,15 +95,49 @@ func TestRunningRevisionConfirmsNoPageOfItsCanary(t *testing.T) {
 	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, canaryDate))
 }
 
-func TestCachedPageOfADeletedServiceIsReplaced(t *testing.T) {
+func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	expectStalePage := func(source, lastModified string) {
+		t.Helper()
+		var violation error
+		if revalidatePage(t, cluster, lastModified) == http.StatusNotModified {
+			violation = errors.New("the conditional request got 304")
+		}
+		knownbug.Expect(t, "a static file server confirms a cached page from "+source, violation)
+	}
 	date := deployDatedPage(t, cluster, "1", 0)
 	cluster.RunCommand(t, "delete", "site")
 	deployDatedPage(t, cluster, "2", 0)
-	var violation error
-	if revalidatePage(t, cluster, date) == http.StatusNotModified {
-		violation = errors.New("the conditional request got 304")
+	expectStalePage("a deleted service with the same name", date)
+
+	directory := t.TempDir()
+	writeDatedPage(t, filepath.Join(directory, "public"), "public", 100)
+	writeDatedPage(t, filepath.Join(directory, "maintenance"), "maintenance", 110)
+	deployWithSetup := func(setupCommand string) (lastModified string) {
+		cluster.Deploy(t, "site", directory, nil, []string{"sh", "-c", setupCommand + " && " + fileServerCommand[2]})
+		return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 	}
-	knownbug.Expect(t, "a static file server confirms a cached page of a deleted service with the same name", violation)
+	date = deployDatedPage(t, cluster, "3", 10)
+	deployWithSetup("cd public")
+	for source, setupCommand := range map[string]string{
+		"another directory of the same artifact": "cd maintenance",
+		"a file that the start command wrote":    "cp maintenance/page.txt /tmp && cd /tmp",
+	} {
+		lastModified := deployWithSetup(setupCommand)
+		cluster.RunCommand(t, "rollback", "site")
+		require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+		expectStalePage(source, lastModified)
+	}
+	writeDatedPage(t, directory, "2", 0)
+	deployWithSetup("true")
+	expectStalePage("a path that the replaced revision lacked", date)
+
+	date = deployDatedPage(t, cluster, "4", 200)
+	deployDatedPage(t, cluster, "5", 210)
+	for index := range 12 {
+		cluster.RunCommand(t, "update", "site", fmt.Sprintf("--idle-timeout=%dm", index+2))
+	}
+	deployDatedPage(t, cluster, "2", 0)
+	expectStalePage("a pruned revision", date)
 }

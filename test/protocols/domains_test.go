@@ -2,6 +2,7 @@ package protocols
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // waitForStatus waits until curl prints expectedStatus, since routers learn of domains asynchronously.
@@ -43,9 +45,15 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 	cluster := startCluster(t)
 	cluster.DeployTestApp(t, "next")
 	cluster.DeployTestApp(t, "deleted")
+	cluster.DeployTestApp(t, "replaced")
 	router := cluster.GetNode("router-0")
-	certificateFile, keyFile := createCertificate(t, "DNS:kept.test,DNS:moved.test,DNS:deleted.test")
-	for domain, service := range map[string]string{"kept.test": "app", "moved.test": "app", "deleted.test": "deleted"} {
+	certificateFiles := map[string]string{}
+	for domain, service := range map[string]string{
+		"kept.test": "app", "moved.test": "app", "sibling.test": "app", "released.test": "app",
+		"deleted.test": "deleted", "retired.test": "deleted", "replaced.test": "replaced",
+	} {
+		certificateFile, keyFile := createCertificate(t, "DNS:"+domain)
+		certificateFiles[domain] = certificateFile
 		cluster.RunCommand(t, "domain", "add", service, domain, "--certificate", certificateFile, "--key", keyFile)
 		harness.WaitUntil(t, "the router has stored "+domain, func() bool {
 			table, _ := os.ReadFile(filepath.Join(router.DataDir, "routing-table"))
@@ -55,7 +63,14 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 	cluster.SignalNode(router.Name, syscall.SIGSTOP)
 	cluster.RunCommand(t, "domain", "remove", "moved.test")
 	cluster.RunCommand(t, "domain", "add", "next", "moved.test")
+	for _, domain := range []string{"sibling.test", "retired.test", "released.test"} {
+		cluster.RunCommand(t, "domain", "add", "next", domain)
+	}
+	cluster.RunCommand(t, "domain", "remove", "released.test")
 	cluster.RunCommand(t, "delete", "deleted")
+	cluster.RunCommand(t, "delete", "replaced")
+	cluster.DeployTestApp(t, "replaced")
+	cluster.RunCommand(t, "domain", "add", "replaced", "replaced.test")
 	cluster.SignalNode("controller-0", syscall.SIGSTOP)
 	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
 	cluster.SignalNode(router.Name, syscall.SIGKILL)
@@ -63,18 +78,32 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 		return cluster.GetNode(router.Name).PID != router.PID && isListening(router.TLSAddress)
 	})
 
-	waitForStatus(t, "200", router.TLSAddress, "--cacert", certificateFile, "https://kept.test/")
-	for _, domain := range []string{"moved.test", "deleted.test"} {
-		// On a loaded machine, a check can time out.
-		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool {
-			connection, err := tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: domain, InsecureSkipVerify: true})
-			if err != nil {
-				return false
-			}
-			defer connection.Close()
-			return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
+	waitForStatus(t, "200", router.TLSAddress, "--cacert", certificateFiles["kept.test"], "https://kept.test/")
+	isSelfSigned := func(domain string) bool {
+		var connection *tls.Conn
+		harness.WaitUntil(t, "a handshake for "+domain+" succeeds", func() bool {
+			var err error
+			connection, err = tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: domain, InsecureSkipVerify: true})
+			return err == nil
 		})
+		defer connection.Close()
+		return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
 	}
+	for _, domain := range []string{"moved.test", "deleted.test", "replaced.test"} {
+		// On a loaded machine, a check can time out.
+		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool { return isSelfSigned(domain) })
+	}
+	for _, domain := range []string{"sibling.test", "retired.test"} {
+		require.False(t, isSelfSigned(domain), "%s moved within its project", domain)
+	}
+	isReleasedSelfSigned := isSelfSigned("released.test")
+	t.Run("removal after a move", func(t *testing.T) {
+		var violation error
+		if !isReleasedSelfSigned {
+			violation = errors.New("the router presented the stored certificate")
+		}
+		knownbug.Expect(t, "a stale router presents the certificate of a domain that moved within its project and was then removed", violation)
+	})
 }
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {

@@ -157,8 +157,10 @@ type ServiceRecord struct {
 	// cap_version and max_concurrency just before the cap was last lowered. Zero if they are unknown.
 	PreviousCapVersion     uint64 `protobuf:"varint,21,opt,name=previous_cap_version,json=previousCapVersion,proto3" json:"previous_cap_version,omitempty"`
 	PreviousMaxConcurrency uint32 `protobuf:"varint,22,opt,name=previous_max_concurrency,json=previousMaxConcurrency,proto3" json:"previous_max_concurrency,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The most recent domains that moved from this service to another of its project, oldest first. A delete keeps them.
+	MovedDomains  []string `protobuf:"bytes,23,rep,name=moved_domains,json=movedDomains,proto3" json:"moved_domains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -322,6 +324,13 @@ func (x *ServiceRecord) GetPreviousMaxConcurrency() uint32 {
 		return x.PreviousMaxConcurrency
 	}
 	return 0
+}
+
+func (x *ServiceRecord) GetMovedDomains() []string {
+	if x != nil {
+		return x.MovedDomains
+	}
+	return nil
 }
 
 type TrafficTarget struct {
@@ -693,7 +702,7 @@ var File_cluster_v1_service_proto protoreflect.FileDescriptor
 
 const file_cluster_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\x86\x06\n" +
+	"\x18cluster/v1/service.proto\x12\x11cirrus.cluster.v1\"\xab\x06\n" +
 	"\rServiceRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1e\n" +
@@ -719,7 +728,8 @@ const file_cluster_v1_service_proto_rawDesc = "" +
 	"project_id\x18\x10 \x01(\tR\tprojectId\x12%\n" +
 	"\x0efirst_revision\x18\x11 \x01(\x04R\rfirstRevision\x120\n" +
 	"\x14previous_cap_version\x18\x15 \x01(\x04R\x12previousCapVersion\x128\n" +
-	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\"\x8c\x01\n" +
+	"\x18previous_max_concurrency\x18\x16 \x01(\rR\x16previousMaxConcurrency\x12#\n" +
+	"\rmoved_domains\x18\x17 \x03(\tR\fmovedDomains\"\x8c\x01\n" +
 	"\rTrafficTarget\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\apercent\x18\x02 \x01(\rR\apercent\x12E\n" +

@@ -88,7 +88,7 @@ func (x *CheckDomainRequest) GetStoreRevision() int64 {
 
 type CheckDomainResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The service's record is newer than store_revision, and lacks the domain.
+	// After store_revision, the domain was removed from the service or deleted with it. A move within the project is no removal.
 	IsRemoved     bool `protobuf:"varint,1,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

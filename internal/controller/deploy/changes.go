@@ -201,6 +201,7 @@ func (d *Deployer) Delete(ctx context.Context, key string, request *cirrusv1.Del
 			CapVersion:     a.record.CapVersion + 1,
 			LastRevision:   a.record.LastRevision,
 			CreateRevision: a.record.CreateRevision,
+			MovedDomains:   a.record.MovedDomains,
 		}
 		return 0, nil
 	})

@@ -18,6 +18,8 @@ const (
 	// migrationParallelism lets etcd batch the fsyncs of MigrateDomainLists.
 	migrationParallelism = 32
 	migrationRetryDelay  = time.Second
+	// maxMovedDomainCount bounds ServiceRecord.moved_domains.
+	maxMovedDomainCount = 32
 )
 
 // checkFunc decides, inside store.View, whether previous may be replaced. previous may be nil.
@@ -49,7 +51,11 @@ func (r *Registry) planReplacement(txn *store.Transaction, previous, record *clu
 	record.PreviousServiceKeys = nil
 	if key := previous.GetServiceKey(); key != "" && key != record.ServiceKey {
 		record.PreviousServiceKeys = []string{key}
-		r.putDomainList(txn, key, slices.DeleteFunc(r.listNames(key), func(name string) bool { return name == record.Name }))
+		var movedNames []string
+		if !record.Deleted {
+			movedNames = []string{record.Name}
+		}
+		r.putDomainList(txn, key, slices.DeleteFunc(r.listNames(key), func(name string) bool { return name == record.Name }), movedNames...)
 	}
 	if !record.Deleted {
 		r.putDomainList(txn, record.ServiceKey, append(r.listNames(record.ServiceKey), record.Name))
@@ -65,10 +71,12 @@ func (r *Registry) listNames(serviceKey string) []string {
 }
 
 // putDomainList also makes txn conflict with a concurrent change or deletion of the service.
-func (r *Registry) putDomainList(txn *store.Transaction, serviceKey string, names []string) {
+func (r *Registry) putDomainList(txn *store.Transaction, serviceKey string, names []string, movedNames ...string) {
 	slices.Sort(names)
 	service := r.store.Services.Get(serviceKey)
 	service.Domains, service.Generation = slices.Compact(names), 0
+	movedNames = slices.DeleteFunc(slices.Concat(service.MovedDomains, movedNames), func(name string) bool { return slices.Contains(service.Domains, name) })
+	service.MovedDomains = movedNames[max(0, len(movedNames)-maxMovedDomainCount):]
 	r.store.Services.Expect(txn, serviceKey, service.StoreRevision)
 	r.store.Services.Put(txn, serviceKey, service)
 }

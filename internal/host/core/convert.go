@@ -20,6 +20,7 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 		FirstRevision:  naming.Revision(record.FirstRevision),
 		CapVersion:     record.CapVersion,
 		QueueTimeout:   time.Duration(record.QueueTimeoutNanos),
+		MovedDomains:   record.MovedDomains,
 	}
 	if record.Deleted {
 		return converted
@@ -28,6 +29,12 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 	if record.PreviousCapVersion+1 == record.CapVersion { // A controller that does not know these fields leaves them stale.
 		converted.PreviousCap = int(record.PreviousMaxConcurrency)
 	}
+	// A target inherits the dates of its predecessor, which still serves its existing connections.
+	var targetRanges []*clusterv1.DateRange
+	for _, target := range record.Traffic {
+		targetRanges = append(targetRanges, target.AmbiguousDates...)
+	}
+	supersededDates := dateset.New(targetRanges)
 	converted.Revisions = make([]gate.Revision, len(record.Revisions))
 	for i, revision := range record.Revisions {
 		converted.Revisions[i] = gate.Revision{
@@ -35,6 +42,7 @@ func ConvertService(record *clusterv1.ServiceRecord) gate.Record {
 			InstanceConcurrency: revision.InstanceConcurrency,
 			IdleTimeout:         time.Duration(revision.IdleTimeoutNanos),
 			Deadline:            time.Duration(revision.DeadlineNanos),
+			AmbiguousDates:      supersededDates,
 		}
 		for _, target := range record.Traffic {
 			if target.Revision == revision.Revision {

@@ -8,6 +8,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"cirrus.example/cirrus/internal/host/core/escrow"
@@ -240,13 +241,17 @@ func (c *Core) GetTotals() gate.Totals {
 	return totals
 }
 
-// CheckDomain reports whether the service key has lost domain after storeRevision.
+// CheckDomain reports whether the service key has lost domain after storeRevision, other than by a move within its project.
 func (c *Core) CheckDomain(key, domain string, storeRevision int64, now time.Duration) (isRemoved, isKnown bool) {
 	service := c.escrow.FindService(key)
 	if service == nil || !c.gate.CanAdmit(now) {
 		return false, false
 	}
-	return service.Record.Generation > storeRevision && !service.Record.Domains[domain], true
+	record := &service.Record
+	if record.Domains[domain] {
+		return record.CreateRevision > storeRevision, true // The domain was added to a later service with the same key.
+	}
+	return record.Generation > storeRevision && !slices.Contains(record.MovedDomains, domain), true
 }
 
 // GetGrantedSlots returns this host's share of the cap of the service key.

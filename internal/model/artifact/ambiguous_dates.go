@@ -13,7 +13,8 @@ import (
 // ListAmbiguousDates returns the modification times, in Unix seconds and ascending order, for which a file
 // server in serving could wrongly confirm a copy of a file of cached. That is so if serving has an older
 // file at the path, or one with the same time and other content. If it has none, a server may
-// fall back to another file, and the time counts if no file of serving is newer.
+// fall back to another file, and the time counts if no file of serving is newer. It also counts if
+// serving adds a file with that time, for whose path a client may have a fallback.
 func ListAmbiguousDates(ctx context.Context, fetch FetchFunc, cached, serving *Manifest) ([]int64, error) {
 	servingEntries, newestDate := map[string]*Entry{}, int64(math.MinInt64)
 	for index := range serving.Entries {
@@ -22,7 +23,18 @@ func ListAmbiguousDates(ctx context.Context, fetch FetchFunc, cached, serving *M
 		}
 	}
 	cachedReader, servingReader := newContentReader(fetch, cached), newContentReader(fetch, serving)
-	dates := map[int64]bool{}
+	dates, cachedDates, addedEntries := map[int64]bool{}, map[int64]bool{}, maps.Clone(servingEntries)
+	for _, entry := range cached.Entries {
+		if entry.isRegular() {
+			cachedDates[entry.getDate()] = true
+			delete(addedEntries, entry.Path)
+		}
+	}
+	for _, entry := range addedEntries {
+		if cachedDates[entry.getDate()] {
+			dates[entry.getDate()] = true
+		}
+	}
 	for index := range cached.Entries {
 		entry := &cached.Entries[index]
 		date, replacement := entry.getDate(), servingEntries[entry.Path]

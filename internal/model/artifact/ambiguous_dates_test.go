@@ -27,6 +27,7 @@ func TestListAmbiguousDates(t *testing.T) {
 		"same time and size":       {file{"page", "a", 20}, file{"page", "b", 20}, []int64{20}},
 		"change in a second blob":  {file{"page", large + "a", 20}, file{"page", large + "b", 20}, []int64{20}},
 		"removed by a newer build": {file{"page", "a", 20}, file{"other", "a", 21}, nil},
+		"added with a cached time": {file{"page", "a", 9}, file{"other", "a", 10}, []int64{10}},
 		"absent in an older build": {file{"page", "a", 20}, file{"other", "a", 19}, []int64{20}},
 	} {
 		t.Run(name, func(t *testing.T) {

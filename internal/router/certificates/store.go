@@ -35,8 +35,9 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	// IsDomainRemoved, if set before the first handshake, is asked before a domain's supplied certificate is used.
-	IsDomainRemoved func(context.Context, *routing.Domain) bool
+	// RefreshDomain, if set before the first handshake, is called before a domain's supplied certificate is used.
+	// It returns the domain's current entry, or nil if it was removed.
+	RefreshDomain func(context.Context, *routing.Domain) *routing.Domain
 
 	table         *routing.Table
 	files         []*keyPairFile
@@ -79,8 +80,8 @@ func (s *Store) BuildTLSConfig() *tls.Config {
 
 func (s *Store) selectCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 	domain := s.table.GetDomain(routing.NormalizeHost(hello.ServerName))
-	if domain != nil && domain.GetCertificate != nil && s.IsDomainRemoved != nil && s.IsDomainRemoved(hello.Context(), domain) {
-		domain = nil
+	if domain != nil && domain.GetCertificate != nil && s.RefreshDomain != nil {
+		domain = s.RefreshDomain(hello.Context(), domain)
 	}
 	if domain != nil && domain.GetCertificate != nil {
 		certificate, err := domain.GetCertificate()

@@ -50,6 +50,8 @@ type Record struct {
 	Revisions []Revision
 	// Domains is the set of the service's custom domains. It is nil if there is none.
 	Domains map[string]bool
+	// MovedDomains is ServiceRecord.moved_domains.
+	MovedDomains []string
 }
 
 // ConvertSlots returns how many of slots, which were granted under capVersion, are safe to use under this record.
@@ -75,7 +77,7 @@ type Revision struct {
 	IdleTimeout         time.Duration
 	// Deadline limits the duration of a lease.
 	Deadline time.Duration
-	// AmbiguousDates is TrafficTarget.ambiguous_dates.
+	// AmbiguousDates is TrafficTarget.ambiguous_dates. A superseded revision has those of all targets.
 	AmbiguousDates *dateset.Set
 }
 
