@@ -52,6 +52,15 @@ func TestDamagedSnapshotIsFetchedOrRebuilt(t *testing.T) {
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
 		corruptSnapshot(t, host)
 	}
+	// A rebuild can outlast the wake timeout, and continues for the next request.
+	harness.WaitUntil(t, "the snapshot is rebuilt", func() bool {
+		response := cluster.Get(t, "web", "/info")
+		if strings.HasPrefix(response.Body, "wake_timeout:") {
+			return false
+		}
+		require.Equal(t, http.StatusOK, response.Status, response.Body)
+		return true
+	})
 	require.NotEqual(t, firstBootID, wakeService(), "the app boots again when no copy is intact")
 }
 
