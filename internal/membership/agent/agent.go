@@ -17,6 +17,10 @@ import (
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
+// deregisterIntervalCount is the number of Timing.RenewInterval periods that Deregister
+// divides among the controllers as their timeouts. Each gets at least one.
+const deregisterIntervalCount = 5
+
 // clockOrigin is the time.Time that stands for a reading of zero of Config.ReadClock.
 var clockOrigin = time.Unix(0, 0)
 
@@ -191,8 +195,10 @@ func (a *Agent) StartDrain() {
 func (a *Agent) Deregister(ctx context.Context) error {
 	a.updateLease(func(lease *membership.Lease) { lease.AdvancePhase(membership.Stopped) })
 	var err error
-	for range a.config.Controllers.ListAddresses() {
-		if err = a.renewOnce(ctx, a.config.Timing.RenewInterval); err == nil {
+	addresses := a.config.Controllers.ListAddresses()
+	for range addresses {
+		timeout := a.config.Timing.RenewInterval * time.Duration(max(1, deregisterIntervalCount/len(addresses)))
+		if err = a.renewOnce(ctx, timeout); err == nil {
 			return nil
 		}
 	}
