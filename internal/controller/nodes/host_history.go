@@ -14,6 +14,8 @@ const (
 	// rebalanceDelay is how long a host that was fenced must be healthy before
 	// homes move to it for balance, so that an unstable host attracts none.
 	rebalanceDelay = 2 * time.Minute
+	// copyStallTimeout is how long a host may complete none of its copies before it counts as stalled.
+	copyStallTimeout = 30 * time.Second
 )
 
 // hostHistory is what the leader remembers about a host's recent failures. A
@@ -23,6 +25,16 @@ type hostHistory struct {
 	unavailableSince time.Time
 	hasFailed        bool
 	recoveredAt      time.Time
+	// joiningCount is the number of the host's joining replicas. At copyProgressAt it last fell or left zero.
+	joiningCount   int
+	copyProgressAt time.Time
+}
+
+func (h *hostHistory) recordJoiningCount(joiningCount int, now time.Time) {
+	if h.joiningCount == 0 || joiningCount < h.joiningCount {
+		h.copyProgressAt = now
+	}
+	h.joiningCount = joiningCount
 }
 
 // describeHost updates the history with record and returns the input for placement.
@@ -54,5 +66,6 @@ func (h *hostHistory) describeHost(record membership.Record, now time.Time) plac
 		h.unavailableSince = now
 	}
 	host.MayReturn = now.Sub(h.unavailableSince) < replaceDelay && !record.DrainRequested && !record.RemovalRequested
+	host.IsStalled = h.joiningCount > 0 && now.Sub(h.copyProgressAt) >= copyStallTimeout
 	return host
 }

@@ -116,11 +116,18 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	start = time.Now()
 	records := l.listShards()
 	shards := make([]placement.Shard, len(records))
+	joiningCounts := map[string]int{}
 	for index, record := range records {
+		for _, name := range record.GetJoining() {
+			joiningCounts[name]++
+		}
 		shards[index] = placement.Shard{
 			Index: uint32(index), Replicas: record.GetReplicas(), Home: record.GetHome(), Standby: record.GetStandby(),
 			Joining: record.GetJoining(), Leaving: record.GetLeaving(), Holders: record.GetHolders(),
 		}
+	}
+	for name, history := range l.histories {
+		history.recordJoiningCount(joiningCounts[name], start)
 	}
 	changes := placement.Plan(hosts, shards)
 	planDuration = time.Since(start)

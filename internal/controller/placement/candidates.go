@@ -51,7 +51,10 @@ func mixBits(value uint64) uint64 { return (value ^ value>>31) * 0x9e3779b97f4a7
 // findBest returns the host that should join s in place of excluded (which may
 // be nil) and its computeCost. It returns nil if every candidate is a replica already.
 func (c candidateIndex) findBest(s *shard, excluded *host) (*host, int) {
-	search := candidateSearch{shard: s, excluded: excluded}
+	return c.runSearch(candidateSearch{shard: s, excluded: excluded})
+}
+
+func (c candidateIndex) runSearch(search candidateSearch) (*host, int) {
 	for _, zone := range c {
 		search.visit(zone, 0)
 	}
@@ -59,10 +62,11 @@ func (c candidateIndex) findBest(s *shard, excluded *host) (*host, int) {
 }
 
 type candidateSearch struct {
-	shard    *shard
-	excluded *host
-	best     *host
-	bestCost int
+	shard        *shard
+	excluded     *host
+	skipsStalled bool
+	best         *host
+	bestCost     int
 }
 
 // visit descends the heap only below hosts that share a machine with a replica.
@@ -72,7 +76,8 @@ func (c *candidateSearch) visit(zone hostHeap, index int) {
 		return
 	}
 	host := zone[index]
-	if !slices.ContainsFunc(c.shard.replicas, func(r replica) bool { return r.host == host }) {
+	isSkipped := c.skipsStalled && host.isStalled
+	if !isSkipped && !slices.ContainsFunc(c.shard.replicas, func(r replica) bool { return r.host == host }) {
 		cost := c.shard.computeCost(host, c.excluded)
 		if c.best == nil || cost < c.bestCost || (cost == c.bestCost && isLessLoaded(host, c.best)) {
 			c.best, c.bestCost = host, cost

@@ -53,6 +53,8 @@ type Host struct {
 	MayReturn bool
 	// LacksSnapshots ranks the host like a joining replica in each of its shards.
 	LacksSnapshots bool
+	// IsStalled marks a host that has joining replicas, of which none has caught up recently.
+	IsStalled bool
 }
 
 // Shard is the placement of one shard. A shard without replicas is not placed yet.

@@ -31,6 +31,7 @@ type host struct {
 	condition      Condition
 	mayReturn      bool
 	lacksSnapshots bool
+	isStalled      bool
 	weight         int
 	// replicaCount excludes the shards that the host is leaving.
 	replicaCount int
@@ -64,7 +65,7 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 	for index, input := range hosts {
 		countByCondition[input.Condition]++
 		states[index] = host{name: input.Name, machine: internName(machines, input.Machine), zone: internName(zones, input.Zone), condition: input.Condition, mayReturn: input.MayReturn}
-		states[index].lacksSnapshots = input.LacksSnapshots
+		states[index].lacksSnapshots, states[index].isStalled = input.LacksSnapshots, input.IsStalled
 		states[index].weight = cmp.Or(input.Weight, averageWeight)
 		p.hostsByName[input.Name] = &states[index]
 	}

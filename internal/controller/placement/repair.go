@@ -59,6 +59,9 @@ func (p *planner) repairShard(s *shard) {
 	if s.leaving == nil && s.countStaying() > ReplicaCount {
 		p.markSurplus(s)
 	}
+	if (s.leaving == nil || s.leaving.isDrainingPermanently()) && p.copyBudget > 0 {
+		p.replaceStalledCopy(s)
+	}
 	p.dropReplicas(s)
 	p.hasSubstitutes = p.hasSubstitutes || s.countStaying() > ReplicaCount
 	s.repairHome()
@@ -91,6 +94,22 @@ func (p *planner) replaceSecondFailure(s *shard) {
 		hasFailure = hasFailure || r.condition >= Fenced
 	}
 }
+
+// replaceStalledCopy starts a second copy if a draining host waits for a stalled one. The stalled replica
+// stays until its successor has caught up, so a copy that is only slow is not restarted.
+func (p *planner) replaceStalledCopy(s *shard) {
+	stalledIndex := slices.IndexFunc(s.replicas, func(r replica) bool { return r.isStalled && r.isJoining && r.isLive() })
+	if stalledIndex < 0 || !slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isDrainingPermanently() && !r.isJoining }) {
+		return
+	}
+	stalled := s.replicas[stalledIndex].host
+	if host, _ := p.candidates.runSearch(candidateSearch{shard: s, excluded: stalled, skipsStalled: true}); host != nil {
+		p.addReplica(s, host, true)
+		p.setLeaving(s, stalled)
+	}
+}
+
+func (h *host) isDrainingPermanently() bool { return h.condition == Draining && !h.mayReturn }
 
 // markSurplus marks the newest live replica as leaving, unless it is the only
 // live one. A shard has a surplus when a host returns after it got a successor.
