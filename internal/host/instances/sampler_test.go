@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/fakedriver"
+	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -25,6 +28,28 @@ func TestRequestsForABusyInstanceReturnToTheRouter(t *testing.T) {
 		}
 	}
 	t.Fatal("spinning instances got the whole cap")
+}
+
+func TestStartThatWaitsForAPredecessorReportsNoCPUUse(t *testing.T) {
+	shell := newTestShell(t, &fakedriver.Driver{})
+	deployService(shell, "web", time.Hour)
+	suspensions := shell.config.Suspensions
+	suspensions.RecordRemoteStop("other", "web", time.Minute)
+	shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, make(channelWaiter, 10))
+	var usage driver.CPUUsage
+	require.Eventually(t, func() (isKnown bool) {
+		suspensions.RecordRemoteStop("other", "web", time.Minute)
+		if suspensions.DescribeService("web", 1, driver.StartDecision{}).Reason != "the service is awake" {
+			return false
+		}
+		shell.CallCore(func(*core.Core, time.Duration) {
+			for _, waiting := range shell.instances {
+				usage, isKnown = waiting.sampler.readUsage(gate.SampleRequest{})
+			}
+		})
+		return isKnown
+	}, time.Minute, time.Millisecond)
+	require.Zero(t, usage, "the first sample precedes the restore")
 }
 
 func TestSamplerAppliesTheRequestedWeight(t *testing.T) {

@@ -61,7 +61,9 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	logStore, logsError := logs.Open(t.TempDir())
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
 	records, start := catalog.New("host"), time.Now()
-	suspensions := suspension.New(suspension.Config{Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }})
+	suspensions := suspension.New(suspension.Config{
+		Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }, SendStartNotice: func(string, string, uint64) {},
+	})
 	shell, err := New(Config{
 		Core: core.NewDefaultConfig("host"), Driver: fake, Catalog: records, Logs: logStore, Usage: usage.NewMeter(nil),
 		Provisioner: provision.New(t.Context(), provision.Config{

@@ -33,8 +33,10 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
 type Instance struct {
-	// OnStartDelay, if set, is called before Start waits up to delay for a suspended predecessor's exit.
+	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's exit.
 	OnStartDelay func(delay time.Duration)
+	// BeforeRestore, if set, is called after those waits, directly before driver.Driver.Restore.
+	BeforeRestore func()
 
 	manager   *Manager
 	identity  Identity
@@ -102,6 +104,9 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
 	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.OnStartDelay)
+	if i.BeforeRestore != nil {
+		i.BeforeRestore()
+	}
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
 	m.updateService(i.identity.ServiceKey, func(row *service) { i.initialRemoteStartCount = row.remoteStartCount })
@@ -166,7 +171,12 @@ func (m *Manager) resumeSuspended(e *entry, spec driver.RestoreSpec) driver.Susp
 
 // MarkUnhealthy replaces MarkIdle for an instance that must stop. symptom completes "the last idle instance" in the status.
 func (i *Instance) MarkUnhealthy(symptom string) {
-	i.manager.updateService(i.identity.ServiceKey, func(*service) { i.refusalReason = "the last idle instance " + symptom })
+	i.manager.updateService(i.identity.ServiceKey, func(row *service) {
+		i.refusalReason = "the last idle instance " + symptom
+		if i.isRunning {
+			i.recordIdleLocked(row)
+		}
+	})
 }
 
 // MarkIdle reports that the gate stops the instance, which is healthy and has no request. From now
@@ -177,10 +187,7 @@ func (i *Instance) MarkIdle() {
 		if !i.isRunning {
 			return
 		}
-		i.endRunningLocked(row)
-		if row.runningCount == 0 {
-			row.idleProcess = i.process
-		}
+		i.recordIdleLocked(row)
 		if row.remoteStartCount != i.initialRemoteStartCount {
 			i.refusalReason = "ran beside one on another host" // which may have changed the data that this one has loaded
 			return
@@ -191,6 +198,13 @@ func (i *Instance) MarkIdle() {
 			i.entry = row.entry
 		}
 	})
+}
+
+func (i *Instance) recordIdleLocked(row *service) {
+	i.endRunningLocked(row)
+	if row.runningCount == 0 {
+		row.idleProcess = i.process
+	}
 }
 
 func (i *Instance) endRunningLocked(row *service) {
@@ -248,10 +262,7 @@ func (i *Instance) End(releaseFiles func()) (isTakenOver bool) {
 
 func (i *Instance) forgetIdleProcess(isTakenOver bool) {
 	if !isTakenOver {
-		select {
-		case <-i.process.Exited():
-		case <-i.manager.ctx.Done():
-		}
+		i.manager.notifyUntilExit(i.identity.ServiceKey, i.process.Exited())
 	}
 	i.manager.updateService(i.identity.ServiceKey, func(row *service) {
 		row.exitingCount--

@@ -79,12 +79,13 @@ type service struct {
 	hasRunDuringBoot bool
 	// remoteStartCount counts the calls of RecordRemoteStart.
 	remoteStartCount int
-	// idleProcess is the service's last instance from MarkIdle until it has exited or is taken over.
+	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
 	runningCount       int                    // calls of Track without their Instance.End
 	exitingCount       int                    // processes that have left runningCount, and have neither exited nor been taken over
+	slowExitCount      int                    // calls of notifyUntilExit that send notices
 	bootCount          int                    // calls of BeginBoot without their end
 	notices            *noticeState           // set while repeatNotices runs
 	remoteStops        map[string]*remoteStop // by host name
@@ -101,10 +102,12 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }
+
+func (s *service) needsNotices() bool { return s.isRunning() || s.slowExitCount > 0 }
 
 // New returns a manager that suspends nothing until it has an admission deadline.
 func New(config Config) *Manager {

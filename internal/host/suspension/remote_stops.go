@@ -17,7 +17,7 @@ const (
 // remoteStop is another host's latest report for one service. Guarded by Manager.mutex.
 type remoteStop struct {
 	startDelay  time.Duration
-	stopped     chan struct{} // closed by the final report
+	stopped     chan struct{} // closed by the final report or expiryTimer
 	expiryTimer *time.Timer
 }
 
@@ -49,6 +49,7 @@ func (m *Manager) addRemoteStopLocked(row *service, hostName, key string) *remot
 	stop.expiryTimer = time.AfterFunc(stopReportTimeout, func() {
 		m.updateService(key, func(row *service) {
 			if row.remoteStops[hostName] == stop {
+				close(stop.stopped)
 				delete(row.remoteStops, hostName)
 			}
 		})

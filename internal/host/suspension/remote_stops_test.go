@@ -125,6 +125,10 @@ func TestWaitForAStopOnAnotherHostIsBounded(t *testing.T) {
 		p.RecordRemoteStart(serviceKey)
 		require.Zero(p, p.other.measureStartDelay())
 	})
+	runPairTest(t, "by a stopReportTimeout that expires during the wait", func(p *hostPair) {
+		p.other.RecordRemoteStop("dead", serviceKey, maxStartDelay)
+		require.Equal(p, stopReportTimeout, p.other.measureStartDelay())
+	})
 	runPairTest(t, "by stopReportTimeout", func(p *hostPair) {
 		p.queueStop()
 		p.dropsMessages.Store(true)
@@ -139,7 +143,47 @@ func (p *hostPair) serveOnOtherHost(whileRunning func()) {
 	synctest.Wait()
 	whileRunning()
 	require.False(p, endIdleInstance(instance))
+	instance.process.Stop(0)
 	synctest.Wait()
+}
+
+func TestNoticesCoverAShutdownOnAnotherHost(t *testing.T) {
+	const shutdownDuration = 9*startNoticeInterval + startNoticeInterval/2
+	for name, beginShutdown := range map[string]func(*hostPair){
+		"of an idle instance": func(p *hostPair) {
+			p.applyHome("other")
+			go stopRunningInstance(p.startInstance())
+		},
+		"of a former home's suspended instance": func(p *hostPair) {
+			require.True(p, endIdleInstance(p.startInstance()))
+			time.Sleep(time.Minute)
+			p.applyHome("other")
+		},
+	} {
+		runPairTest(t, name, func(p *hostPair) {
+			home := p.other
+			home.app.start, p.app.shutdownDuration = p.app.start, shutdownDuration
+			home.applyHome("other")
+			beginShutdown(p)
+			exitTime := time.Now().Add(shutdownDuration)
+			synctest.Wait()
+			instance := home.startInstance()
+			time.Sleep(2 * startNoticeInterval)
+			require.False(p, endIdleInstance(instance), "during the shutdown")
+			instance.process.Stop(0)
+
+			time.Sleep(time.Until(exitTime) - startNoticeInterval/4)
+			require.True(p, endIdleInstance(home.startInstance()))
+			time.Sleep(time.Until(exitTime))
+			synctest.Wait()
+			instance = home.startInstance()
+			require.False(p, instance.IsResumed(), "suspended after the last periodic notice")
+
+			require.True(p, endIdleInstance(instance))
+			time.Sleep(time.Minute)
+			require.True(p, home.startInstance().IsResumed(), "started after the exit")
+		})
+	}
 }
 
 func TestHomeResumesNoInstanceAfterAnotherHostHasServed(t *testing.T) {
@@ -164,6 +208,35 @@ func TestHomeResumesNoInstanceAfterAnotherHostHasServed(t *testing.T) {
 	runPairTest(t, "and the suspension followed its last periodic notice", func(p *hostPair) {
 		p.serveOnOtherHost(func() { require.True(p, endIdleInstance(p.startInstance())) })
 		require.False(p, p.startInstance().IsResumed())
+	})
+}
+
+func TestFormerHomeNotifiesTheHomeOfAFastStop(t *testing.T) {
+	runPairTest(t, "that follows a suspension there", func(p *hostPair) {
+		require.True(p, endIdleInstance(p.startInstance()))
+		p.other.app.start = p.app.start
+		p.other.applyHome("other")
+		require.True(p, endIdleInstance(p.other.startInstance()))
+		p.applyHome("other")
+		synctest.Wait()
+		require.False(p, p.other.startInstance().IsResumed())
+	})
+}
+
+func TestNoticesCoverAShortShutdownOnAnotherHost(t *testing.T) {
+	runPairTest(t, "during which the home starts an instance", func(p *hostPair) {
+		predecessor := p.other.startInstance()
+		require.False(p, endIdleInstance(predecessor))
+		synctest.Wait()
+		instance := p.startInstance()
+		time.Sleep(startNoticeInterval / 2)
+		predecessor.process.Stop(0)
+		synctest.Wait()
+		var violation error
+		if endIdleInstance(instance) {
+			violation = errors.New("the home suspended an instance that ran during another host's shutdown")
+		}
+		knownbug.Expect(p.T, "no start notice follows a shutdown of less than 1 s", violation)
 	})
 }
 

@@ -68,20 +68,50 @@ func (m *Manager) BeginBoot(key string) (endBoot func()) {
 // The caller has counted its instance or build in the service's row.
 func (m *Manager) startNotices(key string) {
 	m.updateService(key, func(row *service) {
-		m.notifyHomeLocked(key)
+		m.startHomeNoticesLocked(row, key)
 		for hostName := range row.remoteStops {
 			m.config.SendStartNotice(hostName, key, 0)
 		}
-		if row.notices == nil {
-			row.notices = &noticeState{}
-			go m.repeatNotices(key, row.notices)
-		}
+	})
+}
+
+// startHomeNoticesLocked sends a notice, which is also the final one unless row.needsNotices.
+func (m *Manager) startHomeNoticesLocked(row *service, key string) {
+	if row.notices == nil {
+		row.notices = &noticeState{}
+		go m.repeatNotices(key, row.notices)
+	}
+	*row.notices = noticeState{finalSequence: m.notifyHomeLocked(key)}
+}
+
+// notifyUntilExit covers a shutdown, in which an app may store its data. It returns when exited is closed or m.ctx ends.
+// It misses one that is shorter than startNoticeInterval: that notice would race with the start
+// of a successor that has waited for the app's lock, and prevent its suspension at random.
+func (m *Manager) notifyUntilExit(key string, exited <-chan struct{}) {
+	select {
+	case <-exited:
+		return
+	case <-m.ctx.Done():
+		return
+	case <-time.After(startNoticeInterval):
+	}
+	m.updateService(key, func(row *service) {
+		row.slowExitCount++
+		m.startHomeNoticesLocked(row, key)
+	})
+	select {
+	case <-exited:
+	case <-m.ctx.Done():
+	}
+	m.updateService(key, func(row *service) {
+		row.slowExitCount--
+		m.sendFinalNoticeLocked(row, key)
 	})
 }
 
 // sendFinalNoticeLocked follows the end of an instance or build, because the home may have suspended its own since the previous notice.
 func (m *Manager) sendFinalNoticeLocked(row *service, key string) {
-	if row.notices != nil && !row.isRunning() {
+	if row.notices != nil && !row.needsNotices() {
 		*row.notices = noticeState{finalSequence: m.notifyHomeLocked(key)}
 	}
 }
@@ -101,7 +131,7 @@ func (m *Manager) repeatNotices(key string, notices *noticeState) {
 			if isUnreachable {
 				notices.retryCount = 0
 			}
-			isNotifying = row.isRunning() || notices.finalSequence != 0 && notices.retryCount < maxFinalNoticeRetries
+			isNotifying = row.needsNotices() || notices.finalSequence != 0 && notices.retryCount < maxFinalNoticeRetries
 			if !isNotifying {
 				row.notices = nil
 				return

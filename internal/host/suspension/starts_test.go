@@ -14,7 +14,7 @@ import (
 
 func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 	for name, runBoot := range map[string]func(*fixture){
-		"instance": func(f *fixture) { f.startInstance().End(nil) },
+		"instance": func(f *fixture) { stopRunningInstance(f.startInstance()) },
 		"build": func(f *fixture) {
 			defer f.BeginBoot(serviceKey)()
 			time.Sleep(f.app.bootDuration)
@@ -32,6 +32,11 @@ func TestBootNotifiesTheHomeUntilItEnds(t *testing.T) {
 			require.Equal(f, []string{"other", "other", "other"}, f.app.notifiedHomes, "at the start, after startNoticeInterval and at the end")
 		})
 	}
+}
+
+func stopRunningInstance(instance *Instance) {
+	instance.End(nil)
+	instance.process.Stop(0)
 }
 
 func (f *fixture) acknowledgeNotices() {
@@ -62,19 +67,19 @@ func TestInstanceNotifiesTheHome(t *testing.T) {
 			running := f.startInstance()
 			f.applyRecords("other", 1)
 			require.Equal(f, 60, f.countNotices(60*startNoticeInterval))
-			running.End(nil)
+			stopRunningInstance(running)
 			require.Zero(f, f.countNotices(time.Minute))
 		})
 	}
 	runTest(t, "of an earlier release a bounded number of times", func(f *fixture) {
 		f.applyRecords("other", 1)
-		f.startInstance().End(nil)
+		stopRunningInstance(f.startInstance())
 		require.Equal(f, maxFinalNoticeRetries, f.countNotices(time.Minute))
 	})
 	runTest(t, "after a partition that outlasts it", func(f *fixture) {
 		f.applyRecords("other", 1)
 		f.partitionFrom("other", time.Minute)
-		f.startInstance().End(nil)
+		stopRunningInstance(f.startInstance())
 		time.Sleep(time.Minute)
 		require.Positive(f, f.countNotices(time.Minute))
 		require.Zero(f, f.countNotices(time.Minute))
@@ -114,6 +119,14 @@ func TestWakeWaitsForAConnectedPredecessor(t *testing.T) {
 		time.AfterFunc(time.Second, func() { predecessor.process.Stop(0) })
 		f.startInstance()
 		f.requireCalls("start", "stop within 0s", "start")
+		require.Equal(f, handoverTimeout, f.app.reportedStartDelay)
+	})
+	runTest(t, "that left a request unanswered", func(f *fixture) {
+		predecessor := f.startInstance()
+		predecessor.MarkUnhealthy("left its last request unanswered")
+		time.AfterFunc(time.Second, func() { stopRunningInstance(predecessor) })
+		f.startInstance()
+		f.requireCalls("start", "stop within 0s", "start")
 	})
 }
 
@@ -129,11 +142,7 @@ func TestStartWaitsForASuspendedPredecessorWithoutConnections(t *testing.T) {
 }
 
 func TestDeploySuspendsNoBootBesideAnotherInstance(t *testing.T) {
-	runInstance := func(f *fixture) {
-		instance := f.startInstance()
-		instance.End(nil)
-		instance.process.Stop(0)
-	}
+	runInstance := func(f *fixture) { stopRunningInstance(f.startInstance()) }
 	doNothing := func(*fixture) {}
 	for name, test := range map[string]struct {
 		beforeBoot, duringBoot func(*fixture)

@@ -128,7 +128,7 @@ func waitForLocks(ctx context.Context, entries []*entry) {
 
 // waitForPredecessors waits, up to handoverTimeout, for the stops of the service's suspended instances, and for an idle one
 // that has connections. They may store data or hold a lock that the new instance needs, or take a job that it enqueues.
-// Before it waits for a stop, it calls onDelay, which may be nil.
+// Before it waits, it calls onDelay, which may be nil.
 func (m *Manager) waitForPredecessors(ctx context.Context, key string, onDelay func(time.Duration)) {
 	var stopping []*entry
 	var idleProcess driver.Suspender
@@ -136,13 +136,14 @@ func (m *Manager) waitForPredecessors(ctx context.Context, key string, onDelay f
 		stopping = slices.Clone(row.stopping)
 		idleProcess = row.idleProcess
 	})
-	if len(stopping) > 0 && onDelay != nil {
+	hasConnectedProcess := idleProcess != nil && idleProcess.HasOutboundConnection()
+	if (len(stopping) > 0 || hasConnectedProcess) && onDelay != nil {
 		onDelay(handoverTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	waitForLocks(ctx, stopping)
-	if idleProcess != nil && idleProcess.HasOutboundConnection() {
+	if hasConnectedProcess {
 		select {
 		case <-idleProcess.Exited():
 		case <-ctx.Done():
@@ -206,6 +207,13 @@ func (m *Manager) stopInstance(e *entry, cause error) {
 		defer releaseSlot()
 		defer time.AfterFunc(stopSlotTimeout, releaseSlot).Stop()
 	}
+	// The home may have moved. The final notice must precede the report of the exit, for which a successor may wait.
+	m.updateService(e.ServiceKey, func(row *service) { m.startHomeNoticesLocked(row, e.ServiceKey) })
+	var notifier sync.WaitGroup
+	exited := make(chan struct{})
+	notifier.Go(func() { m.notifyUntilExit(e.ServiceKey, exited) })
+	defer notifier.Wait()
+	defer close(exited)
 	m.waitForDelivery(process)
 	if omitsSleep && !isSleepHazard(cause) {
 		var err error
