@@ -17,3 +17,5 @@ disconnect at 5 ms, the app's log showed the wake's request in 2 of 2 runs. In o
 `TestInstanceSurvivesAnAbandonedLongPoll` shows the bug.
 
 **Tests.** `TestSuspensionAfterAnUnansweredRequest`, `TestResumedInstanceWithoutADeliveredRequestIsSuspended`, `TestUnhealthyInstanceKeepsTheResumeFailureBackoff`.
+
+**Cost.** One flag for each instance, and no change of format or protocol. Speed was not measured.

@@ -10,3 +10,5 @@
 
 Not fixed: readahead is not throttled, because all projects share its queue. An app that drops its own cache in a loop made the host use 0.38 cores.
 The cache of deployed files is now charged to the instance, so queries in a file of 200 MB with `--memory 128MiB` were 5 to 20 times slower. Before, they were fast only while the host had the file in its own cache.
+
+**Cost.** `O_DIRECT` reads and lookups of missing names wait once they exceed the [limit](../docs/using/sandbox.md). The cost of the other two fixes was not measured.

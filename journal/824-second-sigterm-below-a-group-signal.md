@@ -17,3 +17,7 @@ An init below another wrapper is still stopped. If it signals a group that has a
 ## Test
 
 Two cases of `TestServerGetsOneSIGTERMUnderAnyWrapper`. The third cause has no deterministic test.
+
+## Cost
+
+One more read of procfs in a shutdown. After a group signal, the server stays stopped while each further wrapper handles its own copy. That delay was not measured.

@@ -11,3 +11,5 @@ Found by the `recheck` tester, as a regression of [678](678-h2c-upload-buffered-
 **Open.** The same handler with status 200 still never gets the callback of `server.close`. Without GOAWAY, every answered upload would keep a connection for a minute, and a busy app would exhaust the host's 2,048 and lose buffered bodies again.
 
 **Test.** `TestH2CAppShutsDownAfterItAbandonsAnUpload`, `TestH2CAppClosesTheConnectionOfABodyThatItMayHaveBuffered`.
+
+**Cost.** An `h2c` app can lose a buffered body that it has not read 2 s after an error status, or 5 s after its response if the instance stops. Speed was not measured.

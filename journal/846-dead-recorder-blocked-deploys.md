@@ -9,3 +9,5 @@
 **Left.** A host that is dead for good looks like an early victim of a power loss, and a set cannot tolerate both. If such victims are dead before the controllers stop and two or three recorders remain, the restart needs all of them, as in 2161006.
 
 **Tests.** `TestCrashedHostsStayRecordersWhileTheSetNeedsThemToTolerateALoss`. `TestReadQuorumSurvivesASlowPowerLossThatDestroysOneMachine` is marked as a known bug.
+
+**Cost.** Availability: the smaller set tolerates fewer lost recorders at a restart, as described under Left. No format or protocol changes.

@@ -14,3 +14,7 @@ All twenty requests got 200 after 2.2 s, in one run.
 ## Test
 
 `TestExpiredQueueTimeoutRefusesNoYoungerRequest`, and `TestQueueTimeoutCountsFromTheArrivalAtTheRouter` for the flag.
+
+## Cost
+
+One more flag bit in a rejection, without a new protocol version. Younger requests at a full cap wait for their own queue timeout before a 429. Speed was not measured.

@@ -17,3 +17,7 @@ Before its first failure, a slow start looks like the slow restores of entry 820
 ## Test
 
 `TestBacklogBehindFailingStartsDoesNotCountAsDelivered` covers both parts.
+
+## Cost
+
+While starts fail, requests above the cap can wait for their timeout instead of getting a prompt 429. That was not measured.

@@ -17,3 +17,7 @@ Each loop still keeps one connection, or two for a client that returns after the
 ## Test
 
 `TestIdleConnectionsAreBoundedOverAllLoops` covers both parts.
+
+## Cost
+
+The other pools keep one idle connection fewer, so a returning client may need a new one. Speed was not measured.

@@ -24,3 +24,7 @@ An isolated connection is recorded as connected before the proxy approves its SY
 | After | 0 of 96 |
 
 `TestIsolatedConnectionHasNoEventAfterItsHandshake` fails without the change.
+
+## Cost
+
+None by the code: the same event is recorded earlier. Speed was not measured.

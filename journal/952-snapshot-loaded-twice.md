@@ -20,3 +20,7 @@ Each also repeated the verification. Both were found by reading, after the faili
 Only `load`, of which one runs at a time for a key, discards an outdated entry. It first checks whether the entry is current.
 
 Eight copies of the test on two cores failed 6 times in 50 s before, and never in 150 s after. `TestLateLoadKeepsTheVerifiedEntry` fails without the change.
+
+## Cost
+
+Each load of a snapshot first repeats the check of its entry. Speed was not measured.

@@ -24,3 +24,7 @@ If the first index is zero, `Seed` may still be running, so 36 words suffice.
 | All 607 words | 0 of 461 |
 
 `TestOnlyKnownSafeAppsAreCloned/Go_text_after_two_indexes` fails without the change. `Go_used_source` requires the hazard for a real source with the same indexes.
+
+## Cost
+
+A build reads 607 words for each candidate, instead of at most 72. Its duration was not measured.
