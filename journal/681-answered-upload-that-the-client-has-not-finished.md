@@ -9,3 +9,4 @@ The sentence that [543](543-answered-upload-loses-its-end.md) added to the manua
 ## Decision
 
 The code stays, and the manual has the condition. The request is an open stream of a live client, which can cancel it. Ending it would cut a stream that 2161006 keeps, and lose the body of an app that only pauses.
+It is also a [known issue](../docs/known-issues.md), shown by `TestUnfinishedAnsweredUploadEndsIfTheAppStopsReading`.

@@ -51,3 +51,15 @@ func TestLogsLeasesAndUsageNeverWakeAService(t *testing.T) {
 	require.Zero(t, getUsage("dormant").InstanceSeconds)
 	require.EqualValues(t, 1, sumHostMetric(t, cluster, "cirrus_host_restores_total"))
 }
+
+func TestLogsLeasesAndUsageWakeNoOtherReplica(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1})
+	cluster.DeployTestApp(t, "dormant")
+	cluster.RunCommand(t, "logs", "dormant")
+	cluster.RunCommand(t, "leases", "dormant")
+	usage, err := cluster.API.GetUsage(t.Context(), &cirrusv1.GetUsageRequest{Service: "dormant"})
+	require.NoError(t, err)
+	require.Zero(t, usage.InstanceSeconds)
+	require.Zero(t, sumHostMetric(t, cluster, "cirrus_host_restores_total"))
+}

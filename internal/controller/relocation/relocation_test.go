@@ -1,8 +1,10 @@
 package relocation
 
 import (
+	"errors"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +13,9 @@ import (
 	"cirrus.example/cirrus/internal/cluster/pki/pkitest"
 	"cirrus.example/cirrus/internal/controller/controllertest"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
+	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRouterWithOpenClientPortIsNotStopped(t *testing.T) {
@@ -46,4 +50,23 @@ func TestRegisteredRouterIsCalledUntilItIsRemoved(t *testing.T) {
 	}
 	require.Equal(t, []string{"registered"}, s.FormerNodes.ListKeys())
 	require.Equal(t, clusterv1.NodeState_NODE_STATE_REMOVED, s.Nodes.Get("unregistered").GetState(), "the failure detector waits for its requests")
+}
+
+func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
+	t.Parallel()
+	s, ip := storetest.Open(t), controllertest.NewLoopbackIP()
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	// A port without a listener gives the same ECONNREFUSED as a firewall's reject rule.
+	storetest.Put(t, s, s.FormerNodes, "filtered", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{
+		Name: "filtered", Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: ip + ":1", ClientAddress: ip + ":2",
+	}})
+	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
+	go func() { _ = announcer.Run(t.Context()) }()
+	var violation error
+	for deadline := time.Now().Add(3 * membership.DefaultTiming().FenceDelay()); violation == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if s.FormerNodes.Get("filtered").IsStopped {
+			violation = errors.New("IsStopped is set without any evidence but ECONNREFUSED")
+		}
+	}
+	knownbug.ExpectIntermittent(t, "a router whose firewall rejects both ports counts as stopped", violation)
 }

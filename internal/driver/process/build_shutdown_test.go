@@ -3,6 +3,7 @@
 package process
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBuildStopsConnectedInstancesGracefullyAndSendsThemNoProbe(t *testing.T) {
@@ -73,4 +75,18 @@ func TestAwaitedBuildDoesNotWaitForAShutdown(t *testing.T) {
 	case <-time.After(testTimeout):
 		t.Fatal("the build waits for the shutdown timeout")
 	}
+}
+
+func TestAwaitedBuildInBootModeDoesNotWaitForAShutdown(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	var output outputTail
+	spec := completeSpec(t, driver.BuildSpec{StartMode: driver.StartBoot, Environment: []string{"IGNORE_SIGTERM=1"}, ShutdownTimeout: 2 * time.Second, IsAwaited: true})
+	spec.Log = output.writeChunk
+	require.NoError(t, d.BuildSnapshot(t.Context(), spec))
+	var violation error
+	if strings.Contains(output.String(), "killing the app") {
+		violation = errors.New("the build lasted until the end of ShutdownTimeout")
+	}
+	knownbug.ExpectIntermittent(t, "a rebuild in boot mode waits for the shutdown timeout", violation)
 }

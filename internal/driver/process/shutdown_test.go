@@ -108,7 +108,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"bash that polls":                  {`exec bash -c 'trap "kill \$(jobs -p); wait; exit" TERM; node server.js | ` + cat + ` & while true; do sleep 1; done'`, flushed},
 		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
 		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
-		"input from a pipe":                {"sleep 600 & trap : TERM; echo config | node server.js; true", flushed},
+		"input from a pipe":                {"sleep 600 & trap 'kill $! 2> /dev/null' TERM; echo config | node server.js; true", flushed},
 		"input from a running command":     {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
 		"input from a here-document":       {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
 		"pipeline without input":           {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
@@ -270,4 +270,26 @@ process.on("SIGTERM", () => setTimeout(() => child.kill(), 50));`
 			knownbug.ExpectIntermittent(t, "the host's SIGTERM interrupts a worker's shutdown", violation)
 		})
 	}
+}
+
+func TestForegroundServerThatClosesItsPipeGetsTheWholeTimeout(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"server.js": `require("http").createServer((request, response) => response.end("served")).listen(process.env.PORT);
+process.once("SIGTERM", () => setTimeout(() => { console.error("flushed"); process.exit(); }, 2500));`,
+		"start.sh": "trap : TERM; node server.js > /dev/null | sleep 600; true",
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"bash", "start.sh"}, ReadinessPath: "/", ShutdownTimeout: time.Second})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(4 * time.Second) // The server needs 2.5 s.
+	_ = waitForExit(t, restored)   // The status depends on whether the server was killed.
+	var violation error
+	if !strings.Contains(output.String(), "flushed") {
+		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+	}
+	knownbug.ExpectIntermittent(t, "a server that has closed its end of a pipe gets half of the timeout", violation)
 }

@@ -1,6 +1,7 @@
 package forwarder
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/util/quota"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // answerBeforeReading returns the app's end of an exchange that its client has completed and left.
@@ -61,6 +63,33 @@ func TestAnsweredUploadEndsIfTheAppStopsReading(t *testing.T) {
 		answered.router.loop.Call(func() { answered.upload.stallDuration += answeredUploadTimeout })
 		return f.leaseCount.Load() == 0
 	}, testTimeout, 10*time.Millisecond)
+}
+
+func TestUnfinishedAnsweredUploadEndsIfTheAppStopsReading(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	upload := f.startCall("queued", chunkedHead)
+	waiter := <-f.waiters
+	f.routerLoop.Call(func() { upload.stream.Write(make([]byte, 1000)) })
+	f.waitForPong()
+	waiter.Deliver(f.grant)
+	conn, err := f.instance.listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.ReadFull(conn, make([]byte, len(chunkedHead.Text)))
+	require.NoError(t, err)
+	_, _ = io.WriteString(conn, okResponse)
+	require.True(t, upload.waitUntil(func(r result) bool { return r.hasEndedEarly || r.hasEnded }).hasEndedEarly)
+
+	answered := waiter.(*exchange)
+	var violation error
+	for range 10 {
+		answered.router.loop.Call(func() { answered.upload.stallDuration += answeredUploadTimeout })
+		time.Sleep(maxUploadPollInterval / 5)
+	}
+	if f.leaseCount.Load() > 0 {
+		violation = errors.New("the lease outlasts answeredUploadTimeout")
+	}
+	knownbug.Expect(t, "an answered upload that its client cannot finish keeps its slot", violation)
 }
 
 func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {

@@ -1,6 +1,7 @@
 package artifactfs
 
 import (
+	"errors"
 	"io/fs"
 	"strconv"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // emptyReader finds no name, and reads zeros.
@@ -31,9 +33,13 @@ func lookUpMissingName(f *Filesystem, header fuse.InHeader, index int) {
 	f.Lookup(nil, &header, strconv.Itoa(index), &fuse.EntryOut{})
 }
 
-// requireDelay sends requestCount requests for the artifact "app", after addInstances.
 func requireDelay(t *testing.T, expected time.Duration, requestCount int, sendRequest requestSender, addInstances func(*Filesystem)) {
-	synctest.Test(t, func(t *testing.T) {
+	require.InDelta(t, expected, measureDelay(t, requestCount, sendRequest, addInstances), float64(10*time.Millisecond))
+}
+
+// measureDelay sends requestCount requests for the artifact "app", after addInstances.
+func measureDelay(t *testing.T, requestCount int, sendRequest requestSender, addInstances func(*Filesystem)) (delay time.Duration) {
+	synctest.Test(t, func(*testing.T) {
 		f := &Filesystem{config: Config{Reader: emptyReader{}}, nodes: newNodeTable()}
 		f.firstLookup.Do(func() {})
 		addInstances(f)
@@ -42,8 +48,9 @@ func requireDelay(t *testing.T, expected time.Duration, requestCount int, sendRe
 		for index := range requestCount {
 			sendRequest(f, header, index)
 		}
-		require.InDelta(t, expected, time.Since(startTime), float64(10*time.Millisecond))
+		delay = time.Since(startTime)
 	})
+	return delay
 }
 
 func TestOnlyRepeatableRequestsAreThrottled(t *testing.T) {
@@ -89,4 +96,12 @@ func TestBudgetIsDeletedWithItsLastInstance(t *testing.T) {
 	var f Filesystem
 	f.AddInstance("app", 250)()
 	require.Empty(t, f.budgets.byDirectory)
+}
+
+func TestRepeatedReadaheadOfOnePageIsThrottled(t *testing.T) {
+	var violation error
+	if measureDelay(t, 20_000, newReadSender(0), func(f *Filesystem) { f.AddInstance("app", 250) }) == 0 {
+		violation = errors.New("20,000 reads at offset 0 had no delay")
+	}
+	knownbug.Expect(t, "an app that drops its page cache uses the host's CPU without a limit", violation)
 }
