@@ -1,11 +1,9 @@
-# 1213: Starts that waited for a predecessor blocked other wakes
+# 1213: Starts that wait for a predecessor block other wakes
 
 **Found by** the `successors` tester. After an update of 24 suspended services with slow shutdowns on a host with eight wake slots, an unrelated wake took 5.3 s instead of 18 ms.
 
-**Cause.** The CPU sampler treated the wait for a predecessor as a wait for a sandbox. It reported no sample, so the start kept its slot.
+**Cause.** The CPU sampler treats the wait for a predecessor as a wait for a sandbox. It reports no sample, so the start keeps its slot.
 
-**Fix.** It reports no CPU use until the restore begins, as during a download. The script then passed.
+**Failed attempt.** The sampler reported no CPU use until the restore began, as during a download, which freed the slot. The script passed, but nothing took a slot again. The `handovers` tester updated 24 services on one CPU: all booted at once and timed out, and the first 200 took 40 s instead of 7. That is worse, so the change was undone.
 
-**Test.** `TestStartThatWaitsForAPredecessorReportsNoCPUUse`.
-
-**Cost.** Waits that end together can start more restores at once than there are slots, as downloads can.
+**Open.** A fix must queue the start again after its wait. Starts whose downloads end together may have the same defect; that was not tested. `TestStartThatWaitsForAPredecessorReportsNoCPUUse` shows the [known issue](../docs/known-issues.md).

@@ -52,12 +52,10 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.unlockCore(now)
 	}
 	i.suspension.OnStartDelay = func(delay time.Duration) {
-		i.sampler.beginStartDelay()
 		now := s.lockCore()
 		s.core.ReportStartDelay(i.id, delay, now)
 		s.unlockCore(now)
 	}
-	i.suspension.BeforeRestore = func() { i.sampler.beginRestore() }
 	if i.suspension.MayResume() {
 		reportResume()
 	}

@@ -14,8 +14,8 @@ import (
 // cpuSampler answers the gate's sample requests for one instance. It is safe for concurrent use.
 type cpuSampler struct {
 	mutex sync.Mutex
-	// controller is nil while the instance's files are obtained or it waits for a predecessor, which counts as
-	// no use of the CPU, and then while isAwaitingSandbox, which the host's own CPU time decides.
+	// controller is nil while the instance's files are obtained, which counts as no use of
+	// the CPU, and then while isAwaitingSandbox, which the host's own CPU time decides.
 	controller        driver.CPUController
 	isAwaitingSandbox bool
 	hasLowWeight      bool
@@ -25,13 +25,6 @@ type cpuSampler struct {
 func (c *cpuSampler) beginRestore() func(driver.CPUController) {
 	c.setController(nil)
 	return c.setController
-}
-
-// beginStartDelay frees the instance's wake slot until the next beginRestore.
-func (c *cpuSampler) beginStartDelay() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.controller, c.isAwaitingSandbox = nil, false
 }
 
 func (c *cpuSampler) setController(controller driver.CPUController) {

@@ -35,8 +35,6 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 type Instance struct {
 	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's exit.
 	OnStartDelay func(delay time.Duration)
-	// BeforeRestore, if set, is called after those waits, directly before driver.Driver.Restore.
-	BeforeRestore func()
 
 	manager   *Manager
 	identity  Identity
@@ -104,9 +102,6 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
 	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	if i.BeforeRestore != nil {
-		i.BeforeRestore()
-	}
 	process, err := m.config.Driver.Restore(ctx, spec)
 	i.process, _ = process.(driver.Suspender)
 	m.updateService(i.identity.ServiceKey, func(row *service) { i.initialRemoteStartCount = row.remoteStartCount })
