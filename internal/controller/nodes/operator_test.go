@@ -128,3 +128,28 @@ func TestDrainedHostServesUntilAnotherHasACopy(t *testing.T) {
 	}
 	knownbug.Expect(t, "a drain begins before the host's shards have another copy", err)
 }
+
+func TestRemovalWaitsForACopyWhileItsHostRestarts(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	putHost := func(name string, state clusterv1.NodeState) {
+		storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{
+			Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: state, Phase: clusterv1.NodePhase(membership.Running),
+		})
+	}
+	putHost("removed", clusterv1.NodeState_NODE_STATE_ACTIVE)
+	putHost("successor", clusterv1.NodeState_NODE_STATE_ACTIVE)
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"removed", "successor"}, Joining: []string{"successor"}})
+	service := New(s, Config{})
+	require.ErrorIs(t, service.requestRemoval(t.Context(), "removed", false), errOnlyCopy)
+
+	putHost("removed", clusterv1.NodeState_NODE_STATE_SUSPECT)
+	if err := service.requestRemoval(t.Context(), "removed", false); err != nil {
+		require.ErrorIs(t, err, errOnlyCopy)
+	}
+	var violation error
+	if s.Nodes.Get("removed").Draining {
+		violation = errors.New("the host with the only copy returns as draining")
+	}
+	knownbug.Expect(t, "a crash of the removed host ends the wait for another copy", violation)
+}
