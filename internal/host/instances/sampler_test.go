@@ -1,8 +1,8 @@
 package instances
 
 import (
-	"errors"
 	"context"
+	"errors"
 	"testing"
 	"time"
 
