@@ -275,7 +275,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 518 [Large certificates made a feed message of 64 MB](518-feed-message-of-large-certificates.md)
 - 519 [Page loads were misjudged without `Referer` or without TLS](519-page-load-detection.md)
 - 520 [A woken app sent the time of its snapshot as `Date`](520-stale-date.md)
-- 521 [Open: a stale router presents a previous owner's certificate](521-stale-certificate.md)
+- 521 [A stale router presented a previous owner's certificate](521-stale-certificate.md)
 - 522 [A deploy cut the end of a grpc-js stream](522-goaway-cuts-grpc-js.md)
 - 523 [The idle timeout canceled a stream that was being read](523-slow-http2-reader-canceled.md)
 - 524 [A deploy cut the streams of Java's HttpClient](524-goaway-cuts-java-httpclient.md)
@@ -434,10 +434,11 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 686 [A secret that was deleted from `cirrus.toml` returned](686-secret-deleted-from-file-returned.md)
 - 687 [A canceled job reset a closed WebSocket](687-canceled-job-reset-a-websocket.md)
 - 688 [A removal beside a restarting host lost the snapshots](688-removal-beside-a-restarting-host.md)
-- 689 [Downloads on a slow link never finish (open)](689-slow-link-never-finishes-downloads.md)
+- 689 [Downloads on a slow link never finished](689-slow-link-never-finishes-downloads.md)
 - 690 [What the bug fixes cost together](690-cost-of-the-fixes.md)
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 - 692 [A paused node delayed the end of `cirrus dev`](692-paused-node-delayed-dev-shutdown.md)
+- 693 [The leak test counted a descriptor that was being closed](693-leak-test-counted-a-closing-descriptor.md)
 
 ## Bugs: membership and recovery
 
@@ -511,7 +512,7 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 775 [A secret that is not UTF-8 was retried for two minutes](775-values-that-are-not-utf-8.md)
 - 776 [A flag could not override a secret of `cirrus.toml`](776-flags-override-file-secrets.md)
 - 777 [The release archive's Go examples did not build](777-release-archive-examples.md)
-- 778 [304 for a page that a deploy or rollback has changed (open)](778-stale-validators.md)
+- 778 [304 for a page that a deploy or rollback had changed](778-stale-validators.md)
 - 779 [Deleting a project lowered the cluster's usage](779-usage-of-deleted-projects.md)
 - 780 [An app's log could still control the terminal](780-terminal-controls-in-logs.md)
 - 781 [A tiny quota became unlimited](781-quota-rounded-to-unlimited.md)
@@ -641,10 +642,49 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1071 [A shutdown of all nodes discarded queued stops](1071-cluster-shutdown-discarded-queued-stops.md)
 - 1072 [A stop did not reserve a heap that had grown over several wakes](1072-heap-of-several-wakes-not-reserved.md)
 - 1080 [A suspension froze a handler whose client had disconnected](1080-suspension-froze-an-abandoned-handler.md)
-- 1090 [A successor on another host overtakes a draining host's queued stop (open)](1090-successor-overtakes-stop-on-draining-host.md)
-- 1091 [One stop's unused reservation refuses other wakes (open)](1091-one-stop-refuses-other-wakes.md)
-- 1092 [The wait for a queued stop exceeds the wake timeout (open)](1092-wait-for-queued-stop-exceeds-wake-timeout.md)
+- 1090 [A successor on another host overtakes a draining host's queued stop](1090-successor-overtakes-stop-on-draining-host.md)
+- 1091 [One stop's unused reservation refuses other wakes](1091-one-stop-refuses-other-wakes.md)
+- 1092 [The wait for a queued stop exceeds the wake timeout](1092-wait-for-queued-stop-exceeds-wake-timeout.md)
 - 1100 [One project's closed, unread WebSockets fill a router](1100-closed-websockets-fill-the-router.md)
 - 1101 [A job killed before the upgrade resets a WebSocket](1101-job-killed-before-the-upgrade-resets-a-websocket.md)
 - 1102 [Redirected standard input halves the shutdown timeout](1102-redirected-input-halves-the-shutdown-timeout.md)
 - 1103 [A suspension freezes the handler of an aborted upload](1103-suspension-freezes-the-handler-of-an-aborted-upload.md)
+- 1110 [A lost start notice left a stale instance suspended](1110-lost-start-notice-kept-a-stale-instance.md)
+- 1111 [Stopping a paused local cluster lost a suspended instance](1111-stop-of-a-paused-local-cluster.md)
+- 1112 [A deploy suspended its boot beside a running instance](1112-deploy-suspended-its-boot-beside-an-instance.md)
+- 1113 [A successor overtook a flush on the same host](1113-successor-overtook-a-flush-on-the-same-host.md)
+- 1114 [The home suspended a stale instance after a short failover](1114-home-suspended-a-stale-instance-after-a-failover.md)
+- 1115 [After a router's crash, a suspension froze a running handler](1115-router-crash-froze-a-handler.md)
+- 1120 [An app's exit after its close frame reset a WebSocket](1120-exit-after-a-close-frame-reset-a-websocket.md)
+- 1121 [Node drops an answered upload during a pause of its host](1121-node-drops-a-paused-answered-upload.md)
+- 1122 [A complete response looked like a disconnect to the app](1122-complete-response-looked-like-a-disconnect.md)
+- 1130 [Two slow hosts held every download slot](1130-slow-hosts-held-download-slots.md)
+- 1131 [A removal moved homes before their copies existed](1131-removal-moved-homes-before-copies.md)
+- 1132 [A host was ready although it had not replaced its snapshots](1132-ready-without-snapshots.md)
+- 1133 [A removal could not be repeated after `cirrus recover`](1133-repeated-removal-after-recover.md)
+- 1134 [Retries of failing boots kept an upgraded host unready](1134-failing-boots-stalled-upgrade.md)
+- 1135 [An upgrade refused the requests of an app that holds a lock](1135-rebuild-backoff-outlasted-lock.md)
+- 1136 [A service with lost files blocked the removal of its hosts](1136-lost-files-blocked-removal.md)
+- 1137 [One host's full disk blocks the removal of another](1137-full-disk-blocks-removal.md)
+- 1140 [The host's SIGTERM interrupts a worker's shutdown](1140-host-signal-interrupts-a-worker.md)
+- 1150 [A preempted thread looked idle](1150-waiting-thread-looked-idle.md)
+- 1151 [A scrub lost the history of a snapshot's wakes](1151-scrub-lost-the-history-of-wakes.md)
+- 1152 [A test counted on one wake for one request](1152-one-request-woke-two-replicas.md)
+- 1153 [A sample of quiescence could miss work that passes between threads](1153-sample-missed-a-handover.md)
+- 1172 [An untrusted certificate after a domain's move](1172-certificate-after-a-move.md)
+- 1173 [A stale router presented a deleted project's certificate](1173-certificate-of-a-deleted-project.md)
+- 1174 [304 on an existing connection, and for an added file](1174-remaining-stale-validators.md)
+- 1190 [The throttle on missing names failed a Bundler app's deploy](1190-lookup-throttle-failed-a-deploy.md)
+- 1191 [A burst overflowed a booted instance's accept queue](1191-backlog-of-a-booted-instance.md)
+- 1200 [A stalled copy gets a successor](1200-stalled-copy-gets-a-successor.md)
+- 1201 [A router gave its only controller 1 s to record its exit](1201-deregistration-timeout.md)
+- 1202 [A test required a rebuild within the wake timeout](1202-rebuild-outlasted-the-wake-timeout.md)
+- 1203 [A restore reuses revision numbers (open)](1203-restore-reuses-revision-numbers.md)
+- 1210 [After an aborted upload, a wake overtook its predecessor's flush](1210-wake-overtook-flush-of-unhealthy-instance.md)
+- 1211 [The home suspended an instance that started during another host's shutdown](1211-notices-ended-before-a-remote-shutdown.md)
+- 1212 [A wait for a predecessor that was not suspended counted as a slow restore](1212-wait-for-an-idle-predecessor-was-not-reported.md)
+- 1213 [Starts that wait for a predecessor block other wakes](1213-waiting-start-occupied-a-wake-slot.md)
+- 1214 [A start kept waiting for a stop whose report had expired](1214-start-waited-for-an-expired-stop-report.md)
+- 1220 [A crash during a removal drains the host with the only copy](1220-crash-during-removal-drains-the-only-copy.md)
+- 1221 [A paused download is reset after the app's close](1221-paused-download-is-reset.md)
+- 1222 [With four hosts, one full disk blocks the removal of another host](1222-one-full-disk-blocks-a-removal.md)
