@@ -69,3 +69,15 @@ So the median wake takes twice as long as with 2161006. The rise since 3511250 i
 | HAProxy, beside c60e16e | 184, 193, 190 | 0.94, 0.99, 1.00 | 4.2, 4.3, 4.6 |
 
 With c60e16e the p90 was 31, 34 and 38 ms, against 2.7, 2.1 and 2.6. Latency includes the generator's lag, whose p99 was 53, 68 and 54 ms with c60e16e and at most 2.9 in every other run. The cause was not investigated.
+
+## From fd32a55 to eabcf02
+
+The command for wakes, on a new VM. Only the start of each report was kept, so these are the wakes before the load, not the single wakes above. Each new median is within the old range, except that of first wakes, which is 2 ms higher.
+
+| | fd32a55 | eabcf02 |
+| --- | --- | --- |
+| First wakes, p50 in ms | 40.6, 41.3, 35.9 | 41.2, 43.1, 46.2 |
+| Later wakes without load, p50 in ms | 30.0, 25.3, 22.6 | 28.3, 26.6, 27.6 |
+| Their p99 | 122, 113, 100 | 109, 110, 124 |
+| CPU time of a wake, its idle time and its release, ms | 187, 187, 159 | 189, 167, 183 |
+| Warm requests beside wakes, p50 in ms | 1.33, 1.10, 1.08 | 1.07, 0.97, 1.16 |
