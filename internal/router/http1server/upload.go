@@ -109,6 +109,6 @@ func (h *uploadTimerHandler) OnTimer() {
 
 func (c *connection) failUpload(message string) {
 	c.exchange.RejectBody(rewrite.Refusal{Description: failure.Description{
-		Name: "upload_stalled", Status: http.StatusGatewayTimeout, Delivery: failure.DeliveryUnknown, RetryAfter: true, Message: message,
+		Name: "upload_stalled", Status: http.StatusGatewayTimeout, Delivery: failure.DeliveryUnknown, Message: message,
 	}})
 }

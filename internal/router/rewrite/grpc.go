@@ -73,7 +73,7 @@ func (r *Refusal) selectGRPCCode() codes.Code {
 		return codes.DeadlineExceeded
 	case r.Code == failure.ServiceNotFound:
 		return codes.Unimplemented
-	case r.RetryAfter && r.Delivery == failure.DeliveryNone:
+	case r.Code != failure.None && r.Delivery == failure.DeliveryNone:
 		return codes.Unavailable
 	}
 	return codes.Internal

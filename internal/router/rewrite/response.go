@@ -83,7 +83,7 @@ func (r *Refusal) Format(id *session.RequestID) (head *session.ResponseHead, bod
 	text = http1.AppendField(text, "Cirrus-Delivery", r.Delivery)
 	if r.Location != "" {
 		text = http1.AppendField(append(text, "Retry-After: 0\r\n"...), "Location", r.Location)
-	} else if r.RetryAfter {
+	} else {
 		text = append(text, "Retry-After: 1\r\n"...)
 	}
 	return &session.ResponseHead{Text: appendRequestID(text, id), Status: status, BodyLength: int64(len(body))}, body

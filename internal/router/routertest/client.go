@@ -118,7 +118,7 @@ func (r Result) RequireRefusal(t *testing.T, code failure.Code) {
 	require.Equal(t, expected.Name, r.Header.Get("Cirrus-Error"))
 	require.Equal(t, expected.Status, r.StatusCode)
 	require.Equal(t, expected.Delivery, r.Header.Get("Cirrus-Delivery"))
-	require.Equal(t, expected.RetryAfter, r.Header.Get("Retry-After") != "")
+	require.NotEmpty(t, r.Header.Get("Retry-After"))
 }
 
 // RawClient is a plain TCP connection to the router.
