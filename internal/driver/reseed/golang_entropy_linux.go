@@ -11,7 +11,7 @@ import (
 )
 
 // findGoEntropyUse reports any use of crypto/rand. The result may be a pool, a seed or a prefix of
-// identifiers, which no search can find. Calls of the functions of math/rand leave no trace, and are missed.
+// identifiers, which no search can find. Calls of the functions of math/rand/v2 leave no trace, and are missed.
 func findGoEntropyUse(space *memory.Space) {
 	const readFunction, readFunctionBeforeGo124 = "crypto/internal/sysrand.Read", "crypto/rand.(*reader).Read"
 	// BoringCrypto and the OpenSSL backends of other Go distributions bypass readFunction, which stays linked.

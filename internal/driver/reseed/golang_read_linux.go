@@ -3,6 +3,7 @@ package reseed
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,16 +14,33 @@ import (
 
 // patchGoReadBuffer discards the bytes that math/rand.Read has kept from its last value. The global Rand has two
 // interfaces that each point to a runtimeSource, and then readVal and readPos.
+// The first call of a function of math/rand allocates it, so its existence is a hazard.
 func patchGoReadBuffer(space *memory.Space) {
 	const maxUnreadCount, countOffset = 6, 5 * memory.WordSize
-	for address := range space.FindWords(func(word uint64) bool { return word <= maxUnreadCount }) {
-		readField := func(index uint64) uint64 { return space.ReadWord(address - countOffset + index*memory.WordSize) }
-		if readField(1) == 0 || readField(3) == 0 || readField(0) == readField(2) || readField(4)>>(8*space.ReadWord(address)+7) != 0 {
+	isRuntimeSource := map[uint64]bool{}
+	programStart, programEnd := uint64(math.MaxUint64), uint64(0)
+	for _, area := range space.Areas {
+		if area.Path == space.Executable {
+			programStart, programEnd = min(programStart, area.Start), max(programEnd, area.End)
+		}
+	}
+	for address := range space.FindWords(func(word uint64) bool { return word >= programStart && word < programEnd }) {
+		readField := func(index uint64) uint64 { return space.ReadWord(address + index*memory.WordSize) }
+		if readField(1) == 0 || readField(3) == 0 || readField(0) == readField(2) {
 			continue
 		}
 		sourceType := readInterfaceType(space, readField(0))
-		if sourceType != 0 && sourceType == readInterfaceType(space, readField(2)) && hasTypeName(space, sourceType, "*rand.runtimeSource") {
-			space.PatchInteger(address, 1, 0)
+		if sourceType == 0 || sourceType != readInterfaceType(space, readField(2)) {
+			continue
+		}
+		if _, isKnown := isRuntimeSource[sourceType]; !isKnown {
+			isRuntimeSource[sourceType] = hasTypeName(space, sourceType, "*rand.runtimeSource")
+		}
+		if isRuntimeSource[sourceType] {
+			space.ReportHazard("the app used math/rand before the snapshot")
+			if unreadCount := readField(5); unreadCount > 0 && unreadCount <= maxUnreadCount && readField(4)>>(8*unreadCount+7) == 0 {
+				space.PatchInteger(address+countOffset, 1, 0)
+			}
 		}
 	}
 }

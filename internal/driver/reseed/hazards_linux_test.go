@@ -52,14 +52,17 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python used constant seed":     {runPython("import random; random.seed(42); random.randbytes(400000)", "random.random()"), "the app seeded", "0.9666234772105508"},
 		"Python text seed":              {runPython(`import random; random.seed("a" * 64)`, "random.random()"), "the app seeded", "0.27802844632239254"},
 		"Python time seed":              {runPython("import random, time; random.seed(time.time_ns()); random.random()", "random.random()"), "the app seeded", ""},
-		"Python seed of gunicorn":       {runPython("import gunicorn.util, random; gunicorn.util.seed(); random.random()", "random.random()"), "", ""},
+		"Python seed of gunicorn":       {runPython("import gunicorn.util, random; gunicorn.util.seed()", "random.random()"), "", ""},
+		"Python ordinary prefix":        {runPython("import random; prefix = random.getrandbits(64)", "prefix"), "used Python's random module", ""},
+		"Python prefix in a worker":     {runPython("import gunicorn.arbiter, random; gunicorn.util.seed(); prefix = random.random()", "prefix"), "used Python's random module", ""},
+		"Python exempt modules":         {runPython("import asgiref.sync, gunicorn.arbiter, random; gunicorn.arbiter.random.random()", "random.random()"), "", ""},
 		"Python subclass":               {runPython(`import random; own = type("Own", (random.Random,), {})()`, "own.random()"), "", ""},
 		"Python indirect subclass":      {runPython(`import random; own = type("C", (type("B", (type("A", (random.Random,), {}),), {}),), {})()`, "own.random()"), "", ""},
 		"Python base class":             {runPython("import random, _random; own = _random.Random()", "own.random()"), "", ""},
 		"Python small random seed":      {runPython("import random; random.seed(os.urandom(1)[0])", "os.urandom(8)"), "the app seeded", ""},
 		"Python long seed":              {runPython(`import random; own = random.Random("k" * 2000)`, "os.urandom(8)"), "the app seeded", ""},
 		"Python cached gauss":           {runPython("import random; random.gauss(0, 1)", "random.gauss(0, 1)"), "random.gauss", ""},
-		"Python consumed gauss":         {runPython("import random; random.gauss(0, 1); random.gauss(0, 1)", "random.gauss(0, 1)"), "", ""},
+		"Python consumed gauss":         {runPython("import random; random.gauss(0, 1); random.gauss(0, 1)", "random.gauss(0, 1)"), "used Python's random module", ""},
 		"Python tempfile":               {runPython("import tempfile; tempfile.mktemp()", "tempfile.mktemp()"), "", ""},
 		"Python prefix":                 {runPython("import uuid; prefix = uuid.uuid4()", "prefix"), `"<string>" called "os.urandom"`, ""},
 		"Python pool":                   {runPython("pool = iter(os.getrandom(64).hex(\" \", 8).split())", "next(pool)"), `"os.getrandom"`, ""},
@@ -93,7 +96,9 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Go prefix in a stripped PIE":   {"./stripped-server prefix", "used crypto/rand", ""},
 		"Go prefix with BoringCrypto":   {"./boring-server prefix", "BoringCrypto", ""},
 		"Go first use in a request":     {"./stripped-server crypto", "", ""},
-		"Go rand.Read":                  {"./server read", "", ""},
+		"Go rand.Read":                  {"./server read", "used math/rand", ""},
+		"Go ordinary prefix":            {"./stripped-server ordinary-prefix", "used math/rand", ""},
+		"Go math/rand in a request":     {"./server ordinary", "", ""},
 		"Go source":                     {"./server source", "a source of math/rand", ""},
 		"Go used source":                {"./server used-source", "a source of math/rand", ""},
 		"Go text after two indexes":     {"./server text", "", ""},
@@ -131,6 +136,11 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Java blocking seed":       {"java Server NativePRNGBlocking", "used SecureRandom", ""},
 		"Java seed with -Xint":     {"java -Xint Server generateSeed", "-Xint", ""},
 		"Java unused SecureRandom": {"java Server secure", "", ""},
+		"Java Math.random prefix":  {"java Server mathPrefix", "used a java/util/Random", ""},
+		"Java Random prefix":       {"java Server randomPrefix", "used a java/util/Random", ""},
+		"Java splittable prefix":   {"java Server splittablePrefix", "used a java/util/SplittableRandom", ""},
+		"Java thread-local prefix": {"java Server threadLocalPrefix", "ThreadLocalRandom", ""},
+		"Java prefix with -Xint":   {"java -Xint Server mathPrefix", "-Xint", ""},
 		"Java fixed-rate Timer":    {"java Server timer", "missed ticks", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -150,6 +160,15 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 			}
 		})
 	}
+	t.Run("forced clone discards the buffer of Go's rand.Read", func(t *testing.T) {
+		t.Parallel()
+		spec := base
+		spec.Command, spec.StartMode = []string{"./server", "read"}, driver.StartClone
+		built := buildSnapshot(t, d, spec)
+		first, _ := wakeApp(t, d, built)
+		second, _ := wakeApp(t, d, built)
+		require.NotEqual(t, first, second)
+	})
 }
 
 func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
@@ -164,6 +183,9 @@ func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	for variant, expectedMode := range map[string]driver.StartMode{"thread": driver.StartClone, "local": driver.StartBoot} {
 		spec.Command, spec.StartMode = []string{"runtime/bin/java", "Server", variant}, driver.StartAuto
+		if expectedMode == driver.StartClone {
+			spec.StartMode = expectedMode // The thread draws a value during boot.
+		}
 		built := buildSnapshot(t, d, spec)
 		require.Equal(t, expectedMode, built.Snapshot.GetStartDecision().Mode, built.Snapshot.GetStartDecision().Reason)
 		first, _ := wakeApp(t, d, built)

@@ -105,6 +105,10 @@ func patchPython(space *memory.Space) error {
 		if generator.hasCachedGaussValue(space) {
 			space.ReportHazard("random.gauss has computed its next value during boot")
 		}
+		// Another generator may be that of tempfile, or one that the preload has given to a harmless module.
+		if generator == shared && state.hasProducedOutput() {
+			space.ReportHazard("the app used Python's random module before the snapshot")
+		}
 	}
 	return nil
 }

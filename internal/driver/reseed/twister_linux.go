@@ -7,13 +7,16 @@ const twisterWordCount = 624
 // twisterState is the state of a Mersenne Twister, MT19937.
 type twisterState [twisterWordCount]uint32
 
+// hasProducedOutput reports whether the first word, which init_by_array sets to a constant, has been replaced.
+func (s *twisterState) hasProducedOutput() bool { return s[0] != 0x80000000 }
+
 // recoverSeed runs the generator backwards, and returns the key that init_by_array
 // was given, least significant word first. It returns nil for a key of more than
 // 616 words, such as the 624 that CPython reads from the kernel, and after 40
 // million outputs.
 func (s twisterState) recoverSeed() []uint32 {
-	const maxTwistCount, initialFirstWord = 1 << 16, 0x80000000
-	if s[0] == initialFirstWord {
+	const maxTwistCount = 1 << 16
+	if !s.hasProducedOutput() {
 		return s.findPeriodicKey()
 	}
 	for range maxTwistCount {

@@ -65,8 +65,21 @@ func (h *heap) findEntropyUse(mixers []uint64) {
 	hasGeneratedSeed := h.classes[providerPackage+"SeedGenerator"] != 0 || h.hasMethodCounters(nativeSource, "implGenerateSeed")
 	if hasSeeder || hasGeneratedSeed || slices.Max(mixers) != 0 {
 		h.ReportHazard("the app used SecureRandom or UUID.randomUUID before the snapshot")
-	} else if nativeSource != 0 && !h.hasMethodCounters(nativeSource, "<init>") {
-		h.ReportHazard("its use of SecureRandom is unknown; run it without -Xint")
+	} else if !h.hasMethodCounters(h.classes["java/util/HashMap"], "put") { // which every JVM calls at its start
+		h.ReportHazard("its use of random values is unknown; run it without -Xint")
+	}
+}
+
+// findOrdinaryGeneratorUse is findEntropyUse for the generators of java.util, including those that are garbage.
+func (h *heap) findOrdinaryGeneratorUse() {
+	for _, generator := range [][2]string{
+		{"java/util/Random", "next"}, // also behind Math.random and Collections.shuffle
+		{"java/util/SplittableRandom", "nextSeed"},
+		{"java/util/concurrent/ThreadLocalRandom", "nextSeed"},
+	} {
+		if h.hasMethodCounters(h.classes[generator[0]], generator[1]) {
+			h.ReportHazard("the app used a %s before the snapshot", generator[0])
+		}
 	}
 }
 

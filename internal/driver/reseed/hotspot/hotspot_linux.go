@@ -62,6 +62,7 @@ func PatchGenerators(space *memory.Space) error {
 	h.patchDRBGs()
 	h.findHazards()
 	h.findEntropyUse(mixers)
+	h.findOrdinaryGeneratorUse()
 	switch {
 	case h.missingMember != "":
 		return fmt.Errorf("this JVM does not describe %s; use HotSpot 11 to 25", h.missingMember)

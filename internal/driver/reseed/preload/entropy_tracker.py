@@ -61,11 +61,29 @@ def track_ssl_functions(module: "ModuleType") -> None:
     track_functions(module, "RAND_bytes", "RAND_pseudo_bytes")
 
 
-class SSLLoader:
-    """Loads _ssl with its original loader, and tracks its functions before ssl copies them."""
+def assign_private_generator(module: "ModuleType") -> None:
+    """The host counts any use of the random module's own generator, so a harmless module must use another."""
+    random = sys.modules.get("random")
+    if random and vars(module).get("random") is random:
+        setattr(module, "random", random.Random())
+    if random and vars(module).get("randint") is random.randint:
+        setattr(module, "randint", random.Random().randint)
 
-    def __init__(self, original: "Any") -> None:
-        self.original = original
+
+# asgiref names private attributes, and gunicorn varies its workers' start times and request limits.
+PATCH_BY_MODULE_NAME = {
+    "_ssl": track_ssl_functions,
+    "asgiref.local": assign_private_generator,
+    "gunicorn.arbiter": assign_private_generator,
+    "gunicorn.workers.base": assign_private_generator,
+}
+
+
+class PatchingLoader:
+    """Loads a module with its original loader, and patches it before an importer copies its names."""
+
+    def __init__(self, original: "Any", patch: "Callable[[ModuleType], None]") -> None:
+        self.original, self.patch = original, patch
 
     def create_module(self, spec: object) -> "Any":
         return self.original.create_module(spec)
@@ -73,20 +91,20 @@ class SSLLoader:
     def exec_module(self, module: "Any") -> None:
         module.__loader__ = module.__spec__.loader = self.original
         self.original.exec_module(module)
-        track_ssl_functions(module)
+        self.patch(module)
 
 
-class SSLImportHook:
-    """Lets an app that does not import ssl start without OpenSSL."""
+class PatchingImportHook:
+    """Patches a module only when the app imports it, so that an app without ssl starts without OpenSSL."""
 
     def find_spec(self, name: str, path: "Any" = None, target: object = None) -> "Any":
         # The caller holds the global import lock, so an import here could deadlock with another thread's.
-        if name != "_ssl":
+        if name not in PATCH_BY_MODULE_NAME:
             return None
         for finder in sys.meta_path:
             spec = finder.find_spec(name, path) if getattr(finder, "__name__", "") in ("BuiltinImporter", "PathFinder") else None
             if spec:
-                setattr(spec, "loader", SSLLoader(spec.loader))
+                setattr(spec, "loader", PatchingLoader(spec.loader, PATCH_BY_MODULE_NAME[name]))
                 return spec
         return None
 
@@ -101,7 +119,7 @@ def install_tracker() -> None:
         setattr(sys.modules["random"], "_urandom", os.urandom)
     for name in {"_ssl", "ssl"} & sys.modules.keys():
         track_ssl_functions(sys.modules[name])
-    sys.meta_path.insert(0, SSLImportHook())
+    sys.meta_path.insert(0, PatchingImportHook())
     add_record("tracked 0")
 
 

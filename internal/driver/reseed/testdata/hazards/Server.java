@@ -71,8 +71,16 @@ public class Server {
             case "timer":
                 new Timer().scheduleAtFixedRate(new TimerTask() { public void run() {} }, 60_000, 60_000);
                 return Math::random;
+            case "mathPrefix":
+                return Double.valueOf(Math.random())::toString;
+            case "randomPrefix":
+                return new AtomicLong(new Random().nextLong())::incrementAndGet;
+            case "splittablePrefix":
+                return new AtomicLong(new java.util.SplittableRandom().nextLong())::incrementAndGet;
+            case "threadLocalPrefix":
+                return new AtomicLong(java.util.concurrent.ThreadLocalRandom.current().nextLong())::incrementAndGet;
             default:
-                new Random().nextInt(1 + (int) Math.random()); // leaves garbage
+                new Random(); // leaves garbage
                 return Math::random;
         }
     }

@@ -49,6 +49,11 @@ var constructors = map[string]func() func() uint64{
 			return counter
 		}
 	},
+	"ordinary": func() func() uint64 { return oldrand.Uint64 },
+	"ordinary-prefix": func() func() uint64 {
+		prefix := oldrand.Uint64()
+		return func() uint64 { return prefix }
+	},
 	"threads": func() func() uint64 {
 		for range 4 {
 			var threads sync.WaitGroup
