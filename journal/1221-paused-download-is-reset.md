@@ -8,6 +8,18 @@
 
 **Regression.** Yes: fd32a551 passed its one run. Since 37f3e39d, the host sends `Connection: close` to Node and CPython apps. Servers that close by themselves probably failed before, which is untested.
 
-**Possible fix.** Read the remainder from a closed app socket despite backpressure. `tcp_wmem` bounds it to 256 KiB by default. No fix was built, and the bug is open.
+**Fix.** The app's FIN waits behind its data, so no event reports the close. Every 2 s, a paused exchange asks `sock_diag` whether a process still has the app's socket.
+If none has, the host reads the remainder into its own memory, and forwards it under flow control. That covers every runtime, and also a server's own keep-alive timeout.
 
-**Test.** `TestPausedDownloadOutlastsTheAppsClose`, marked as a known bug. Its app sets `TCP_USER_TIMEOUT`, so the kernel aborts the orphan within 1 s. In one run, the router received 194,560 of 395,776 bytes and then a reset.
+**Rejected, without a trial.**
+
+| Design | Reason |
+| --- | --- |
+| Raise `tcp_orphan_retries` in the sandbox | It counts unanswered probes, and the host answers each |
+| Enlarge the host's receive buffer | In advance, that only changes the sizes that fail. After the close, `rmem_max` may be too low |
+| Send the remainder to the router at once | With `SO_SNDBUF`, it can exceed the 4 MiB at which a router resets the stream |
+
+**Test.** `TestPausedDownloadOutlastsTheAppsClose` waits until the app's closed socket has sent everything and has gone, and only then resumes the download.
+
+**Cost.** One netlink query per paused exchange every 2 s. The remainder moves from the kernel to the host's heap, at most 1 MiB with default buffers, and counts against the project's socket memory.
+A project above that quota gets only that 1 MiB, so the reset remains possible if its app has also enlarged `SO_SNDBUF`. A kernel without `tcp_diag` gets no protection.

@@ -37,6 +37,10 @@ type Inspector interface {
 	// CountUnreadBytes returns the bytes that wait in the app's socket of the connection from client. It does not block.
 	CountUnreadBytes(client netip.AddrPort) (int, error)
 
+	// HasClosedConnection reports whether no process of the app can write to the accepted connection from
+	// client any more, even if its FIN waits behind unsent data. It returns false if that is unknown, and does not block.
+	HasClosedConnection(client netip.AddrPort) bool
+
 	// WatchForCrash must precede a request on the connection from client. It does not block.
 	WatchForCrash(client netip.AddrPort) CrashWatch
 

@@ -103,6 +103,11 @@ func (i *instance) CountUnreadBytes(client netip.AddrPort) (int, error) {
 	return state.UnreadBytes, err
 }
 
+// HasClosedConnection implements driver.Inspector.
+func (i *instance) HasClosedConnection(client netip.AddrPort) bool {
+	return sockdiag.IsClosed(i.readSocketState(client))
+}
+
 // waitForHolder is findHolder once the app can make no further progress with the connection from clientPort.
 func (i *instance) waitForHolder(clientPort int, deadline time.Time, isAppSettled func() bool) *appProcess {
 	// One search misses a connection that a parent passes to a new child during it.

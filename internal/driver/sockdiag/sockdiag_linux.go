@@ -74,6 +74,11 @@ func ReadState(diagnosticSocket int, local, peer netip.AddrPort) (State, error) 
 	return parseReply(buffer[:size])
 }
 
+// IsClosed reports whether the results of ReadState prove that no process has a descriptor of the socket.
+func IsClosed(state State, err error) bool {
+	return errors.Is(err, ErrNotFound) || err == nil && !state.IsOpen
+}
+
 func parseReply(reply []byte) (State, error) {
 	payload := reply[unix.SizeofNlMsghdr:]
 	if binary.NativeEndian.Uint16(reply[4:]) == unix.NLMSG_ERROR {

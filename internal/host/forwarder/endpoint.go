@@ -34,6 +34,7 @@ type Instance interface {
 	WaitForWorker(client netip.AddrPort)
 	WatchForCrash(client netip.AddrPort) driver.CrashWatch
 	CountUnreadBytes(client netip.AddrPort) (int, error)
+	HasClosedConnection(client netip.AddrPort) bool
 }
 
 // Endpoint holds the connections to one instance, and what is known about how it treats them.

@@ -166,6 +166,7 @@ func (e *exchange) OnTimer() {
 		e.lease.MarkAnswered()
 	}
 	e.holdIfDue()
+	e.readAheadIfAppClosed()
 	e.sampleSocketMemory()
 	e.startTimer()
 }

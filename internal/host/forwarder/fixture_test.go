@@ -68,16 +68,24 @@ func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(i.isCrashing.Load())
 }
 
-func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {
+func (i *fakeInstance) readSocketState(client netip.AddrPort) (sockdiag.State, error) {
 	if i.hidesSockets.Load() {
-		return 0, errors.ErrUnsupported
+		return sockdiag.State{}, errors.ErrUnsupported
 	}
 	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, err
+		return sockdiag.State{}, err
 	}
 	defer unix.Close(socket)
-	state, err := sockdiag.ReadState(socket, netip.MustParseAddrPort(i.listener.Addr().String()), client)
+	return sockdiag.ReadState(socket, netip.MustParseAddrPort(i.listener.Addr().String()), client)
+}
+
+func (i *fakeInstance) HasClosedConnection(client netip.AddrPort) bool {
+	return sockdiag.IsClosed(i.readSocketState(client))
+}
+
+func (i *fakeInstance) CountUnreadBytes(client netip.AddrPort) (int, error) {
+	state, err := i.readSocketState(client)
 	if errors.Is(err, sockdiag.ErrNotFound) {
 		return 0, nil
 	}

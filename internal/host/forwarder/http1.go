@@ -129,7 +129,7 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 		consumed += headLength
 	}
 	for consumed < len(data) && !c.body.IsDone() {
-		payload, length, err := c.body.Decode(data[consumed:])
+		payload, length, err := c.body.Decode(data[consumed:min(consumed+reactor.ReadSize, len(data))])
 		if err != nil {
 			c.exchange.failResponse(err)
 			return len(data)
@@ -137,6 +137,9 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 		c.webSocket.scanFrames(payload)
 		if consumed += length; len(payload) > 0 && !c.exchange.stream.Write(payload) {
 			c.conn.PauseRead()
+			if len(data)-consumed > reactor.ReadSize && !c.body.IsDone() {
+				return consumed // What readAheadIfAppClosed has retained is subject to flow control too.
+			}
 		}
 	}
 	if c.body.IsDone() {

@@ -2,12 +2,13 @@ package forwarder
 
 import (
 	"bufio"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"testing"
 	"time"
 
@@ -15,62 +16,80 @@ import (
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/sockdiag"
-	"cirrus.example/cirrus/test/harness/knownbug"
+	"cirrus.example/cirrus/internal/model/failure"
+	"cirrus.example/cirrus/internal/util/quota"
 )
 
 func TestPausedDownloadOutlastsTheAppsClose(t *testing.T) {
-	f := newFixture(t, ProtocolHTTP1)
-	download := f.startCall("stalled", getHead)
-	conn, err := f.instance.listener.(*net.TCPListener).AcceptTCP()
-	require.NoError(t, err)
-	defer conn.Close()
-	_, err = http.ReadRequest(bufio.NewReader(conn))
-	require.NoError(t, err)
-	require.NoError(t, conn.SetWriteBuffer(128<<10))
-	_, err = fmt.Fprint(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n")
-	require.NoError(t, err)
-	download.waitUntil(func(r result) bool { return len(r.heads) > 0 })
+	t.Parallel()
+	// The body exceeds the stream's window and the host's receive buffer, and its end fits the app's send buffer.
+	body := make([]byte, 384<<10)
+	_, _ = rand.Read(body)
+	for name, test := range map[string]struct {
+		output      string
+		isTruncated bool
+	}{
+		"sized":           {fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body), body), false},
+		"chunked":         {fmt.Sprintf("Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", len(body), body), false},
+		"close-delimited": {"\r\n" + string(body), false},
+		"truncated":       {fmt.Sprintf("Content-Length: %d\r\n\r\n%s", len(body)+1, body), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, ProtocolHTTP1)
+			for _, worker := range f.server.workers {
+				worker.loop.Call(func() { worker.quotas = &Quotas{quota.NewPool(quota.Unlimited), quota.NewPool(quota.Unlimited)} })
+			}
+			download := f.startCall("queued", getHead)
+			f.routerLoop.Call(func() { download.isStalled = true })
+			paused := (<-f.waiters).(*exchange)
+			paused.Deliver(f.grant)
+			conn := f.acceptRequest(t)
+			var err error
+			paused.router.loop.Call(func() { err = unix.SetsockoptInt(paused.connection.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10) })
+			require.NoError(t, err)
+			_, err = io.WriteString(conn, closingHead+test.output)
+			require.NoError(t, err)
+			require.NoError(t, conn.Close())
 
-	// The body ends where backpressure blocks the write, so its last bytes are in the app's send buffer.
-	body := make([]byte, 16<<20)
-	require.NoError(t, conn.SetWriteDeadline(time.Now().Add(200*time.Millisecond)))
-	writtenBytes, err := conn.Write(body)
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-	shortenOrphanTimeouts(t, conn)
-	require.NoError(t, conn.Close())
-	waitForSocketRemoval(t, conn)
+			require.Eventually(t, func() bool {
+				_, err := f.instance.readSocketState(netip.MustParseAddrPort(conn.RemoteAddr().String()))
+				return errors.Is(err, sockdiag.ErrNotFound)
+			}, testTimeout, 10*time.Millisecond, "the app's closed socket still has unsent data")
+			f.waitForPong()
+			receivedBytes := len(download.waitUntil(func(r result) bool { return len(r.body) > 0 }).body)
+			require.Less(t, receivedBytes, len(body), "the host ignored the stream's window")
+			require.Eventually(t, func() (isCharged bool) {
+				paused.router.loop.Call(func() { isCharged = int(paused.charge.socketBytes) >= len(body)-receivedBytes })
+				return isCharged
+			}, testTimeout, 10*time.Millisecond)
 
-	f.routerLoop.Call(func() {
-		download.isStalled = false
-		if !download.result.hasEnded {
-			download.stream.Consume(len(download.result.body))
-		}
-	})
-	var violation error
-	if response := download.waitForEnd(); len(response.body) != writtenBytes {
-		violation = fmt.Errorf("received %d of %d bytes, reset code %v", len(response.body), writtenBytes, response.resetCode)
+			f.routerLoop.Call(func() {
+				download.isStalled = false
+				download.stream.Consume(len(download.result.body))
+			})
+			if response := download.waitForEnd(); test.isTruncated {
+				require.Equal(t, failure.InstanceFailed, response.resetCode)
+			} else {
+				response.requireComplete(t, string(body))
+			}
+		})
 	}
-	// On a loaded machine, the write deadline can expire before the buffers are full.
-	knownbug.ExpectIntermittent(t, "the kernel discards the end of a paused download after the app's close", violation)
 }
 
-// shortenOrphanTimeouts makes the kernel remove conn's socket about 1 s after its close, with or without unsent data.
-func shortenOrphanTimeouts(t *testing.T, conn *net.TCPConn) {
+// acceptRequest returns a connection with a large send buffer, after reading its request head.
+func (f *fixture) acceptRequest(t *testing.T) *net.TCPConn {
+	conn, err := f.instance.listener.(*net.TCPListener).AcceptTCP()
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	require.NoError(t, conn.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, conn.SetWriteBuffer(1<<20))
 	rawConn, err := conn.SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, rawConn.Control(func(fd uintptr) {
-		require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 100))
-		require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_LINGER2, 1))
+		require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_TCP, unix.TCP_LINGER2, 1)) // FIN_WAIT2 lasts 1 s
 	}))
-}
-
-func waitForSocketRemoval(t *testing.T, conn net.Conn) {
-	socket, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	_, err = http.ReadRequest(bufio.NewReader(conn))
 	require.NoError(t, err)
-	defer unix.Close(socket)
-	local, remote := netip.MustParseAddrPort(conn.LocalAddr().String()), netip.MustParseAddrPort(conn.RemoteAddr().String())
-	require.Eventually(t, func() bool {
-		_, err := sockdiag.ReadState(socket, local, remote)
-		return errors.Is(err, sockdiag.ErrNotFound)
-	}, testTimeout, 10*time.Millisecond)
+	return conn
 }

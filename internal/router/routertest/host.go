@@ -81,6 +81,9 @@ func (*ScriptedHost) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(false)
 }
 
+// HasClosedConnection implements forwarder.Instance.
+func (*ScriptedHost) HasClosedConnection(netip.AddrPort) bool { return false }
+
 // CountUnreadBytes implements forwarder.Instance.
 func (*ScriptedHost) CountUnreadBytes(netip.AddrPort) (int, error) { return 0, nil }
 
