@@ -9,19 +9,23 @@
 and waits up to 5 s for the app's close, within the quota of lingering connections. Stray bytes end the wait.
 The build detects the runtime, so the first request of an instance is covered. All 100 handlers now finish in both servers.
 
-**Rejected, without a trial.**
+A request of at most 8 KiB with `Content-Length` says it too. Its head waits up to 50 ms for the body, so the server's first read returns both.
+With 100 small POSTs, FastAPI had canceled every generator, and a Node app without a `catch` had failed 21 requests. Now all finish.
+
+**Rejected.** The trials used a script in place of the host, one run each.
 
 | Design | Reason |
 | --- | --- |
-| Delay every close, without the field | Idle connections would block a single-threaded server and exceed connection limits |
-| Send the field to every server | HTTP then allows a close-delimited body in place of a chunked one, which hides a truncation |
-| Send it with a request body | A server that answers first would close before it has read the body |
+| Delay every close by 100 ms, without the field | Of 200 sequential requests, 186 failed with Node's `maxConnections = 1`, and 184 with uvicorn's `--limit-concurrency 2`. With an immediate close, 1 and 0 did |
+| Delay it until the next dial | 86 of the 200 failed with Node, and a client's next request would still cancel the handler |
+| Send the field to every server (no trial) | HTTP then allows a close-delimited body in place of a chunked one, which hides a truncation |
+| Send it with every request body | A Node handler that answered first never got the end of a body of 1 MB, or of 100 bytes that followed the head by 20 ms. It got 8,000 bytes that came with the head |
 
-**Still open:** requests with a body, and other runtimes. `TestEveryHandlerKeepsItsConnectionAfterItsLastByte` shows both.
+**Still open:** other request bodies, and other runtimes. `TestEveryHandlerKeepsItsConnectionAfterItsLastByte` shows both.
 An h2c exchange is unchanged, since it ends at the app's own END_STREAM.
 
-**Tests.** `TestCompleteResponseIsNoDisconnect`, `TestConnectionLingersOnlyUntilAnAnnouncedClose`, `TestLingeringEndsIfTheAppNeverCloses`
-and `TestConnectionCloseNeedsSupportAndARequestWithoutABody`.
+**Tests.** `TestCompleteResponseIsNoDisconnect`, `TestConnectionLingersOnlyUntilAnAnnouncedClose`, `TestLingeringEndsIfTheAppNeverCloses`,
+`TestConnectionCloseNeedsSupportAndAWholeRequest`, `TestSmallRequestLetsTheAppClose` and `TestHeadThatPrecedesItsBodyKeepsTheConnectionAlive`.
 
 **Cost.** One run each, on a loaded machine:
 
@@ -35,3 +39,4 @@ and `TestConnectionCloseNeedsSupportAndARequestWithoutABody`.
 | The host's descriptors after 8,000 such responses | 185 | 2,378 |
 
 A single-threaded server that announces a close and then waits for the client's would delay its next request by 5 s.
+A client that withholds a small body until the response, without `Expect`, waits 50 ms longer.

@@ -3,6 +3,8 @@
 package differential
 
 import (
+	"io"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +35,15 @@ func TestCompleteResponseIsNoDisconnect(t *testing.T) {
 		// An attempt fails if the machine stalls for longer than the host waits for the app's close.
 		harness.WaitUntil(t, "the handler keeps its connection after its last byte", func() bool {
 			require.EqualValues(t, "ok", cluster.Get(t, startMode, "/file").Body)
+			return cluster.Get(t, startMode, "/").Body == "open"
+		})
+		harness.WaitUntil(t, "the handler of a small POST keeps its connection too", func() bool {
+			response, err := cluster.NewHTTPClient().Post(harness.FormatURL(startMode, "/file"), "text/plain", strings.NewReader("query"))
+			require.NoError(t, err)
+			defer response.Body.Close()
+			body, err := io.ReadAll(response.Body)
+			require.NoError(t, err)
+			require.EqualValues(t, "ok", body)
 			return cluster.Get(t, startMode, "/").Body == "open"
 		})
 	}
