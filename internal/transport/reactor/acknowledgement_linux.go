@@ -9,7 +9,7 @@ import (
 const checksPerAcknowledgementTimeout = 9
 
 // SetAcknowledgementTimeout makes the connection fail with ETIMEDOUT once the peer's kernel has
-// answered no retransmission or window probe for timeout, nor the next one. TCP keep-alive does not run while output
+// answered no retransmission or window probe for timeout, including a recent one. TCP keep-alive does not run while output
 // is unacknowledged, and TCP_USER_TIMEOUT would also end a live peer that keeps its window closed.
 // It must be called at most once, before the first Write.
 func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
@@ -22,9 +22,10 @@ type acknowledgementMonitor struct {
 	timer         Timer
 	checkInterval time.Duration
 	// failedCheckCount counts the checks that have found an unanswered retry since the peer's last
-	// segment. retryCountAtTimeout is the kernel's count of retries when they reached the timeout.
+	// segment. retryCountAtTimeout is the kernel's count of retries one check before the timeout.
 	failedCheckCount, retryCountAtTimeout int16
-	hasLateRetry                          bool // the previous check found a retry after the timeout
+	hasLateRetry                          bool  // the previous check found more than retryCountAtTimeout
+	defaultMaxRetryDelay                  int32 // in milliseconds; zero unless limitBackoff has replaced it
 }
 
 // startTimer and stopTimer do nothing if m is nil.
@@ -37,6 +38,7 @@ func (m *acknowledgementMonitor) startTimer() {
 func (m *acknowledgementMonitor) stopTimer() {
 	if m != nil {
 		m.conn.loop.StopTimer(&m.timer)
+		m.restoreBackoff() // The kernel discards the output of a closed socket whose backoff is at its limit.
 	}
 }
 
@@ -45,11 +47,48 @@ func (m *acknowledgementMonitor) OnTimer() {
 	switch {
 	case err != nil || info.Unacked == 0 && info.Notsent_bytes == 0:
 		m.failedCheckCount = 0
+		m.restoreBackoff()
 	case m.recordCheck(info):
 		m.conn.recordError(unix.ETIMEDOUT)
 		m.conn.queueRead()
-	default:
+	case m.needsFrequentRetries(info):
+		m.limitBackoff()
 		m.startTimer()
+	default:
+		m.restoreBackoff()
+		m.startTimer()
+	}
+}
+
+// needsFrequentRetries is false wherever it can be, because the kernel derives its own timeouts from the limit.
+func (m *acknowledgementMonitor) needsFrequentRetries(info *unix.TCPInfo) bool {
+	isSilent := m.failedCheckCount > 1
+	if info.Unacked > 0 {
+		return isSilent && info.Snd_wnd > 0 // A peer that has shrunk its window to zero gets only twice the limit.
+	}
+	return isSilent || m.conn.Buffered() > 0
+}
+
+// computeMaxRetryDelay puts a retry between any two checks.
+func (m *acknowledgementMonitor) computeMaxRetryDelay() time.Duration {
+	return m.checkInterval * 9 / 10
+}
+
+// limitBackoff does nothing before Linux 6.15, or if the limit is below the kernel's minimum of 1 s.
+func (m *acknowledgementMonitor) limitBackoff() {
+	if m.defaultMaxRetryDelay != 0 {
+		return
+	}
+	milliseconds, err := unix.GetsockoptInt(m.conn.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS)
+	if err == nil && unix.SetsockoptInt(m.conn.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(m.computeMaxRetryDelay().Milliseconds())) == nil {
+		m.defaultMaxRetryDelay = int32(milliseconds)
+	}
+}
+
+func (m *acknowledgementMonitor) restoreBackoff() {
+	if m.defaultMaxRetryDelay != 0 {
+		_ = unix.SetsockoptInt(m.conn.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(m.defaultMaxRetryDelay)) // The value came from the kernel.
+		m.defaultMaxRetryDelay = 0
 	}
 }
 
@@ -64,7 +103,7 @@ func (m *acknowledgementMonitor) recordCheck(info *unix.TCPInfo) (isTimedOut boo
 	// Retries back off, so a peer that is reachable again may have had none to answer.
 	retryCount := int16(info.Probes) + int16(info.Retransmits)
 	m.failedCheckCount++
-	if m.failedCheckCount <= checksPerAcknowledgementTimeout {
+	if m.failedCheckCount < checksPerAcknowledgementTimeout {
 		m.retryCountAtTimeout, m.hasLateRetry = retryCount, false
 	}
 	isTimedOut, m.hasLateRetry = m.hasLateRetry, retryCount > m.retryCountAtTimeout
