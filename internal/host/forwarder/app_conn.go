@@ -93,6 +93,7 @@ func (c *appConn) OnTimer() {
 	// If kept-alive connections take as long, the cause is a lack of CPU, which new connections would worsen.
 	isUnusuallySlow := waitTime >= min(2*time.Duration(endpoint.slowResponseTime.Load()), maxEvictionDelay)
 	if endpoint.keptAliveCount.Load() > 0 && (capacity <= 1 || isUnusuallySlow) {
+		endpoint.mayLimitConnections.Store(true)
 		endpoint.evictIdleConnections()
 	}
 	loop.StartTimer(&c.evictionTimer, min(waitTime, maxEvictionInterval), c)
@@ -146,6 +147,9 @@ func (c *appConn) markKeptAlive() {
 
 // handleFailure ends a broken connection. Its request may be retried only if none of it was written.
 func (c *appConn) handleFailure(err error) {
+	if c.exchange != nil && !c.wasKeptAlive && !c.exchange.hasResponse {
+		c.pool.endpoint.recordRefusedConnection()
+	}
 	switch {
 	case c.exchange == nil:
 		c.pool.discardConnection(c)

@@ -61,6 +61,8 @@ type Endpoint struct {
 	slowResponseTime atomic.Int64
 	// mayLimitConnections means that a new connection has had to wait beside idle ones.
 	mayLimitConnections atomic.Bool
+	// hasRefusedConnection means that the app has closed a new connection unanswered, beside kept-alive ones.
+	hasRefusedConnection atomic.Bool
 	// probingPool is the only pool that keeps another client's connection to measure the keep-alive timeout.
 	probingPool atomic.Pointer[idlePool]
 
@@ -122,9 +124,30 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 	return !e.isClosed
 }
 
+// recordRefusedConnection makes the loops share one bound on idle connections, since the app may have a limit.
+// They do not from the start, because that costs dials, and each close can cancel a handler after its last byte.
+func (e *Endpoint) recordRefusedConnection() {
+	if e.keptAliveCount.Load() > 0 {
+		e.hasRefusedConnection.Store(true)
+		e.evictIdleConnections()
+	}
+}
+
+// evictFromAnotherPool closes at most one idle connection, and does not wait for its loop.
+func (e *Endpoint) evictFromAnotherPool(dialingPool *idlePool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, pool := range e.pools {
+		if pool != dialingPool && pool.spareCount.Load() > 0 {
+			pool.spareCount.Add(-1)
+			pool.worker.loop.Post(pool.closeOldest)
+			return
+		}
+	}
+}
+
 // evictIdleConnections closes one idle connection on each loop.
 func (e *Endpoint) evictIdleConnections() {
-	e.mayLimitConnections.Store(true)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {

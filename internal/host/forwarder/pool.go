@@ -3,6 +3,7 @@ package forwarder
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"cirrus.example/cirrus/internal/host/forwarder/keepalive"
@@ -25,6 +26,8 @@ type idlePool struct {
 	lingering   map[*lingeringConn]struct{}
 	timer       reactor.Timer
 	isClosed    bool
+	// spareCount is len(connections) for other loops, which subtract the closes that they request.
+	spareCount atomic.Int32
 }
 
 func (w *worker) getPool(endpoint *Endpoint) *idlePool {
@@ -65,6 +68,8 @@ func (p *idlePool) takeConnection(clientConnectionID uint64) (*appConn, error) {
 	}
 	if replacedIndex < len(p.connections) {
 		p.closeAt(replacedIndex)
+	} else if p.endpoint.hasRefusedConnection.Load() {
+		p.endpoint.evictFromAnotherPool(p)
 	}
 	if p.endpoint.mayLimitConnections.Load() {
 		p.closeOldest()
@@ -102,6 +107,7 @@ func (p *idlePool) putConnection(idle *appConn) {
 	}
 	idle.idleSince = p.worker.loop.Now()
 	p.connections = append(p.connections, idle)
+	p.spareCount.Store(int32(len(p.connections)))
 	p.worker.idleCount.Add(1)
 	if !p.timer.IsActive() {
 		p.worker.loop.StartTimer(&p.timer, keepalive.MaxIdleTime, p)
@@ -118,6 +124,7 @@ func (p *idlePool) discardConnection(idle *appConn) {
 
 func (p *idlePool) removeAt(index int) {
 	p.connections = slices.Delete(p.connections, index, index+1)
+	p.spareCount.Store(int32(len(p.connections)))
 	p.worker.idleCount.Add(-1)
 	if len(p.connections) == 0 && p.endpoint.probingPool.Load() == p {
 		p.endpoint.probingPool.Store(nil)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -114,6 +115,28 @@ func TestIdleConnectionsAreBoundedOverAllLoops(t *testing.T) {
 		violation = fmt.Errorf("%d connections are open after sequential requests", openCount)
 	}
 	knownbug.Expect(t, "each event loop keeps an idle connection", violation)
+}
+
+func TestLoopsShareTheirBoundAfterARefusedConnection(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.grant.Endpoint.reuse.RecordSurvival(time.Hour)
+	f.grant.Endpoint.provenCapacity.Store(maxIdleConnections) // A slow response evicts nothing.
+	var requestCount atomic.Int32
+	f.serveRaw(func(conn net.Conn, _ int) bool {
+		return requestCount.Add(1) != 2 && respondWith(okResponse, true)(conn, 0)
+	})
+	callFromNewClient := func() result {
+		f.clientConnectionID++
+		f.dialSession()
+		defer f.publishGrant() // Each loop runs the closes that were posted to it.
+		return f.performCall(getHead)
+	}
+	f.performCall(getHead).requireComplete(t, "ok")
+	require.NotZero(t, callFromNewClient().resetCode)
+	for range 4 {
+		callFromNewClient().requireComplete(t, "ok")
+		require.LessOrEqual(t, f.grant.Endpoint.openCount.Load(), int32(1))
+	}
 }
 
 func TestIdleConnectionsOfOtherClientsDoNotBlockAnAppWithAConnectionLimit(t *testing.T) {
