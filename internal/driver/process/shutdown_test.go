@@ -109,7 +109,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
 		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
 		"input from a pipe":                {"sleep 600 & trap 'kill $! 2> /dev/null' TERM; echo config | node server.js; true", flushed},
-		"input from a running command":     {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
+		"input from a running command":     {"trap : TERM; yes | node server.js > access.log; cat access.log; rm access.log", flushed},
 		"input from a here-document":       {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
 		"pipeline without input":           {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
 		"bash with input from a pipe":      {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
@@ -198,7 +198,11 @@ process.on("SIGTERM", () => child.kill() && setTimeout(() => isStopped() && chil
 			if !strings.Contains(output.String(), "flushed") {
 				violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
 			}
-			knownbug.ExpectIntermittent(t, name, violation)
+			if name == "short timeout below an init" {
+				knownbug.ExpectIntermittent(t, name, violation)
+			} else {
+				require.NoError(t, violation)
+			}
 		})
 	}
 }
@@ -248,26 +252,83 @@ func TestWorkerFinishesItsShutdown(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	const launcher = `const child = require("child_process").spawn("node", ["worker.js", "on"], {stdio: "inherit"});
-process.on("SIGTERM", () => setTimeout(() => child.kill(), 50));`
+process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));`
+	const waitForWorker = " & until [ -e started ]; do sleep 0.01; done; "
 	for name, script := range map[string]string{
-		"own launcher": "node launcher.js & until [ -e started ]; do sleep 0.01; done; exec node server.js",
-		"stop file":    "trap 'kill $!; touch stop; wait' TERM; (until [ -e stop ]; do sleep 0.2; done; sleep 2; echo worker 1) & node server.js & wait",
+		"own launcher":         "node launcher.js 'child.kill()'" + waitForWorker + "exec node server.js",
+		"launcher that exits":  "node launcher.js 'process.exit()'" + waitForWorker + "exec node server.js",
+		"launcher that waits":  "node launcher.js 0" + waitForWorker + "exec node server.js",
+		"EXIT trap":            "exec bash -c 'node worker.js on" + waitForWorker + `node server.js & trap "kill \$(jobs -p)" EXIT; wait'`,
+		"external kill":        "exec bash -c 'node worker.js on" + waitForWorker + `node server.js & trap "jobs -p | xargs kill" EXIT; wait'`,
+		"trap that calls it":   `trap 'curl -s 127.0.0.1:9000; kill $!' TERM; node -e 'http.createServer((_, r) => r.end()).listen(9000, () => require("./worker.js"))' worker on` + waitForWorker + "node server.js & wait; true",
+		"stop file":            "trap 'kill $!; touch stop; wait' TERM; (until [ -e stop ]; do sleep 0.2; done; sleep 2; echo worker 1) & node server.js & wait",
+		"signal after a sleep": "trap 'sleep 0.5; kill $worker $!' TERM; node worker.js on & worker=$!; true" + waitForWorker + "node server.js & wait; true",
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker, "launcher.js": launcher, "start.sh": script})
 			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
 			spec.Log = output.writeChunk
 			restored := restoreSnapshot(t, d, spec)
 			require.Equal(t, "served", callApp(t, restored, "/", ""))
-			restored.Stop(testTimeout)
+			restored.Stop(2 * testTimeout)
 			require.NoError(t, waitForExit(t, restored))
 			require.Contains(t, output.String(), "flushed")
 			var violation error
 			if !strings.Contains(output.String(), "worker 1\n") {
 				violation = fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
 			}
-			knownbug.ExpectIntermittent(t, "the host's SIGTERM interrupts a worker's shutdown", violation)
+			if name == "signal after a sleep" {
+				knownbug.ExpectIntermittent(t, "a worker gets a second SIGTERM after its wrapper's late one", violation)
+			} else {
+				require.NoError(t, violation)
+			}
+		})
+	}
+}
+
+func TestMainThreadOfAPausedServerReceivesSIGTERM(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "python3", map[string]string{"server.py": `
+import http.server, os, signal, socket, threading, time
+signal.signal(signal.SIGTERM, lambda *_: (os.write(1, b"flushed\n"), os._exit(0)))
+for _ in range(20):
+    threading.Thread(target=time.sleep, args=[1e9]).start()
+threading.Thread(target=http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever).start()
+signal.pause()`})
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "python3 server.py; true"}})
+	for range 5 {
+		var output outputTail
+		spec.Log = output.writeChunk
+		restored := restoreSnapshot(t, d, spec)
+		callApp(t, restored, "/", "")
+		restored.Stop(2 * testTimeout)
+		require.NoError(t, waitForExit(t, restored))
+		require.Contains(t, output.String(), "flushed")
+	}
+}
+
+func TestKillEndsPausedProcesses(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker})
+	for name, trap := range map[string]string{"by the host": "echo trapped; while :; do :; done", "by the wrapper": "echo trapped; kill -9 $worker $!; wait"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			script := "trap '" + trap + "' TERM; node worker.js on & worker=$!; until [ -e started ]; do sleep 0.01; done; node server.js & wait"
+			var output outputTail
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", script}, ReadinessPath: "/", ShutdownTimeout: time.Second})
+			spec.Log = output.writeChunk
+			restored := restoreSnapshot(t, d, spec)
+			require.Equal(t, "served", callApp(t, restored, "/", ""))
+			restored.Stop(4 * testTimeout)
+			require.Eventually(t, func() bool { return strings.Contains(output.String(), "trapped") }, testTimeout, pollInterval)
+			if name == "by the host" {
+				restored.Stop(0)
+			}
+			require.NoError(t, waitForExit(t, restored))
 		})
 	}
 }

@@ -68,35 +68,28 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 	if _, isServer := servers[image.RootPID]; !isServer {
 		wrappers[image.RootPID] = tree[image.RootPID] // it is not an ancestor of a daemonized server
 	}
-	maps.DeleteFunc(tree, func(pid int, process appProcess) bool { return servers[pid] == process || wrappers[pid] == process })
-	handlers := tree.selectHandlers()
-	delivery := &signalDelivery{initDirectory: initDirectory, port: port, hostPIDs: map[int]int{}, killTime: time.Now().Add(gracePeriod)}
-	if initPID, err := s.ReadInitPID(); err == nil && len(wrappers) > 0 {
+	delivery := &signalDelivery{initDirectory: initDirectory, port: port, killTime: time.Now().Add(gracePeriod)}
+	delivery.processPauser = processPauser{tree: tree, hostPIDs: map[int]int{}, pauseGuard: s.PauseGuard, resumers: map[int]func(){}}
+	if initPID, err := s.ReadInitPID(); err == nil && len(tree) > 1 {
 		mapHostPIDs(initPID, delivery.hostPIDs)
 	}
-	delivery.terminateServers(servers, wrappers)
+	others := maps.Clone(tree)
+	maps.DeleteFunc(others, func(pid int, _ appProcess) bool { return servers.hasProcess(pid) || wrappers.hasProcess(pid) })
+	handlers := others.selectHandlers()
+	workers := maps.Clone(handlers)
+	maps.DeleteFunc(workers, func(pid int, _ appProcess) bool {
+		return slices.ContainsFunc(tree.listAncestors(pid), servers.hasProcess)
+	})
+	delivery.terminateServers(servers, wrappers, workers)
 
-	for len(tree) > 0 && servers.hasThreadOutside("Z", "X") {
+	for len(others) > 0 && servers.hasThreadOutside("Z", "X") {
 		select {
 		case <-exited:
 			return
 		case <-time.After(5 * shutdownPollInterval):
 		}
 	}
-	delivery.terminateOthers(tree, handlers, wrappers)
-}
-
-// terminateOthers takes the handlers among others, which caught SIGTERM before the shutdown. None of them was stopped, since a
-// wrapper may need it, so a forwarded signal is not visible. A wrapper that outlives the servers may be waiting for their shutdown.
-func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree) {
-	d.renewDeadline()
-	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
-	for pid, process := range handlers {
-		if !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
-			delete(others, pid)
-		}
-	}
-	others.sendSignal(unix.SIGTERM)
+	delivery.terminateOthers(others, handlers, wrappers)
 }
 
 // openProcessTree lists the app's processes through a descriptor of the sandbox's
@@ -205,6 +198,8 @@ func (p appProcess) hasAnyDescriptor(targets []string) bool {
 func (p appProcess) getMainThreadDirectory() string {
 	return p.directory + "/task/" + filepath.Base(p.directory)
 }
+
+func (p appProcess) hasExited() bool { return !processTree{0: p}.hasThreadOutside("Z", "X") }
 
 func (t processTree) hasProcess(pid int) bool { return t[pid].directory != "" }
 

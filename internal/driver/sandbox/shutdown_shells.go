@@ -40,12 +40,10 @@ func (d *signalDelivery) isForegroundJobHeld(shellPID int, shell appProcess, chi
 	return slices.ContainsFunc(childPIDs[first:], d.isHeld) && initial.heapDigest != "" && initial.heapDigest == shell.readHeapDigest()
 }
 
-// recordShellStates must run before the first SIGTERM. It keeps the states that it has already read.
+// recordShellStates must run before the first SIGTERM.
 func (d *signalDelivery) recordShellStates(wrappers processTree) {
+	d.initialShells = map[int]shellState{}
 	for pid, wrapper := range wrappers {
-		if d.initialShells[pid].stack != "" {
-			continue
-		}
 		state := shellState{stack: wrapper.readShellStack()}
 		if childPIDs, _ := readChildPIDs(wrapper.getMainThreadDirectory()); state.stack != "" && len(childPIDs) > 1 {
 			state.heapDigest = wrapper.readHeapDigest()

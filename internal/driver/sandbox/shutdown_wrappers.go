@@ -3,7 +3,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"os"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 	"cirrus.example/cirrus/internal/driver/syscallvm"
 )
@@ -26,14 +24,12 @@ const blockedWrapperSampleCount = 3
 // many servers exit at once on a second one. Each stays stopped until the wrappers above
 // it have reacted, so a forwarded signal is visible, and the kernel merges it with an equal one.
 type signalDelivery struct {
+	processPauser
+	workers       workerObservation
 	initDirectory string // in the sandbox's procfs
 	port          int
-	hostPIDs      map[int]int // see mapHostPIDs
 	stopped       processTree // the processes that are still to be released
-	// inits are the wrappers that are still to be released and are never stopped:
-	// they would forward their SIGCONT, and so continue the processes below them.
-	inits processTree
-	// signaled has the stopped processes on which a shutdown signal has been seen. A wrapper's SIGCONT can make it disappear.
+	// signaled has the stopped processes on which a shutdown signal has been seen.
 	signaled      map[int]bool
 	initialShells map[int]shellState // see recordShellStates
 	killTime      time.Time
@@ -44,35 +40,26 @@ type signalDelivery struct {
 
 func (d *signalDelivery) renewDeadline() { d.deadline = time.Now().Add(time.Until(d.killTime) / 2) }
 
-func (d *signalDelivery) terminateServers(servers, wrappers processTree) {
+func (d *signalDelivery) terminateServers(servers, wrappers, workers processTree) {
 	if len(wrappers) == 0 {
 		servers.sendSignal(unix.SIGTERM)
 		return
 	}
 	d.waitForSystemCalls(wrappers)
-	byDepth := func(a, b int) int { return cmp.Compare(len(wrappers.listAncestors(a)), len(wrappers.listAncestors(b))) }
-	wrapperPIDs := slices.SortedFunc(maps.Keys(wrappers), byDepth)
-	d.stopped, d.inits, d.signaled = maps.Clone(wrappers), processTree{}, map[int]bool{}
+	d.stopped, d.signaled = maps.Clone(wrappers), map[int]bool{}
 	maps.Copy(d.stopped, servers)
-	for pid, wrapper := range wrappers {
-		if wrapper.isInit() {
-			d.inits[pid] = wrapper
-			delete(d.stopped, pid)
-		}
-	}
-	d.renewDeadline()
-	d.initialShells = map[int]shellState{}
-	d.recordShellStates(wrappers) // A shell may stop in its handler for the SIGCHLD of a stopped child.
-	d.stopProcesses()
-	d.recordShellStates(wrappers) // for those that were running
+	d.pauseProcesses(d.stopped)
+	d.recordShellStates(wrappers)
+	d.startWorkerObservation(workers, wrappers)
+	defer d.finishWorkerObservation()
 	released := processTree{}
-	for _, pid := range wrapperPIDs {
+	for _, pid := range d.sortByDepth(wrappers) {
 		wereAllSignaled := len(d.stopped) > 0 && d.areAllSignaled()
 		d.releaseProcess(pid)
 		d.renewDeadline()
 		wrapper := processTree{pid: wrappers[pid]}
 		d.waitForWrapper(wrapper, wereAllSignaled)
-		if !wrapper.hasThreadOutside("Z", "X") && !d.canGroupBecomeOrphaned() {
+		if !wrapper.hasThreadOutside("Z", "X") {
 			d.waitUntilIdle(released)
 		}
 		released[pid] = wrappers[pid]
@@ -107,28 +94,17 @@ func (d *signalDelivery) waitForSystemCalls(wrappers processTree) {
 func (d *signalDelivery) pollUntil(interval time.Duration, condition func() bool) {
 	for !condition() && time.Now().Before(d.deadline) {
 		time.Sleep(interval)
+		d.observeWorkers()
 	}
-}
-
-func (d *signalDelivery) stopProcesses() {
-	d.stopped.sendSignal(unix.SIGSTOP)
-	d.pollUntil(time.Millisecond, func() bool { return !d.stopped.hasThreadOutside("T", "Z", "X") })
 }
 
 func (d *signalDelivery) releaseProcess(pid int) {
-	if process, isInit := d.inits[pid]; isInit {
-		if !d.areAllSignaled() { // If this is its second signal, the forwarded copies merge.
+	if process, isStopped := d.stopped[pid]; isStopped {
+		if !d.isSignaled(pid) {
 			processTree{pid: process}.sendSignal(unix.SIGTERM)
 		}
-		delete(d.inits, pid)
-	}
-	if process, isStopped := d.stopped[pid]; isStopped {
-		released := processTree{pid: process}
-		if !d.isSignaled(pid) {
-			released.sendSignal(unix.SIGTERM)
-		}
 		delete(d.stopped, pid)
-		released.sendSignal(unix.SIGCONT)
+		d.resumeProcess(pid)
 	}
 }
 
@@ -174,20 +150,6 @@ func (d *signalDelivery) waitUntilIdle(wrappers processTree) {
 	})
 }
 
-// canGroupBecomeOrphaned reports whether the exit of a wrapper can make the kernel send SIGHUP to a stopped
-// process. That needs a session other than the sandbox's, and a group other than that session's first.
-func (d *signalDelivery) canGroupBecomeOrphaned() bool {
-	for _, process := range d.stopped {
-		if stat, err := readTaskStat(process.directory); err == nil {
-			sessionID := stat.getInteger(sessionIDField)
-			if sessionID > image.InitPID && sessionID != stat.getInteger(groupIDField) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // areAllSignaled reports whether no stopped process still needs a signal.
 func (d *signalDelivery) areAllSignaled() bool {
 	for pid := range d.stopped {
@@ -199,19 +161,19 @@ func (d *signalDelivery) areAllSignaled() bool {
 }
 
 func (d *signalDelivery) isSignaled(pid int) bool {
-	d.signaled[pid] = d.signaled[pid] || d.stopped[pid].hasSignalInMask("ShdPnd", shutdownSignals...)
+	d.signaled[pid] = d.signaled[pid] || d.stopped[pid].hasPendingSignal(shutdownSignals...)
 	return d.signaled[pid]
 }
 
 // detectForwarding reports whether a wrapper has signalled a stopped process. It
-// removes those that the wrapper has also continued, as GNU timeout does.
+// removes those that the wrapper has killed.
 func (d *signalDelivery) detectForwarding() (isForwarded bool) {
 	for pid, process := range d.stopped {
-		isContinued := !process.hasStoppedThread()
-		if isContinued {
-			delete(d.stopped, pid)
+		hasExited := process.hasExited()
+		if hasExited {
+			d.releaseProcess(pid)
 		}
-		isForwarded = isForwarded || isContinued || d.isSignaled(pid)
+		isForwarded = isForwarded || hasExited || d.isSignaled(pid)
 	}
 	return isForwarded || len(d.stopped) == 0
 }
@@ -220,12 +182,14 @@ func (d *signalDelivery) detectForwarding() (isForwarded bool) {
 // signal. The only evidence of that signal is then that the server no longer listens, or that its one-shot handler is gone.
 func (d *signalDelivery) waitForServerCall(wrapper processTree) {
 	handlers := d.stopped.selectHandlers()
-	d.stopped.sendSignal(unix.SIGCONT)
+	for pid := range d.stopped {
+		d.resumeProcess(pid)
+	}
 	d.pollUntil(shutdownPollInterval, func() bool { return !wrapper.hasThreadOutside("Z", "X") })
 	if len(listListeners(d.initDirectory, d.port)) == 0 {
 		clear(d.stopped)
 	}
-	d.stopProcesses()
+	d.pauseProcesses(d.stopped)
 	for pid, process := range handlers {
 		d.signaled[pid] = d.signaled[pid] || !process.catchesSIGTERM()
 	}
@@ -271,9 +235,7 @@ func (d *signalDelivery) isBlockedByStoppedChild(wrapper processTree) bool {
 }
 
 // isHeld reports whether pid is still to be released.
-func (d *signalDelivery) isHeld(pid int) bool {
-	return d.stopped.hasProcess(pid) || d.inits.hasProcess(pid)
-}
+func (d *signalDelivery) isHeld(pid int) bool { return d.stopped.hasProcess(pid) }
 
 func isWaitingForChild(taskDirectory string) bool {
 	return slices.Contains([]int{unix.SYS_WAIT4, unix.SYS_WAITID, unix.SYS_RT_SIGSUSPEND}, readSystemCall(taskDirectory))
@@ -311,20 +273,15 @@ func readSystemCall(taskDirectory string) int {
 	return call.number
 }
 
-func (p appProcess) hasStoppedThread() bool {
-	return slices.ContainsFunc(p.listEntries("/task/*"), func(directory string) bool {
-		stat, err := readTaskStat(directory)
-		return err == nil && strings.EqualFold(stat[0], "T")
-	})
+func (p appProcess) catchesSIGTERM() bool {
+	return hasAnySignal(p.readStatus().GetNumber("SigCgt", 16), unix.SIGTERM)
 }
 
-// isInit reports whether p receives SIGCONT synchronously, as inits receive every signal.
-// One that reads a signalfd has it blocked; sigtimedwait unblocks it for the time of the call.
-func (p appProcess) isInit() bool {
-	return readSystemCall(p.directory) == unix.SYS_RT_SIGTIMEDWAIT || p.hasSignalInMask("SigBlk", unix.SIGCONT)
+// hasPendingSignal omits the signals that p ignores, which the kernel also queues for a paused process.
+func (p appProcess) hasPendingSignal(signals ...unix.Signal) bool {
+	status := p.readStatus()
+	return hasAnySignal(status.GetNumber("ShdPnd", 16)&^status.GetNumber("SigIgn", 16), signals...)
 }
-
-func (p appProcess) catchesSIGTERM() bool { return p.hasSignalInMask("SigCgt", unix.SIGTERM) }
 
 // selectHandlers returns the processes of t that catch SIGTERM.
 func (t processTree) selectHandlers() processTree {
@@ -333,13 +290,16 @@ func (t processTree) selectHandlers() processTree {
 	return handlers
 }
 
-// hasSignalInMask reports whether one of signals is in the mask that is named field in proc_pid_status(5).
-func (p appProcess) hasSignalInMask(field string, signals ...unix.Signal) bool {
+// readStatus returns the fields of proc_pid_status(5).
+func (p appProcess) readStatus() *procfs.Fields {
 	var status []byte
 	_ = retryWhileExhausted(func() (err error) { // a process that has exited has no status
 		status, err = os.ReadFile(p.directory + "/status")
 		return err
 	})
-	mask := procfs.ParseFields(string(status)).GetNumber(field, 16)
+	return procfs.ParseFields(string(status))
+}
+
+func hasAnySignal(mask uint64, signals ...unix.Signal) bool {
 	return slices.ContainsFunc(signals, func(signal unix.Signal) bool { return mask&(1<<(signal-1)) != 0 })
 }

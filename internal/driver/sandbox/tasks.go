@@ -112,8 +112,6 @@ func (s *Sandbox) listTasks(pattern string) map[int]TaskStatus {
 const (
 	stateField      = 3
 	parentPIDField  = 4
-	groupIDField    = 5
-	sessionIDField  = 6
 	flagsField      = 9
 	userTimeField   = 14
 	systemTimeField = 15
