@@ -35,7 +35,7 @@ import (
 const (
 	// sandboxVersion is part of the compatibility class. Increase it when a
 	// change to the sandbox, the restore program, the attachment or the choice of the start mode invalidates snapshots.
-	sandboxVersion = 6
+	sandboxVersion = 7
 	// retainedFileDivisor bounds the share of the host's descriptors that retainedFiles holds.
 	retainedFileDivisor = 16
 	// reservePercent of a host's dormant services wake in the largest expected burst, on average.

@@ -4,6 +4,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -74,7 +75,7 @@ func (i *instance) mayHaveDelegatedWork() (mayHave bool) {
 
 // waitForOverdueTimers returns when the timers that expired during the sleep have done their work, or ctx ends.
 // Sandbox.Settled alone misses a thread that waits for a reply or computes for long, and the callbacks of an event loop.
-// Both miss a task that sleeps between its steps, which looks like one that has ended.
+// A task that waits between its steps looks like one that has ended, unless stepObserver recognizes the wait.
 func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	hasWork := i.snapshot.hasTimerIO()
 	if !hasWork && i.snapshot.metadata.Summary().Stages.HeldCount == 0 || i.waitRestored(ctx) != nil {
@@ -90,9 +91,13 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
+	steps := i.newStepObserver()
 	activity := i.sandbox.ReadEgressActivity()
 	if !hasWork && activity.EventCount == eventCount && len(activity.AwaitedDestinations) == 0 && time.Since(startTime) < minUnsettledDuration {
-		return
+		steps.scanThreads()
+		if !steps.mayHaveStep {
+			return
+		}
 	}
 	if i.origin.spec.OnOverdueWork != nil {
 		i.origin.spec.OnOverdueWork()
@@ -104,7 +109,7 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	finished := make(chan struct{})
 	go func() {
 		defer close(finished)
-		i.observeOverdueWork()
+		i.observeOverdueWork(steps)
 	}()
 	select {
 	case <-finished:
@@ -114,8 +119,8 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 }
 
 // observeOverdueWork waits for quiescence, and records whether a server has left the app without a reply, as in a
-// protocol that has none. It outlasts a shortened wait, so that a server that replies again restores the full one.
-func (i *instance) observeOverdueWork() {
+// protocol that has none, or a task keeps sleeping. It outlasts a shortened wait, so that a server that replies again restores the full one.
+func (i *instance) observeOverdueWork(steps *stepObserver) {
 	timeout := overdueWorkTimeout
 	if i.snapshot.manifest.IsNeverQuiescent {
 		timeout = minQuiescenceTimeout
@@ -123,12 +128,12 @@ func (i *instance) observeOverdueWork() {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	initialCount := i.sandbox.ReadEgressActivity().EventCount
-	work := waitUntilQuiescent(ctx, i.sandbox, shortIdleSampleCount) // Longer work is background work.
+	hadStep, work := steps.waitUntilFinished(ctx) // Longer work is background work.
 	activity := i.sandbox.ReadEgressActivity()
 	switch {
-	case work != nil && len(activity.AwaitedDestinations) > 0:
+	case work != nil && len(activity.AwaitedDestinations) > 0, errors.Is(work, errSleepingBetweenSteps):
 		i.snapshot.hasUnansweredTimer.Store(true)
-	case work == nil && activity.EventCount != initialCount && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
+	case work == nil && (hadStep || activity.EventCount != initialCount) && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
 		i.snapshot.hasUnansweredTimer.Store(false)
 	}
 }

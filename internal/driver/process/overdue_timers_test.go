@@ -23,7 +23,7 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 	}
 	startRemoteDatabase(t, "", "the database received an empty query")
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "renewal", "true")
-	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
+	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "python3 app.py event", "python3 app.py long-sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
 		for _, mode := range []driver.StartMode{driver.StartClone, driver.StartBoot} {
 			t.Run(command+" "+string(mode), func(t *testing.T) {
 				app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
@@ -45,8 +45,8 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 				if callApp(t, app.instance, "/", "") == "0" {
 					err = errors.New("the first request saw the expired token")
 				}
-				if strings.HasSuffix(command, "sleep") {
-					knownbug.Expect(t, "a first request overtakes an overdue task that sleeps between its steps", err)
+				if strings.HasSuffix(command, "long-sleep") {
+					knownbug.Expect(t, "a first request overtakes an overdue task that sleeps for long between its steps", err)
 				} else {
 					require.NoError(t, err)
 				}
@@ -89,6 +89,42 @@ func TestWaitForATimerThatGetsNoReply(t *testing.T) {
 		if _, err := d.Restore(ctx, spec); err != nil {
 			require.Contains(t, output.String(), "SIGTERM")
 		}
+	}
+}
+
+func TestWakeDoesNotWaitForAThreadThatPolls(t *testing.T) {
+	t.Parallel()
+	const server = `
+import ctypes, http.server, select, sys, threading, time
+def poll():
+    while True:
+        eval(sys.argv[1])
+threading.Thread(target=poll).start()
+http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever(None)`
+	d := startDriver(t, Config{})
+	for _, call := range []string{"time.sleep(0.5)", "ctypes.CDLL(None).usleep(500000)", "select.select([], [], [], 0.5)"} {
+		spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", server, call}, StartMode: driver.StartClone})
+		spec.Snapshot.(*snapshot).metadata.Realtime -= int64(time.Hour)
+		clone := restoreSnapshot(t, d, spec).(*instance)
+		require.Eventually(t, func() bool { // A first scan late in a sleep takes it for a step.
+			timeouts, _ := clone.sandbox.ListSleeps(clone.snapshot.manifest.PIDs, 0)
+			return len(timeouts) == 1 && !clone.newStepObserver().scanThreads()
+		}, testTimeout, pollInterval, call)
+		require.False(t, clone.snapshot.hasUnansweredTimer.Load(), call)
+	}
+}
+
+func TestEndlessStepsShortenLaterWaits(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"python3", "app.py", "retry"}, StartMode: driver.StartClone,
+	})
+	source := spec.Snapshot.(*snapshot)
+	source.metadata.Realtime -= int64(2 * time.Hour)
+	for deadline := time.Now().Add(testTimeout); !source.hasUnansweredTimer.Load(); {
+		require.True(t, time.Now().Before(deadline), "later wakes must wait only briefly")
+		restoreSnapshot(t, d, spec).Stop(0)
 	}
 }
 

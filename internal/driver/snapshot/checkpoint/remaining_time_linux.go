@@ -1,9 +1,13 @@
 package checkpoint
 
 import (
+	"cmp"
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 // saveRemainingTimes finds the remaining time that the kernel has written for each interrupted
@@ -23,6 +27,25 @@ func (s *saver) saveRemainingTimes(p *process) error {
 		output.Deadline = image.TimerSetting{0, 0, remaining.Sec, remaining.Nsec}
 		thread.RemainingTime = output
 		s.relativeTimers = append(s.relativeTimers, relativeTimer{&thread.RemainingTime.Deadline, &s.state.Monotonic, s.stopTime})
+	}
+	return nil
+}
+
+// saveSleeps follows saveRemainingTimes.
+func (s *saver) saveSleeps(p *process) error {
+	for index := range p.Threads {
+		thread := &p.Threads[index]
+		registers, sleep := &thread.Registers, image.Sleep{ThreadID: thread.ID}
+		call, isSleep := procfs.DecodeSleepCall(registers.Orig_rax, [5]uint64{registers.Rdi, registers.Rsi, registers.Rdx, registers.R10, registers.R8})
+		switch {
+		case !wasBlocked(registers):
+		case isSleep || registers.Orig_rax == unix.SYS_RESTART_SYSCALL:
+			call.TimeoutAddress = cmp.Or(thread.RemainingTime.Address, call.TimeoutAddress)
+			sleep.Remaining, _ = call.ReadTimeout(p.memory, time.Duration(s.state.Monotonic)) // zero if it is unknown
+		default:
+			continue
+		}
+		s.state.Sleeps = append(s.state.Sleeps, sleep)
 	}
 	return nil
 }
