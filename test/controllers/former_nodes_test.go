@@ -31,8 +31,9 @@ func TestRecoverAtNewAddressMovesRunningNodes(t *testing.T) {
 	restartAfterExit(t, router)
 	require.Equal(t, "missing", site.getNode(host.name).State)
 	restartAfterExit(t, host)
-	site.deployTestApp("web", "--env", "VERSION=2")
-	router.requireRevision("web", "r2")
+	revision := site.deployVersion("web", "2")
+	require.NotContains(t, []string{"r1", "r2"}, revision, "the recovered disk may have missed a deploy")
+	router.requireRevision("web", revision)
 }
 
 func TestRestoreFindsRoutersThatAllJoinedAfterTheBackup(t *testing.T) {

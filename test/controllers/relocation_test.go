@@ -33,13 +33,14 @@ func TestRestoreAtNewAddressMovesRunningNodes(t *testing.T) {
 
 	site.createFirstController("restored-0", restoreCommand...)
 	site.joinNode(pki.RoleHost, "host-1")
-	site.deployTestApp("web", "--env", "VERSION=2")
+	revision := site.deployVersion("web", "2")
 	for _, former := range []*machine{router, laterRouter} {
 		require.Empty(t, former.readReadiness(), "%s still serves after the acknowledgement", former.name)
 	}
 	restartAfterExit(t, host, router, laterRouter)
-	router.requireRevision("web", "r2")
-	laterRouter.requireRevision("web", "r2")
+	require.NotEqual(t, "r1", revision)
+	router.requireRevision("web", revision)
+	laterRouter.requireRevision("web", revision)
 	require.Equal(t, "missing", site.getNode("lost").State)
 }
 

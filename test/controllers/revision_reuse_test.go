@@ -1,14 +1,21 @@
 package controllers_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/cluster/pki"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
+
+// deployVersion deploys the test app with the variable VERSION, and returns the new revision.
+func (s *installation) deployVersion(service, version string) string {
+	s.deployTestApp(service, "--env", "VERSION="+version)
+	status, err := s.newClient().GetService(s.t.Context(), &cirrusv1.GetServiceRequest{Service: service})
+	require.NoError(s.t, err)
+	return status.GetService().GetTraffic()[0].GetRevision()
+}
 
 func TestRestoreReusesNoRevisionNumber(t *testing.T) {
 	t.Parallel()
@@ -16,17 +23,19 @@ func TestRestoreReusesNoRevisionNumber(t *testing.T) {
 	host := site.joinNode(pki.RoleHost, "host-0")
 	site.deployTestApp("web")
 	restoreCommand := site.createBackup()
-	site.deployTestApp("web", "--env", "VERSION=lost")
+	lostRevisions := map[string]string{"web": site.deployVersion("web", "lost"), "later": site.deployVersion("later", "lost")}
+	require.Equal(t, map[string]string{"web": "r2", "later": "r1"}, lostRevisions)
 	killMachines(site.controllers[0], host)
 
 	site.createFirstController("restored-0", restoreCommand...)
 	site.joinNode(pki.RoleHost, "host-1")
-	site.deployTestApp("web", "--env", "VERSION=restored")
-	response := site.joinNode(pki.RoleRouter, "router-0").waitForAppInfo("web")
-	require.Contains(t, response.Body, "VERSION=restored")
-	var err error
-	if response.Header.Get("Cirrus-Revision") == "r2" {
-		err = errors.New("the first deploy after the restore is r2, as was the deploy after the backup")
+	router := site.joinNode(pki.RoleRouter, "router-0")
+	for service, lostRevision := range lostRevisions {
+		revision := site.deployVersion(service, "restored")
+		require.NotEqual(t, lostRevision, revision)
+		router.requireRevision(service, revision)
+		require.Contains(t, router.waitForAppInfo(revision+"--"+service).Body, "VERSION=restored")
 	}
-	knownbug.Expect(t, "a restore reuses the numbers of revisions that followed the backup", err)
+	site.runCommand("rollback", "web")
+	router.requireRevision("web", "r1")
 }

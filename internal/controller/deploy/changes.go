@@ -26,6 +26,7 @@ func (d *Deployer) Deploy(ctx context.Context, key string, request *cirrusv1.Dep
 	var start *hostv1.StartDecision
 	newServiceID := max(rand.Uint64(), 1)
 	return d.applyChange(ctx, key, request, progress, func(a *attempt) (uint64, error) {
+		skipLostRevisions(a.record, d.config.Store.Cluster.Get(store.SingletonKey))
 		spec, err := d.planSpec(ctx, a, project, request)
 		if err != nil {
 			return 0, err

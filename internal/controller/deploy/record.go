@@ -49,6 +49,13 @@ func newFullTraffic(revision uint64) []*clusterv1.TrafficTarget {
 	return []*clusterv1.TrafficTarget{{Revision: revision, Percent: 100}}
 }
 
+// skipLostRevisions raises record.LastRevision to the Unix time of the last restore or recovery, in seconds. That exceeds the
+// numbers that the store has lost, also those after an earlier restore of the same backup, unless the service has averaged
+// more than one deploy a second since that one. Ten digits fit into the preview label of a name of naming.MaxNameLength.
+func skipLostRevisions(record *clusterv1.ServiceRecord, cluster *clusterv1.ClusterRecord) {
+	record.LastRevision = max(record.LastRevision, uint64(time.UnixMilli(cluster.GetRestoreTimeUnixMillis()).Unix()))
+}
+
 func appendRevision(record *clusterv1.ServiceRecord, spec *controllerv1.RevisionSpec, snapshotKey string) uint64 {
 	record.LastRevision++
 	record.Deleted = false
@@ -92,9 +99,13 @@ func assignTraffic(record *clusterv1.ServiceRecord, traffic []*clusterv1.Traffic
 
 // pruneRevisions keeps the latest revisions, those with traffic and the target of a rollback. It returns the others.
 func pruneRevisions(record *clusterv1.ServiceRecord) (pruned []uint64) {
+	if len(record.Revisions) <= retainedRevisionCount {
+		return nil
+	}
+	minRetained := record.Revisions[len(record.Revisions)-retainedRevisionCount].Revision
 	record.Revisions = slices.DeleteFunc(record.Revisions, func(candidate *clusterv1.RevisionRecord) bool {
 		revision := candidate.Revision
-		if revision+retainedRevisionCount > record.LastRevision || GetTrafficPercent(record.Traffic, revision) > 0 || revision == findRollbackTarget(record) {
+		if revision >= minRetained || GetTrafficPercent(record.Traffic, revision) > 0 || revision == findRollbackTarget(record) {
 			return false
 		}
 		pruned = append(pruned, revision)

@@ -57,8 +57,8 @@ func ComputeShard(key string, shardCount uint32) uint32 {
 	return uint32(xxhash.Sum64String(key) % uint64(shardCount))
 }
 
-// Revision numbers the deploys of one service from 1. A number is never reused,
-// even after the service is deleted. Zero means that no revision is specified.
+// Revision numbers the deploys of one service from 1. A number is never reused, even after
+// the service is deleted, so a restore of the cluster leaves a gap. Zero means that no revision is specified.
 type Revision uint64
 
 // String returns the form that users see, such as "r3".
