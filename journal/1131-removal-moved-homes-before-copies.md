@@ -8,6 +8,8 @@
 
 **Rejected.** Leaving the homes on the draining host would not help, since its gate is closed.
 
-**Test.** `TestRemovedHostServesUntilAnotherHasACopy`.
+**Drains.** `cirrus node drain` at first still acted at once, because it was the way to remove a host whose copies cannot finish. It now waits like a removal, unless its host is the last in service. SIGTERM skips the copies.
 
-**Cost.** A command that is interrupted during that wait must be repeated. `cirrus node drain` and SIGTERM still act at once, also on the only copy. `TestDrainedHostServesUntilAnotherHasACopy` marks the former as a known bug: a drain is also the way to remove a host whose copies cannot finish.
+**Tests.** `TestRemovedHostServesUntilAnotherHasACopy`, `TestDrainedHostServesUntilAnotherHasACopy`.
+
+**Cost.** Either command can wait 10 minutes, and must be repeated if it is interrupted during that wait. SIGTERM still acts at once, also on the only copy.

@@ -8,6 +8,9 @@
 
 **Regression.** No. fd32a551 has the outage even without the crash. This is a gap in the fix of [1131](1131-removal-moved-homes-before-copies.md).
 
-**Possible fix.** Once a removal waits for a copy, keep waiting while the host may return. A dead host must stay removable. No fix was built, and the bug is open.
+**Fix.** A drain or removal also waits for a suspect or fenced host that has the only copy of a shard which another host is copying. It proceeds once the host is dead, or with `--force`.
+Fencing moves the home to the joining replica, where it used to stay. The placement now returns it to a replica that has caught up.
 
-**Test.** `TestRemovalWaitsForACopyWhileItsHostRestarts`, marked as a known bug.
+**Tests.** `TestRemovalWaitsForACopyWhileItsHostRestarts`, `TestHomeReturnsToTheOnlyCopy`.
+
+**Cost.** A drain of such a silent host waits up to 38 s. A home can move once more.

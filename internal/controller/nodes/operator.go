@@ -15,7 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/membership/wire"
 )
 
-// replicaCopyTimeout bounds the time that RemoveNode waits for the copies of a host's replicas. The host itself waits without a limit.
+// replicaCopyTimeout bounds the time that DrainNode and RemoveNode wait for the copies of a host's replicas. The host itself waits without a limit.
 const replicaCopyTimeout = 10 * time.Minute
 
 // ErrLastInService is why RemoveNode refuses the only host, or the only router, that is in service.
@@ -36,9 +36,10 @@ func (s *Service) FindOtherInService(name string) *clusterv1.NodeRecord {
 
 // DrainNode makes a host or router hand over its duties and take no new ones,
 // also after a restart. With draining false it undoes that, and the pending
-// removal of a silent host. Errors have Connect codes.
+// removal of a silent host. A draining host admits nothing, so unless it is the last in service,
+// its drain begins only once each of its shards has a copy on another host. Errors have Connect codes.
 func (s *Service) DrainNode(ctx context.Context, name string, draining bool) error {
-	return s.updateNode(ctx, name, func(_ *store.Transaction, record *membership.Record) error {
+	setDraining := func(_ *store.Transaction, record *membership.Record) error {
 		if record.State == membership.Removed {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q was removed", name))
 		}
@@ -48,7 +49,21 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 		record.DrainRequested = draining
 		record.RemovalRequested, record.DeclaredGone = record.RemovalRequested && draining, record.DeclaredGone && draining
 		return nil
-	})
+	}
+	if draining {
+		err := s.retryWhileOnlyCopy(ctx, name, "drain", func() error {
+			return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
+				if err := s.expectSuccessors(txn, name); err != nil {
+					return err
+				}
+				return setDraining(txn, record)
+			})
+		})
+		if !errors.Is(err, ErrLastInService) {
+			return err
+		}
+	}
+	return s.updateNode(ctx, name, setDraining)
 }
 
 // RemoveNode removes a host or router for good. A running node first drains and
@@ -59,17 +74,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // the node has stopped, for Record.RequestRemoval. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
 	copyDeadline := time.Now().Add(replicaCopyTimeout)
-	err := s.requestRemoval(ctx, name, isGone)
-	for errors.Is(err, errOnlyCopy) {
-		if time.Now().After(copyDeadline) || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
-			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the removal of node %q has not begun, because %w; repeat the command, or drain the node first to remove it anyway", name, errOnlyCopy))
-		}
-		err = s.requestRemoval(ctx, name, isGone)
-		if errors.Is(err, ErrLastInService) && slices.ContainsFunc(s.store.Nodes.List(), mayHostReturn) {
-			err = errOnlyCopy // The successor may be restarting.
-		}
-	}
-	if err != nil {
+	if err := s.retryWhileOnlyCopy(ctx, name, "removal", func() error { return s.requestRemoval(ctx, name, isGone) }); err != nil {
 		return err
 	}
 	timing := s.config.Timing
@@ -102,26 +107,58 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 	}
 }
 
-// requestRemoval stores the request, which starts the node's drain. It fails with ErrLastInService or errOnlyCopy if that would cause an outage.
+// retryWhileOnlyCopy repeats request while it returns errOnlyCopy, for up to replicaCopyTimeout. operation names it in the error.
+func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string, request func() error) error {
+	deadline := time.Now().Add(replicaCopyTimeout)
+	err := request()
+	for errors.Is(err, errOnlyCopy) {
+		if time.Now().After(deadline) || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
+			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
+				"the %s of node %q has not begun, because %w; repeat the command (to skip the copies, first stop the node with SIGTERM, or remove it with --force if it is gone)", operation, name, errOnlyCopy))
+		}
+		err = request()
+		if errors.Is(err, ErrLastInService) && slices.ContainsFunc(s.store.Nodes.List(), mayHostReturn) {
+			err = errOnlyCopy // The successor may be restarting.
+		}
+	}
+	return err
+}
+
+// requestRemoval stores the request, which starts the node's drain. It fails like expectSuccessors.
 func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) error {
 	return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
-		if store.IsInService(s.store.Nodes.Get(name)) {
-			other := s.FindOtherInService(name)
-			if other == nil {
-				return ErrLastInService
-			}
-			successors, err := s.findSuccessors(name)
-			if err != nil {
+		if !isGone || record.State == membership.Active {
+			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
-			}
-			successors[other.Name] = other.StoreRevision
-			for successor, revision := range successors {
-				s.store.Nodes.Expect(txn, successor, revision) // A concurrent call may remove it.
 			}
 		}
 		record.RequestRemoval(isGone)
 		return nil
 	})
+}
+
+// expectSuccessors makes txn conditional on the nodes that take over from the named one.
+// It fails with ErrLastInService or errOnlyCopy if a drain of that node would cause an outage.
+func (s *Service) expectSuccessors(txn *store.Transaction, name string) error {
+	if record := s.store.Nodes.Get(name); !store.IsInService(record) {
+		if s.mayReturnWithOnlyCopy(record) {
+			return errOnlyCopy
+		}
+		return nil
+	}
+	other := s.FindOtherInService(name)
+	if other == nil {
+		return ErrLastInService
+	}
+	successors, err := s.findSuccessors(name)
+	if err != nil {
+		return err
+	}
+	successors[other.Name] = other.StoreRevision
+	for successor, revision := range successors {
+		s.store.Nodes.Expect(txn, successor, revision) // A concurrent call may drain or remove it.
+	}
+	return nil
 }
 
 // updateNode applies an operator's change to the record of a node.

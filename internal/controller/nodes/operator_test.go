@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
@@ -68,8 +66,8 @@ func TestRemovedHostRunsUntilItsReplicasAreCopied(t *testing.T) {
 	c.isCopyingPaused.Store(true)
 	removed := c.startNode(c.buildNodeConfig(pki.RoleHost, "removed"))
 	c.waitUntil("the first host has all homes", func() bool { return c.countHomes("removed") == testShardCount })
-	successor := c.startNodes(pki.RoleHost, 1)[0]
 	require.NoError(t, c.service.DrainNode(t.Context(), "removed", true))
+	successor := c.startNodes(pki.RoleHost, 1)[0]
 	result := make(chan error, 1)
 	go func() { result <- c.service.RemoveNode(t.Context(), "removed", false) }()
 	c.waitUntil("the host drains", func() bool { return removed.status.Load().Draining })
@@ -112,44 +110,52 @@ func TestRemovedHostServesUntilAnotherHasACopy(t *testing.T) {
 	require.NoError(t, <-result)
 }
 
+func putHost(t *testing.T, s *store.Store, name string, state membership.State) {
+	storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState(state)})
+}
+
+// openStoreWithOneCopy returns a store in which the host "successor" is copying the only shard from the host "source".
+func openStoreWithOneCopy(t *testing.T) *store.Store {
+	s := storetest.Open(t)
+	putHost(t, s, "source", membership.Active)
+	putHost(t, s, "successor", membership.Active)
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}, Joining: []string{"successor"}})
+	return s
+}
+
 func TestDrainedHostServesUntilAnotherHasACopy(t *testing.T) {
 	t.Parallel()
-	s := storetest.Open(t)
-	for _, name := range []string{"drained", "successor"} {
-		storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{
-			Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, Phase: clusterv1.NodePhase(membership.Running),
-		})
-	}
-	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"drained", "successor"}, Joining: []string{"successor"}})
-	require.NoError(t, New(s, Config{}).DrainNode(t.Context(), "drained", true))
-	var err error
-	if !store.IsInService(s.Nodes.Get("drained")) {
-		err = errors.New("the host with the only copy admits nothing")
-	}
-	knownbug.Expect(t, "a drain begins before the host's shards have another copy", err)
+	s := openStoreWithOneCopy(t)
+	service := New(s, Config{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- service.DrainNode(t.Context(), "source", true) }()
+	require.Error(t, service.DrainNode(ctx, "source", true))
+	require.True(t, store.IsInService(s.Nodes.Get("source")))
+
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
+	require.NoError(t, <-result)
+	require.True(t, s.Nodes.Get("source").Draining)
+	require.NoError(t, service.DrainNode(t.Context(), "successor", true), "the last host in service waits for no copy")
+	require.True(t, s.Nodes.Get("successor").Draining)
 }
 
 func TestRemovalWaitsForACopyWhileItsHostRestarts(t *testing.T) {
 	t.Parallel()
-	s := storetest.Open(t)
-	putHost := func(name string, state clusterv1.NodeState) {
-		storetest.Put(t, s, s.Nodes, name, &clusterv1.NodeRecord{
-			Name: name, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: state, Phase: clusterv1.NodePhase(membership.Running),
-		})
-	}
-	putHost("removed", clusterv1.NodeState_NODE_STATE_ACTIVE)
-	putHost("successor", clusterv1.NodeState_NODE_STATE_ACTIVE)
-	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"removed", "successor"}, Joining: []string{"successor"}})
+	s := openStoreWithOneCopy(t)
 	service := New(s, Config{})
-	require.ErrorIs(t, service.requestRemoval(t.Context(), "removed", false), errOnlyCopy)
-
-	putHost("removed", clusterv1.NodeState_NODE_STATE_SUSPECT)
-	if err := service.requestRemoval(t.Context(), "removed", false); err != nil {
-		require.ErrorIs(t, err, errOnlyCopy)
+	for _, scenario := range []struct {
+		state         membership.State
+		isForced      bool
+		expectedError error
+	}{
+		{membership.Active, false, errOnlyCopy}, {membership.Active, true, errOnlyCopy},
+		{membership.Suspect, false, errOnlyCopy}, {membership.Suspect, true, nil},
+		{membership.Fenced, false, errOnlyCopy}, {membership.Dead, false, nil},
+	} {
+		putHost(t, s, "source", scenario.state)
+		require.ErrorIs(t, service.requestRemoval(t.Context(), "source", scenario.isForced), scenario.expectedError, "%+v", scenario)
+		require.Equal(t, scenario.expectedError == nil, s.Nodes.Get("source").Draining, "%+v", scenario)
 	}
-	var violation error
-	if s.Nodes.Get("removed").Draining {
-		violation = errors.New("the host with the only copy returns as draining")
-	}
-	knownbug.Expect(t, "a crash of the removed host ends the wait for another copy", violation)
 }

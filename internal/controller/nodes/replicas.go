@@ -83,24 +83,37 @@ func mayHostReturn(record *clusterv1.NodeRecord) bool {
 func (s *Service) findSuccessors(hostName string) (map[string]int64, error) {
 	successors := map[string]int64{}
 	for _, shard := range s.store.Shards.List() {
-		var isSource bool
-		var successor *clusterv1.NodeRecord
-		for _, name := range shard.Replicas {
-			switch record := s.store.Nodes.Get(name); {
-			case !store.IsInService(record) || record.LacksSnapshots || slices.Contains(shard.Joining, name):
-			case name == hostName:
-				isSource = true
-			default:
-				successor = record
-			}
-		}
-		if !isSource {
+		if !hasCopy(s.store.Nodes.Get(hostName), shard) {
 			continue
 		}
+		successor := s.findSuccessor(hostName, shard)
 		if successor == nil {
 			return nil, errOnlyCopy
 		}
 		successors[successor.Name] = successor.StoreRevision
 	}
 	return successors, nil
+}
+
+// findSuccessor returns a host in service, other than the named one, that has a copy of shard, or nil.
+func (s *Service) findSuccessor(hostName string, shard *clusterv1.ShardRecord) *clusterv1.NodeRecord {
+	for _, name := range shard.Replicas {
+		if record := s.store.Nodes.Get(name); name != hostName && store.IsInService(record) && hasCopy(record, shard) {
+			return record
+		}
+	}
+	return nil
+}
+
+// hasCopy reports whether host, which may be nil, is a replica of shard that has its snapshots.
+func hasCopy(host *clusterv1.NodeRecord, shard *clusterv1.ShardRecord) bool {
+	return !host.GetLacksSnapshots() && slices.Contains(shard.Replicas, host.GetName()) && !slices.Contains(shard.Joining, host.GetName())
+}
+
+// mayReturnWithOnlyCopy reports whether host is silent but not dead, and has the only copy of a shard that another host is copying.
+func (s *Service) mayReturnWithOnlyCopy(host *clusterv1.NodeRecord) bool {
+	isSilent := host.GetState() == clusterv1.NodeState_NODE_STATE_SUSPECT || host.GetState() == clusterv1.NodeState_NODE_STATE_FENCED
+	return isSilent && !host.Draining && slices.ContainsFunc(s.store.Shards.List(), func(shard *clusterv1.ShardRecord) bool {
+		return len(shard.Joining) > 0 && hasCopy(host, shard) && s.findSuccessor(host.Name, shard) == nil
+	})
 }

@@ -174,7 +174,9 @@ func (s *shard) findFittest(duty int, excluded *host) (best *host, bestFitness f
 
 func (s *shard) repairHome() {
 	current, isReplica := s.computeDutyFitness(homeDuty)
-	if current <= fitSuspect {
+	// A joining replica became the home because no other could, and yields to one that has returned with a copy.
+	isJoining := slices.Contains(s.replicas, replica{host: s.duties[homeDuty], isJoining: true})
+	if current <= fitSuspect && (current != fitJoining || !isJoining) {
 		return
 	}
 	best, bestFitness := s.findFittest(homeDuty, nil)

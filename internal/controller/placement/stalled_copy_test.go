@@ -96,3 +96,15 @@ func TestStalledSuccessorOfAStalledReplicaIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestHomeReturnsToTheOnlyCopy(t *testing.T) {
+	c := newTestCluster(2, 1, 1)
+	c.shards[0] = Shard{Replicas: []string{"host-0", "host-1"}, Home: "host-0", Standby: "host-1", Joining: []string{"host-1"}}
+	c.hosts[0].Condition, c.hosts[0].MayReturn = Fenced, true
+	c.applyPlan()
+	require.Equal(t, "host-1", c.shards[0].Home)
+	c.hosts[0].Condition, c.hosts[0].MayReturn = Recovering, false
+	c.applyPlan()
+	require.Equal(t, "host-0", c.shards[0].Home)
+	require.Empty(t, c.applyPlan())
+}

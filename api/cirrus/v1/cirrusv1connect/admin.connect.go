@@ -68,6 +68,7 @@ const (
 type AdminServiceClient interface {
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
+	// If a host has the only copy of a shard, the call first waits for another host in service to copy it.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// Removes a node for good. The last host or router in service must be drained first.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
@@ -264,6 +265,7 @@ func (c *adminServiceClient) CreateBackup(ctx context.Context, req *v1.CreateBac
 type AdminServiceHandler interface {
 	ListNodes(context.Context, *v1.ListNodesRequest) (*v1.ListNodesResponse, error)
 	// Moves a node's shards away and stops new work on it. Open streams continue.
+	// If a host has the only copy of a shard, the call first waits for another host in service to copy it.
 	DrainNode(context.Context, *v1.DrainNodeRequest) (*v1.DrainNodeResponse, error)
 	// Removes a node for good. The last host or router in service must be drained first.
 	RemoveNode(context.Context, *v1.RemoveNodeRequest) (*v1.RemoveNodeResponse, error)
