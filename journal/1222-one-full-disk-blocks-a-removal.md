@@ -8,6 +8,10 @@
 
 **Regression.** Yes: the last release, 2161006, passes. fd32a551 already fails.
 
-**Possible fix.** Exclude stalled hosts from the required count. No fix was built, and the bug is open. The known issue, which said that it takes two full disks, now names this case.
+**Fix.** A host reports in its renewals that a copy has failed for lack of disk space. A removal then does not count it among the hosts that can take the shard, but still requires two other copies.
 
-**Test.** The subtest `no successor` of `TestStalledSuccessorOfAStalledReplicaIsReplaced`, marked as a known bug.
+**Rejected.** Excluding stalled hosts: that timeout cannot tell a failing copy from a slow one, and only the leader knows it.
+
+**Tests.** `TestRemovalWaitsForAFullDiskOnlyToKeepTwoCopies`, `TestJoiningReplicaReportsAFullDiskUntilItsCopySucceeds`, and `TestDiskSpaceReportsKeepTheCapAndTheStream` in the simulator.
+
+**Cost.** The shard has two copies until the full host has space. Each change of the report is one store write. A host or controller of an earlier release ignores the field.

@@ -119,6 +119,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		GetProblem:     func() string { return health.FormatProblem(h.diskHealth.GetError()) },
 		OnStatus:       h.applyStatus,
 		LacksSnapshots: h.isReplacingSnapshots,
+		LacksDiskSpace: func() bool { return h.provisioner.LacksDiskSpace() },
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,8 @@ type RenewRequest struct {
 	Problem string
 	// LacksSnapshots is the value for Record.LacksSnapshots.
 	LacksSnapshots bool
+	// LacksDiskSpace is the value for Record.LacksDiskSpace.
+	LacksDiskSpace bool
 	// WitnessVersion confirms that the host will never again use an older witness set.
 	WitnessVersion int64
 	// ConflictingIncarnation repeats the Incarnation of the newest NameInUse
@@ -65,9 +67,9 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 	case !isRegistered || record.State.IsFenced():
 		return reply, buildRegistration(request, record)
 	case record.State == Suspect || request.Phase > record.Phase || request.Problem != record.Problem || request.LacksSnapshots != record.LacksSnapshots,
-		record.DeclaredGone:
+		request.LacksDiskSpace != record.LacksDiskSpace, record.DeclaredGone:
 		record.Phase, record.Problem = max(record.Phase, request.Phase), request.Problem
-		record.LacksSnapshots, record.DeclaredGone = request.LacksSnapshots, false
+		record.LacksSnapshots, record.LacksDiskSpace, record.DeclaredGone = request.LacksSnapshots, request.LacksDiskSpace, false
 		return reply, new(record.withState(Active))
 	}
 	reply = RenewReply{
@@ -86,6 +88,7 @@ func DecideRenewal(request RenewRequest, record Record, witnesses WitnessSet) (r
 // buildRegistration returns the record of a new incarnation.
 func buildRegistration(request RenewRequest, previous Record) *Record {
 	record := &Record{Identity: request.Identity, Revision: previous.Revision, State: Active, Phase: request.Phase, Problem: request.Problem, LacksSnapshots: request.LacksSnapshots}
+	record.LacksDiskSpace = request.LacksDiskSpace
 	if previous.State == Unregistered || previous.State == Removed {
 		record.Restarted = previous.Role == RoleRouter && !previous.OpenRequestsKnown
 		return record

@@ -23,6 +23,7 @@ type member struct {
 	// controllerIndex advances after each renewal without a reply.
 	controllerIndex int
 	isAnswered      bool
+	lacksDiskSpace  bool
 
 	handleStatus func()
 	handleView   func(previous *storeState)
@@ -65,6 +66,7 @@ func (m *member) renewLease() {
 	m.isAnswered = false
 	controller, processID, sentAt := m.getController(), m.processID, m.readTime()
 	request := m.lease.BuildRenewRequest()
+	request.LacksDiskSpace = m.lacksDiskSpace
 	m.sendDatagram(controller.machine, func() {
 		controller.sendFeed(m)
 		controller.handleRenewal(request, func(reply membership.RenewReply) {

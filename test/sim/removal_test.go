@@ -66,3 +66,26 @@ func TestRemovalDuringAPartitionOfTheControllersKeepsTheCapAndTheStream(t *testi
 		})
 	}
 }
+
+// Each change of the report rewrites the host's record, also while it is suspect.
+func TestDiskSpaceReportsKeepTheCapAndTheStream(t *testing.T) {
+	for index := range max(1, *scheduleCount/100) {
+		seed := *firstSeed + index
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			s := startScriptWithOptions(t, newSettings(1), func(o *options) { o.seed, o.routerCount = seed, 1+int(seed%3) })
+			streams := s.openStreams(1, s.home)
+			require.Len(t, streams, 1)
+			for range 6 {
+				unblock := blockPaths(s.listMachines(true, false, false), s.listMachines(false, true, true), false)
+				s.home.lacksDiskSpace = !s.home.lacksDiskSpace
+				s.runFor(s.drawDuration(12 * time.Second))
+				unblock()
+				s.runFor(10 * time.Second)
+				require.Equal(t, s.home.lacksDiskSpace, s.store.current.findNode(s.home.name).LacksDiskSpace)
+				require.Empty(t, s.openStreams(1))
+				s.requireOpen(streams)
+			}
+		})
+	}
+}

@@ -335,6 +335,7 @@ type NodeRecord struct {
 	PredecessorMayRun  bool      `protobuf:"varint,27,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
 	DrainsForProblem   bool      `protobuf:"varint,35,opt,name=drains_for_problem,json=drainsForProblem,proto3" json:"drains_for_problem,omitempty"`
 	LacksSnapshots     bool      `protobuf:"varint,45,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
+	LacksDiskSpace     bool      `protobuf:"varint,46,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
 	LockId             string    `protobuf:"bytes,28,opt,name=lock_id,json=lockId,proto3" json:"lock_id,omitempty"`
 	SourceIp           string    `protobuf:"bytes,29,opt,name=source_ip,json=sourceIp,proto3" json:"source_ip,omitempty"`
 	Weight             uint32    `protobuf:"varint,30,opt,name=weight,proto3" json:"weight,omitempty"`
@@ -565,6 +566,13 @@ func (x *NodeRecord) GetDrainsForProblem() bool {
 func (x *NodeRecord) GetLacksSnapshots() bool {
 	if x != nil {
 		return x.LacksSnapshots
+	}
+	return false
+}
+
+func (x *NodeRecord) GetLacksDiskSpace() bool {
+	if x != nil {
+		return x.LacksDiskSpace
 	}
 	return false
 }
@@ -1073,7 +1081,7 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\x12+\n" +
 	"\x11rollback_evidence\x18\n" +
 	" \x01(\tR\x10rollbackEvidence\x127\n" +
-	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\x97\n" +
+	"\x18restore_time_unix_millis\x18\v \x01(\x03R\x15restoreTimeUnixMillis\"\xc1\n" +
 	"\n" +
 	"\n" +
 	"NodeRecord\x12%\n" +
@@ -1107,7 +1115,8 @@ const file_cluster_v1_topology_proto_rawDesc = "" +
 	"\rdeclared_gone\x184 \x01(\bR\fdeclaredGone\x12.\n" +
 	"\x13predecessor_may_run\x18\x1b \x01(\bR\x11predecessorMayRun\x12,\n" +
 	"\x12drains_for_problem\x18# \x01(\bR\x10drainsForProblem\x12'\n" +
-	"\x0flacks_snapshots\x18- \x01(\bR\x0elacksSnapshots\x12\x17\n" +
+	"\x0flacks_snapshots\x18- \x01(\bR\x0elacksSnapshots\x12(\n" +
+	"\x10lacks_disk_space\x18. \x01(\bR\x0elacksDiskSpace\x12\x17\n" +
 	"\alock_id\x18\x1c \x01(\tR\x06lockId\x12\x1b\n" +
 	"\tsource_ip\x18\x1d \x01(\tR\bsourceIp\x12\x16\n" +
 	"\x06weight\x18\x1e \x01(\rR\x06weight\x121\n" +

@@ -100,6 +100,7 @@ type RenewRequest struct {
 	Weight                 uint32                 `protobuf:"varint,16,opt,name=weight,proto3" json:"weight,omitempty"`
 	Problem                string                 `protobuf:"bytes,20,opt,name=problem,proto3" json:"problem,omitempty"`
 	LacksSnapshots         bool                   `protobuf:"varint,30,opt,name=lacks_snapshots,json=lacksSnapshots,proto3" json:"lacks_snapshots,omitempty"`
+	LacksDiskSpace         bool                   `protobuf:"varint,31,opt,name=lacks_disk_space,json=lacksDiskSpace,proto3" json:"lacks_disk_space,omitempty"`
 	// The cluster that the process belongs to, or empty. Any other cluster refuses the call.
 	ClusterId     string `protobuf:"bytes,50,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -251,6 +252,13 @@ func (x *RenewRequest) GetProblem() string {
 func (x *RenewRequest) GetLacksSnapshots() bool {
 	if x != nil {
 		return x.LacksSnapshots
+	}
+	return false
+}
+
+func (x *RenewRequest) GetLacksDiskSpace() bool {
+	if x != nil {
+		return x.LacksDiskSpace
 	}
 	return false
 }
@@ -931,7 +939,7 @@ var File_membership_v1_membership_proto protoreflect.FileDescriptor
 
 const file_membership_v1_membership_proto_rawDesc = "" +
 	"\n" +
-	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\x80\x05\n" +
+	"\x1emembership/v1/membership.proto\x12\x14cirrus.membership.v1\x1a\x19cluster/v1/topology.proto\"\xaa\x05\n" +
 	"\fRenewRequest\x12\x18\n" +
 	"\amachine\x18\x01 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x17\n" +
@@ -951,7 +959,8 @@ const file_membership_v1_membership_proto_rawDesc = "" +
 	"\alock_id\x18\x0f \x01(\tR\x06lockId\x12\x16\n" +
 	"\x06weight\x18\x10 \x01(\rR\x06weight\x12\x18\n" +
 	"\aproblem\x18\x14 \x01(\tR\aproblem\x12'\n" +
-	"\x0flacks_snapshots\x18\x1e \x01(\bR\x0elacksSnapshots\x12\x1d\n" +
+	"\x0flacks_snapshots\x18\x1e \x01(\bR\x0elacksSnapshots\x12(\n" +
+	"\x10lacks_disk_space\x18\x1f \x01(\bR\x0elacksDiskSpace\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x182 \x01(\tR\tclusterId\"\xab\x02\n" +
 	"\rRenewResponse\x127\n" +

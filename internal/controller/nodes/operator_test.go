@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/internal/membership/wire"
 )
 
 func TestConcurrentRemovalsKeepOneHostAndCannotBeCancelled(t *testing.T) {
@@ -158,4 +159,34 @@ func TestRemovalWaitsForACopyWhileItsHostRestarts(t *testing.T) {
 		require.ErrorIs(t, service.requestRemoval(t.Context(), "source", scenario.isForced), scenario.expectedError, "%+v", scenario)
 		require.Equal(t, scenario.expectedError == nil, s.Nodes.Get("source").Draining, "%+v", scenario)
 	}
+}
+
+func TestRemovalWaitsForAFullDiskOnlyToKeepTwoCopies(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	service := New(s, Config{})
+	putShard := func(copies ...string) {
+		storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: append(copies, "joining"), Joining: []string{"joining"}})
+	}
+	reportDisk := func(isFull bool) {
+		identity := membership.Identity{Name: "joining", Role: membership.RoleHost}
+		message := wire.EncodeRenewRequest(membership.RenewRequest{Identity: identity, LacksDiskSpace: isFull})
+		request := wire.DecodeRenewRequest(message, pki.Peer{Name: "joining", Role: pki.RoleHost}, "")
+		_, write := membership.DecideRenewal(request, wire.DecodeRecord(s.Nodes.Get("joining")), membership.WitnessSet{})
+		storetest.Put(t, s, s.Nodes, "joining", wire.EncodeRecord(*write))
+	}
+	putHost(t, s, "first", membership.Active)
+	putShard("removed", "first")
+	reportDisk(true)
+	require.True(t, service.hasUncopiedReplicas("removed"), "one copy would remain")
+
+	putHost(t, s, "second", membership.Active)
+	putShard("removed", "first", "second")
+	require.False(t, service.hasUncopiedReplicas("removed"))
+	reportDisk(false)
+	require.True(t, service.hasUncopiedReplicas("removed"), "the copy is only slow")
+
+	reportDisk(true)
+	putHost(t, s, "third", membership.Active)
+	require.True(t, service.hasUncopiedReplicas("removed"), "another host can copy the shard")
 }

@@ -14,6 +14,9 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
+// minRedundantCopyCount is the number of copies for which a removal waits even on a full disk.
+const minRedundantCopyCount = 2
+
 // ConfirmReplicas implements membershipv1connect.MembershipServiceHandler.
 func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[membershipv1.ConfirmReplicasRequest]) (*connect.Response[membershipv1.ConfirmReplicasResponse], error) {
 	// The host may have its shard records from a controller that is ahead of this one.
@@ -45,27 +48,31 @@ func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[
 
 // hasUncopiedReplicas reports whether the named host has a caught-up replica of a shard that the hosts in
 // service have yet to copy. It also holds before the placement has chosen the new replicas.
+// A host that lacks the disk space for its copy counts only towards minRedundantCopyCount.
 func (s *Service) hasUncopiedReplicas(hostName string) bool {
-	isInService, minCopyCount := map[string]bool{}, 0
+	isInService, lacksDiskSpace, minCopyCount := map[string]bool{}, map[string]bool{}, 0
 	for _, record := range s.store.Nodes.List() {
 		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && store.IsInService(record) {
-			isInService[record.Name] = true
+			isInService[record.Name], lacksDiskSpace[record.Name] = true, record.LacksDiskSpace
 		} else if mayHostReturn(record) {
 			minCopyCount = 1
 		}
 	}
 	for _, shard := range s.store.Shards.List() {
-		isSource, copyCount := false, 0
+		isSource, copyCount, targetCount := false, 0, len(isInService)
 		for _, name := range shard.Replicas {
 			switch {
 			case slices.Contains(shard.Joining, name):
+				if lacksDiskSpace[name] && targetCount > minRedundantCopyCount {
+					targetCount--
+				}
 			case name == hostName:
 				isSource = true
 			case isInService[name]:
 				copyCount++
 			}
 		}
-		if isSource && copyCount < min(placement.ReplicaCount, max(len(isInService), minCopyCount)) {
+		if isSource && copyCount < min(placement.ReplicaCount, max(targetCount, minCopyCount)) {
 			return true
 		}
 	}

@@ -69,32 +69,18 @@ func TestStalledMoveFromADrainingHostIsReplaced(t *testing.T) {
 }
 
 func TestStalledSuccessorOfAStalledReplicaIsReplaced(t *testing.T) {
-	for name, test := range map[string]struct {
-		hostCount    int
-		stalledHosts []string
-		leavingHost  string
-	}{
-		"stalled successor": {6, []string{"host-3", "host-4"}, "host-3"},
-		"no successor":      {4, []string{"host-3"}, ""},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(test.hostCount, 1, 1)
-			c.shards[0] = Shard{
-				Replicas: append([]string{"host-0", "host-1", "host-2"}, test.stalledHosts...), Home: "host-1", Standby: "host-2",
-				Joining: test.stalledHosts, Leaving: test.leavingHost,
-			}
-			c.hosts[0].Condition = Draining
-			for index := range test.stalledHosts {
-				c.hosts[ReplicaCount+index].IsStalled = true
-			}
-			c.runWithStalledCopies(t)
-			var err error
-			if shard := c.shards[0]; slices.Contains(shard.Replicas, "host-0") {
-				err = fmt.Errorf("the shard keeps the draining host while it waits for %v", shard.Joining)
-			}
-			knownbug.Expect(t, "a stalled copy without a working successor blocks a removal", err)
-		})
+	c := newTestCluster(6, 1, 1)
+	c.shards[0] = Shard{
+		Replicas: []string{"host-0", "host-1", "host-2", "host-3", "host-4"}, Home: "host-1", Standby: "host-2",
+		Joining: []string{"host-3", "host-4"}, Leaving: "host-3",
 	}
+	c.hosts[0].Condition, c.hosts[3].IsStalled, c.hosts[4].IsStalled = Draining, true, true
+	c.runWithStalledCopies(t)
+	var err error
+	if shard := c.shards[0]; slices.Contains(shard.Replicas, "host-0") {
+		err = fmt.Errorf("the shard keeps the draining host while it waits for %v", shard.Joining)
+	}
+	knownbug.Expect(t, "a stalled copy whose successor stalls too blocks a removal", err)
 }
 
 func TestHomeReturnsToTheOnlyCopy(t *testing.T) {

@@ -22,13 +22,16 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	loops.Go(func() { p.runActiveScrubber(ctx) })
 	for {
 		var retry <-chan time.Time
+		lacksDiskSpace := false
 		for index, serviceKeys := range p.config.Catalog.ListJoiningShards() {
-			if p.prepareShard(serviceKeys) {
+			if err := p.prepareShard(serviceKeys); err == nil {
 				confirmReplica(index)
 			} else {
 				retry = time.After(joinRetryInterval)
+				lacksDiskSpace = lacksDiskSpace || IsDiskFull(err)
 			}
 		}
+		p.lacksDiskSpace.Store(lacksDiskSpace)
 		select {
 		case <-ctx.Done():
 			return
@@ -38,14 +41,17 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	}
 }
 
+// LacksDiskSpace reports whether a full disk made a copy fail in the last pass over the joining shards.
+func (p *Provisioner) LacksDiskSpace() bool { return p.lacksDiskSpace.Load() }
+
 // prepareShard ignores an app that no longer boots and a lost revision. No other host could
 // supply its snapshot either, so waiting would only block the shard's move.
-func (p *Provisioner) prepareShard(serviceKeys []string) (isComplete bool) {
+func (p *Provisioner) prepareShard(serviceKeys []string) error {
 	for _, serviceKey := range serviceKeys {
 		_, err := p.prefetchService(serviceKey)
 		if _, isAppFailure := errors.AsType[*driver.BuildError](err); err != nil && !isAppFailure && !errors.Is(err, errRevisionLost) {
-			return false
+			return err
 		}
 	}
-	return true
+	return nil
 }

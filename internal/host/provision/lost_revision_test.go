@@ -24,7 +24,7 @@ func TestJoinSkipsARevisionOnlyIfNoNodeHasIt(t *testing.T) {
 		cluster.addHost("a", &fakedriver.Driver{})
 		joining := cluster.addHost("c", &fakedriver.Driver{})
 		joining.config.Controllers = controllersWithoutBlobs{cluster}
-		isPrepared := func() bool { return joining.prepareShard([]string{"web"}) }
+		isPrepared := func() bool { return joining.prepareShard([]string{"web"}) == nil }
 		require.False(t, isPrepared(), "replica b is down, and may have the files")
 
 		source := cluster.addHost("b", &fakedriver.Driver{Class: sourceClass})

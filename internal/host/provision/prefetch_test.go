@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -72,4 +73,18 @@ func TestRetryOfAFailingAppIsNotPending(t *testing.T) {
 	provisioner.scheduleRetry("web", false, &driver.BuildError{Cause: errors.New("exit status 1")})
 	provisioner.enqueuePrefetch("web")
 	require.False(t, provisioner.HasPendingSnapshots())
+}
+
+func TestJoiningReplicaReportsAFullDiskUntilItsCopySucceeds(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("c", &fakedriver.Driver{})
+	failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: syscall.ENOSPC}
+	provisioner.config.Driver = failing
+	require.False(t, provisioner.LacksDiskSpace())
+	var loop sync.WaitGroup
+	t.Cleanup(loop.Wait)
+	loop.Go(func() { provisioner.Run(t.Context(), func(...uint32) {}) })
+	require.Eventually(t, provisioner.LacksDiskSpace, time.Minute, time.Millisecond)
+	failing.isRepaired.Store(true)
+	provisioner.HandleCatalogChange(nil)
+	require.Eventually(t, func() bool { return !provisioner.LacksDiskSpace() }, time.Minute, time.Millisecond)
 }

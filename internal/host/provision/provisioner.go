@@ -85,6 +85,7 @@ type Provisioner struct {
 	prefetchQueue   prefetchQueue
 	catalogChanged  chan struct{}
 	mayHaveGarbage  atomic.Bool
+	lacksDiskSpace  atomic.Bool
 	downloadCounter prometheus.Counter
 	buildCounter    prometheus.Counter
 }

@@ -48,6 +48,8 @@ type Config struct {
 	GetProblem func() string
 	// LacksSnapshots, if set, returns the value for membership.Record.LacksSnapshots. It must not block.
 	LacksSnapshots func() bool
+	// LacksDiskSpace, if set, returns the value for membership.Record.LacksDiskSpace. It must not block.
+	LacksDiskSpace func() bool
 	// Timing defaults to membership.DefaultTiming.
 	Timing membership.Timing
 }

@@ -64,6 +64,7 @@ func (a *Agent) renewOnce(ctx context.Context, timeout time.Duration) error {
 		request.Problem = a.config.GetProblem()
 	}
 	request.LacksSnapshots = a.config.LacksSnapshots != nil && a.config.LacksSnapshots()
+	request.LacksDiskSpace = a.config.LacksDiskSpace != nil && a.config.LacksDiskSpace()
 	sentAt := a.readClock()
 	var reply membership.RenewReply
 	err := a.callController(ctx, timeout, func(ctx context.Context, client membershipv1connect.MembershipServiceClient) error {

@@ -41,6 +41,7 @@ func EncodeRenewRequest(request membership.RenewRequest) *membershipv1.RenewRequ
 		Phase:            clusterv1.NodePhase(request.Phase),
 		Problem:          request.Problem,
 		LacksSnapshots:   request.LacksSnapshots,
+		LacksDiskSpace:   request.LacksDiskSpace,
 		WitnessVersion:   request.WitnessVersion,
 
 		ConflictingIncarnation: request.ConflictingIncarnation,
@@ -71,6 +72,7 @@ func DecodeRenewRequest(message *membershipv1.RenewRequest, sender pki.Peer, sou
 		Phase:                  membership.Phase(message.GetPhase()),
 		Problem:                message.GetProblem(),
 		LacksSnapshots:         message.GetLacksSnapshots(),
+		LacksDiskSpace:         message.GetLacksDiskSpace(),
 		WitnessVersion:         message.GetWitnessVersion(),
 		ConflictingIncarnation: message.GetConflictingIncarnation(),
 	}
