@@ -126,3 +126,14 @@ func TestLineDamagedByPowerLossIsSkipped(t *testing.T) {
 	require.NoError(t, os.WriteFile(store.formatPath("web", currentSuffix), []byte("1 1 boot intact\n\x00\x00\n2 1 boot trunca"), 0o600))
 	require.Equal(t, []string{"intact"}, readTexts(t, store, "web"))
 }
+
+func TestLineAfterATornOneIsKept(t *testing.T) {
+	encoded := appendEntry(nil, Entry{Source: BootSource, Text: "first"})
+	for _, torn := range [][]byte{nil, encoded[:3], encoded[:len(encoded)-2], make([]byte, 100)} {
+		store := openTestStore(t, t.TempDir())
+		require.NoError(t, os.WriteFile(store.formatPath("web", currentSuffix), slices.Concat(encoded, torn), 0o600))
+		store.AppendMessage("web", 1, "next")
+		store.Flush()
+		require.Equal(t, []string{"first", "next"}, readTexts(t, store, "web"), "%q", torn)
+	}
+}

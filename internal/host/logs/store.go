@@ -123,20 +123,29 @@ func (s *Store) flushService(service naming.ServiceIdentity) error {
 	if info, err := os.Stat(path); err == nil {
 		size = info.Size()
 	}
-	if size > 0 && size+int64(len(data)) > segmentSize {
+	if size > 0 && size+int64(len(data)) >= segmentSize {
 		if err := os.Rename(path, s.formatPath(service, previousSuffix)); err != nil {
 			return err
 		}
 		size = 0
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
+	}
+	if size > 0 && !endsWithLineFeed(file, size) { // A crash has torn the last line.
+		data = slices.Concat([]byte{'\n'}, data)
 	}
 	if _, err = file.Write(data); err != nil {
 		err = errors.Join(err, file.Truncate(size)) // A partial line would merge with the next one.
 	}
 	return errors.Join(err, file.Close())
+}
+
+func endsWithLineFeed(file *os.File, size int64) bool {
+	var last [1]byte
+	_, err := file.ReadAt(last[:], size-1)
+	return err == nil && last[0] == '\n'
 }
 
 // Read returns the stored entries of a service, oldest first, and a follower
