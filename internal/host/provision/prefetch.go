@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 )
 
 const (
@@ -122,7 +124,9 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 			} else if lastError == nil {
 				lastError = fmt.Errorf("%w: %w", errRevisionLost, err)
 			}
-			isSnapshotPending = isSnapshotPending || (DescribeBuildFailure(err) == nil && p.hasArtifact(request))
+			// A build needs the controllers' blobs also for an extracted artifact, if that is corrupt or has no local manifest.
+			isArtifactUsable := p.hasArtifact(request) && connect.CodeOf(err) != connect.CodeNotFound
+			isSnapshotPending = isSnapshotPending || (DescribeBuildFailure(err) == nil && isArtifactUsable)
 			continue
 		}
 		files.Release()

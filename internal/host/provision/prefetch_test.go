@@ -9,9 +9,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/driver"
+	"cirrus.example/cirrus/internal/host/artifactcheck"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 )
 
@@ -87,4 +89,19 @@ func TestJoiningReplicaReportsAFullDiskUntilItsCopySucceeds(t *testing.T) {
 	failing.isRepaired.Store(true)
 	provisioner.HandleCatalogChange(nil)
 	require.Eventually(t, func() bool { return !provisioner.LacksDiskSpace() }, time.Minute, time.Millisecond)
+}
+
+func TestSnapshotOfAnArtifactWithALostManifestIsNotPending(t *testing.T) {
+	for code, expectedPending := range map[connect.Code]bool{connect.CodeNotFound: false, connect.CodeUnavailable: true} {
+		provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+		// Like the first release, this stores no manifest.
+		require.NoError(t, provisioner.PrefetchArtifact(t.Context(), "web", testRequest.ArtifactDigest))
+		provisioner.config.Checker = artifactcheck.New(t.Context(), artifactcheck.Config{
+			Artifacts: provisioner.config.Artifacts, ManifestDirectory: t.TempDir(), ChecksumDirectory: t.TempDir(),
+			FetchBlob: func(context.Context, string, string) ([]byte, error) { return nil, connect.NewError(code, nil) },
+		})
+		isPending, err := provisioner.prefetchService("web")
+		require.ErrorContains(t, err, "manifest")
+		require.Equal(t, expectedPending, isPending, code)
+	}
 }
