@@ -117,6 +117,12 @@ func (c *Client) Retry(ctx context.Context, call func() error) error {
 	}
 }
 
+// IsInterrupted reports whether err ended a call that a controller may have received, because it stopped or the connection broke.
+func IsInterrupted(err error) bool {
+	isRefusal := connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeUnavailable
+	return isTransient(err) && !isRefusal && !errors.Is(err, errUnreachable)
+}
+
 // isTransient reports whether the controller said that it is unavailable, or the connection to it broke.
 func isTransient(err error) bool {
 	callError, ok := errors.AsType[*connect.Error](err)

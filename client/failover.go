@@ -20,6 +20,8 @@ import (
 	"cirrus.example/cirrus/internal/model/apiheader"
 )
 
+var errUnreachable = errors.New("no controller is reachable")
+
 // failoverTransport sends each call to the first controller that takes it.
 type failoverTransport struct {
 	base          *http.Transport
@@ -83,7 +85,7 @@ func (t *failoverTransport) sendToAnyController(request *http.Request) (*http.Re
 		}
 		failure = errors.Join(failure, err)
 		if offset == len(endpoints)-1 || request.GetBody == nil || request.Context().Err() != nil {
-			return nil, fmt.Errorf("no controller is reachable: %w", failure)
+			return nil, fmt.Errorf("%w: %w", errUnreachable, failure)
 		}
 		if body, err = request.GetBody(); err != nil {
 			return nil, err

@@ -24,6 +24,19 @@ type invocation struct {
 
 type runFunc func(context.Context, *invocation) error
 
+// repeatIfInterrupted returns the result of send, which must be idempotent. Unlike Client.Retry, it returns a first refusal at once.
+func repeatIfInterrupted[Request, Response any](ctx context.Context, call *invocation, send func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	response, err := send(ctx, request)
+	if client.IsInterrupted(err) && ctx.Err() == nil {
+		call.printWarning(fmt.Sprintf("the connection to the controller ended; repeating the call: %v", err))
+		err = call.Retry(ctx, func() (err error) {
+			response, err = send(ctx, request)
+			return err
+		})
+	}
+	return response, err
+}
+
 // newAPICommand returns a command that has --json and runs with a connected client.
 func newAPICommand(use, summary string, checkArguments cobra.PositionalArgs, run runFunc) *cobra.Command {
 	var useJSON bool

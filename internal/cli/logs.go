@@ -30,23 +30,7 @@ func newLogsCommand() *cobra.Command {
 			}
 			return call.printLogs(batch)
 		}
-		batches, err := call.FollowLogs(ctx, request)
-		if err != nil {
-			return err
-		}
-		defer batches.Close()
-		if tail == 0 { // The API reads 0 as its default, and sends the earlier lines as the first batch.
-			batches.Receive()
-		}
-		for batches.Receive() {
-			if err := call.printLogs(batches.Msg()); err != nil {
-				return err
-			}
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
-		return batches.Err()
+		return followLogs(ctx, call, request)
 	})
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing new lines")
 	command.Flags().Int32Var(&tail, "tail", 1000, "number of most recent lines to start with, at most 10000")

@@ -41,7 +41,7 @@ func newNodesCommand() *cobra.Command {
 func newNodeCommand() *cobra.Command {
 	var cancel, force bool
 	drain := newAPICommand("drain NODE", "Stop new work on a node and move its shards; open streams continue", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
-		result, err := call.DrainNode(ctx, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
+		result, err := repeatIfInterrupted(ctx, call, call.DrainNode, &cirrusv1.DrainNodeRequest{Name: call.arguments[0], Cancel: cancel})
 		if err != nil {
 			return err
 		}
@@ -53,7 +53,7 @@ func newNodeCommand() *cobra.Command {
 	})
 	drain.Flags().BoolVar(&cancel, "cancel", false, "return the node to service")
 	remove := newAPICommand("remove NODE", "Remove a node for good; a running host or router drains and exits first", cobra.ExactArgs(1), func(ctx context.Context, call *invocation) error {
-		result, err := call.RemoveNode(ctx, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0], Force: force})
+		result, err := removeNode(ctx, call, &cirrusv1.RemoveNodeRequest{Name: call.arguments[0], Force: force})
 		if err != nil {
 			return err
 		}
@@ -63,4 +63,12 @@ func newNodeCommand() *cobra.Command {
 	remove.Flags().BoolVar(&force, "force", false, "remove a controller although that leaves too few copies of an artifact, or declare a silent node gone (caps can be exceeded if it still runs)")
 	drain.ValidArgsFunction, remove.ValidArgsFunction = completeArguments(listNodeNames), completeArguments(listNodeNames)
 	return newCommandGroup("node", "Drain or remove a node", drain, remove)
+}
+
+// removeNode does not repeat a request with Force, which declares the node gone: it may have returned since.
+func removeNode(ctx context.Context, call *invocation, request *cirrusv1.RemoveNodeRequest) (*cirrusv1.RemoveNodeResponse, error) {
+	if request.Force {
+		return call.RemoveNode(ctx, request)
+	}
+	return repeatIfInterrupted(ctx, call, call.RemoveNode, request)
 }

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
+	"cirrus.example/cirrus/client"
+)
+
+// maxLogTailLength is the API's maximum of GetLogsRequest.tail.
+const maxLogTailLength = 10_000
+
+// logCursor is the position of a follower in the logs of a service. Each host has its own clock.
+type logCursor struct {
+	// startTime is that of the oldest entry in the first tail. Earlier entries were not requested.
+	startTime time.Time
+	// lastTimes has, by host, the time of the last received entry.
+	lastTimes map[string]time.Time
+}
+
+// followLogs prints entries until ctx ends. After an interruption, it requests the longest tail and skips what it has printed.
+func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogsRequest) error {
+	var batches *connect.ServerStreamForClient[cirrusv1.GetLogsResponse]
+	receiveTail := func() (err error) {
+		if batches, err = call.FollowLogs(ctx, request); err == nil && !batches.Receive() {
+			err = batches.Err()
+			_ = batches.Close()
+		}
+		return err
+	}
+	cursor := logCursor{lastTimes: map[string]time.Time{}}
+	err := receiveTail()
+	if err == nil {
+		if entries := batches.Msg().GetEntries(); len(entries) > 0 {
+			cursor.startTime = entries[0].GetTime().AsTime()
+		}
+		if request.Tail == 0 { // The API reads 0 as its default.
+			cursor.recordEntries(batches.Msg())
+			batches.Msg().Reset()
+		}
+	}
+	isRepeated := func(*cirrusv1.LogEntry) bool { return false }
+	for err == nil {
+		for hasBatch := true; hasBatch; hasBatch = err == nil && batches.Receive() {
+			batch := batches.Msg()
+			batch.Entries = slices.DeleteFunc(batch.Entries, isRepeated)
+			cursor.recordEntries(batch)
+			err = call.printLogs(batch)
+		}
+		err = cmp.Or(err, batches.Err())
+		_ = batches.Close()
+		if !client.IsInterrupted(err) || ctx.Err() != nil {
+			break
+		}
+		call.printWarning(fmt.Sprintf("the connection to the controller ended; resuming within the last %d lines: %v", maxLogTailLength, err))
+		request.Tail, isRepeated = maxLogTailLength, cursor.newRepetitionFilter()
+		err = call.Retry(ctx, receiveTail)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (c *logCursor) recordEntries(batch *cirrusv1.GetLogsResponse) {
+	for _, entry := range batch.GetEntries() {
+		c.lastTimes[entry.GetHost()] = entry.GetTime().AsTime()
+	}
+}
+
+// newRepetitionFilter returns a predicate for the entries of a new stream that do not follow the cursor.
+// It holds for no entry after a host's first new one, since that host's clock can step back.
+func (c *logCursor) newRepetitionFilter() func(*cirrusv1.LogEntry) bool {
+	hasResumed := map[string]bool{}
+	return func(entry *cirrusv1.LogEntry) bool {
+		host, entryTime := entry.GetHost(), entry.GetTime().AsTime()
+		lastTime, isKnown := c.lastTimes[host]
+		hasResumed[host] = hasResumed[host] || (isKnown && entryTime.After(lastTime)) || (!isKnown && !entryTime.Before(c.startTime))
+		return !hasResumed[host]
+	}
+}
