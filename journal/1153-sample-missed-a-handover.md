@@ -6,8 +6,8 @@ whose timer reads a file 100 times. Its work passes between the event loop and t
 **Probable cause.** A sample reads the threads in turn. It finds none runnable if a thread wakes one that was already read, and sleeps before it is read itself.
 Three such samples in a row released the first request.
 
-**Fix.** The samples continue until no thread has blocked since the previous one, or until 20 in a row were idle.
+**Fix.** The samples continue until no thread has blocked since the previous one, up to the bound of [697](697-fast-timer-delayed-every-wake.md).
 
-**Test.** None fails without the fix. About 1,400 wakes of that app did not repeat the failure, and neither did three versions of a ring of threads.
+**Test.** `TestIdleSamplesNeedProofUpToABound`, with scripted samples. About 1,400 wakes of that app did not repeat the failure, and neither did three versions of a ring of threads.
 
-**Cost.** Two more reads in `/proc` for each thread. An app whose timers fire more often than every 2 ms needs 20 idle samples instead of 3.
+**Cost.** Two more reads in `/proc` for each thread. An app whose timers fire more often than every 2 ms needs 7 idle samples instead of 3.

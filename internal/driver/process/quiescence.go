@@ -17,6 +17,8 @@ const (
 	shortIdleSampleCount = 3
 	// longIdleSampleCount also spans short sleeps between the steps of a boot. No request waits for it.
 	longIdleSampleCount = 20
+	// maxUnprovenSampleCount bounds the further idle samples of an app whose timers fire between any two.
+	maxUnprovenSampleCount = 4
 )
 
 var (
@@ -29,27 +31,34 @@ var (
 // ends first, the error completes the phrase "the app was still".
 //
 // A sample reads the threads in turn, and misses work that passes to a thread that it has already read.
-// So the samples continue, up to longIdleSampleCount, until no thread has blocked since the previous one.
+// So the samples continue until no thread has blocked since the previous one, up to maxUnprovenSampleCount or longIdleSampleCount.
 func waitUntilQuiescent(ctx context.Context, box *sandbox.Sandbox, idleSampleCount int) error {
-	startTime, lastWork := time.Now(), errUsingCPU
 	sampler := workSampler{sandbox: box, eventCount: box.ReadEgressActivity().EventCount}
-	switchCount := 0
+	return waitForIdleSamples(ctx, sampler.findWork, box.CountVoluntarySwitches, idleSampleCount)
+}
+
+func waitForIdleSamples(ctx context.Context, findWork func() error, countSwitches func() int, idleSampleCount int) error {
+	startTime, lastWork := time.Now(), errUsingCPU
+	switchCount, unprovenCount := 0, 0
 	for idleCount, interval := 0, idleSampleInterval; idleCount < longIdleSampleCount; {
 		select {
 		case <-ctx.Done():
 			return lastWork
 		case <-time.After(interval):
 		}
-		if work := sampler.findWork(); work != nil {
+		if work := findWork(); work != nil {
 			idleCount, interval, lastWork = 0, computePollInterval(startTime), work
 		} else {
 			idleCount, interval = idleCount+1, idleSampleInterval
 		}
 		if idleCount >= idleSampleCount-1 {
 			previousCount := switchCount
-			switchCount = box.CountVoluntarySwitches()
-			if idleCount >= idleSampleCount && switchCount == previousCount {
-				return nil
+			switchCount = countSwitches()
+			if idleCount >= idleSampleCount {
+				if switchCount == previousCount || unprovenCount == maxUnprovenSampleCount {
+					return nil
+				}
+				unprovenCount++
 			}
 		}
 	}
