@@ -44,6 +44,7 @@ func (p *process) saveSignals() (err error) {
 		}
 	}
 	for index := range p.Threads {
+		p.Threads[index].InterruptingSignals = p.computeInterruptingSignals(&p.Threads[index])
 		resolveInterruptedSyscall(&p.Threads[index].Registers, p.findPendingHandler(&p.Threads[index]))
 	}
 	return p.status.Err()
@@ -76,12 +77,34 @@ func readPendingSignals(threadID int, flags uint32) ([]image.SignalInfo, error) 
 	return nil, newUnsupportedError("more than %d pending signals", maxPendingSignals)
 }
 
+func canRunHandler(thread *image.Thread, action *image.SignalAction) bool {
+	const handlerIgnore = 1
+	return action.Handler > handlerIgnore && !isBlocked(thread, action.Signal)
+}
+
+// computeInterruptingSignals must precede the resolveInterruptedSyscall of thread.
+func (p *process) computeInterruptingSignals(thread *image.Thread) (signals uint64) {
+	isRepeated := func(handler *image.SignalAction) bool {
+		registers := thread.Registers
+		resolveInterruptedSyscall(&registers, handler)
+		return registers.Rip != thread.Registers.Rip
+	}
+	if !isRepeated(p.findPendingHandler(thread)) {
+		return 0
+	}
+	for index := range p.SignalActions {
+		if action := &p.SignalActions[index]; canRunHandler(thread, action) && !isRepeated(action) {
+			signals |= 1 << (action.Signal - 1)
+		}
+	}
+	return signals
+}
+
 // findPendingHandler returns the handler that runs as soon as thread resumes.
 func (p *process) findPendingHandler(thread *image.Thread) *image.SignalAction {
-	const handlerIgnore = 1
 	for index := range p.SignalActions {
 		action := &p.SignalActions[index]
-		if action.Handler > handlerIgnore && !isBlocked(thread, action.Signal) &&
+		if canRunHandler(thread, action) &&
 			slices.ContainsFunc(thread.PendingSignals, func(info image.SignalInfo) bool { return info.Signal() == action.Signal }) {
 			return action
 		}

@@ -146,6 +146,8 @@ type Thread struct {
 	RseqSignature     uint32
 	TimerSlack        uint64 // in nanoseconds
 	RemainingTime     RemainingTime
+	// InterruptingSignals is the set of signals whose handlers make the call that Registers repeat fail with EINTR.
+	InterruptingSignals uint64
 }
 
 // RemainingTime is the output of an interrupted wait, which a restore sets to the time until Deadline.

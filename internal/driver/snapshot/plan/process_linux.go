@@ -56,7 +56,7 @@ func (c *compiler) forkChildren(process *image.Process) {
 }
 
 // processProgress has the int32 variables with which the threads of a process synchronize.
-type processProgress struct{ isWrittenTierLoaded, isLoaded, prefaultingThreadCount syscallvm.Value }
+type processProgress struct{ isWrittenTierLoaded, isLoaded, hasClaimedSignal, prefaultingThreadCount syscallvm.Value }
 
 func (c *compiler) compileProcess(process *image.Process) {
 	c.Bind(c.entryPoints[process])
@@ -71,7 +71,7 @@ func (c *compiler) compileProcess(process *image.Process) {
 
 	// The other threads are created while the leader maps memory.
 	threads := c.threadTrees[process]
-	progress := processProgress{isWrittenTierLoaded: c.Buffer(4), isLoaded: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
+	progress := processProgress{isWrittenTierLoaded: c.Buffer(4), isLoaded: c.Buffer(4), hasClaimedSignal: c.Buffer(4), prefaultingThreadCount: c.Words(len(threads.partitions))}
 	if len(threads.ids) > 1 {
 		c.setFutexHashSize()
 	}
@@ -138,7 +138,7 @@ func (c *compiler) finishThread(process *image.Process, index int, progress proc
 	if index == 0 && process.PID == image.RootPID {
 		c.releaseBarrier()
 	}
-	c.resumeThread(&process.Threads[index], c.stageByPID[process.PID])
+	c.resumeThread(process, index, progress)
 }
 
 func (c *compiler) exitWithStatus(pid int, status unix.WaitStatus) {

@@ -123,13 +123,37 @@ func (c *compiler) restoreThread(process *image.Process, thread *image.Thread) {
 	}
 }
 
-// resumeThread waits for the whole tree and for the release of stage, and then enters the app.
-func (c *compiler) resumeThread(thread *image.Thread, stage int) {
+// resumeThread waits for the whole tree and for the release of the stage of process, and then enters the app.
+func (c *compiler) resumeThread(process *image.Process, index int, progress processProgress) {
+	thread, stage := &process.Threads[index], c.stageByPID[process.PID]
+	context := c.encodeContext(thread)
 	c.waitForFlag(getReleaseFlag(stage), futexShared)
+	// The kernel prefers the leader for a process's signal, and only the leader of CPython runs its handlers.
+	if process.Threads[0].InterruptingSignals != 0 {
+		if index == 0 {
+			c.claimInterruptingSignal(process.PID, thread, context)
+			c.setFlag(progress.hasClaimedSignal, futexPrivate)
+		} else {
+			c.waitForFlag(progress.hasClaimedSignal, futexPrivate)
+		}
+	}
 	if thread.RseqAddress != 0 {
 		c.Call("register rseq", unix.SYS_RSEQ, thread.RseqAddress, thread.RseqLength, 0, thread.RseqSignature)
 	}
-	c.SignalReturn(c.encodeContext(thread))
+	c.SignalReturn(context)
+}
+
+// claimInterruptingSignal makes the saved call in context fail with EINTR if one of thread.InterruptingSignals has arrived
+// during the restore. Its handler would otherwise run before the call, which would then block with a deferred handler still to run.
+func (c *compiler) claimInterruptingSignal(pid int, thread *image.Thread, context syscallvm.Value) {
+	const resultOffset, programCounterOffset, syscallInstructionSize = 18 * 8, 21 * 8, 2
+	info, done := c.Buffer(len(image.SignalInfo{})), c.NewLabel()
+	c.CallOptional("take a pending signal", unix.SYS_RT_SIGTIMEDWAIT, c.Words(thread.InterruptingSignals), info, c.Words(0, 0), 8)
+	c.JumpIfEqual(info.Load(), 0, done) // si_signo
+	c.CallOptional("queue it for this thread", unix.SYS_RT_TGSIGQUEUEINFO, pid, thread.ID, info.Load(), info)
+	c.Copy(context.Add(resultOffset), c.Words(^uint64(unix.EINTR-1)), 8)
+	c.Copy(context.Add(programCounterOffset), c.Words(thread.Registers.Rip+syscallInstructionSize), 8)
+	c.Bind(done)
 }
 
 // encodeContext returns the address of the thread's struct ucontext.
