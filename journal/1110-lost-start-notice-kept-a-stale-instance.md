@@ -12,4 +12,16 @@
 
 **Cost.** One acknowledgement for each notice. During a rolling upgrade, an old home keeps no suspended instance for 7 s after an instance on a new host has ended.
 
-**Open.** A wake on the home can precede a delayed notice: `TestWakeDoesNotOvertakeADelayedStartNotice`, marked as a known bug. A fix would make every resume ask each other replica, or every failover wait for the unreachable home. Neither was built.
+## A wake overtook a delayed notice
+
+**Reproduction.** One router and the replicas were cut off from the home, and a replica stored an increment. A request through another router then resumed the home's instance, which overwrote it: after 0.3 s, and also after 20 s if the replicas had lost the controller too (one run each).
+
+**Argument.** A failover cannot wait for the home, and one router does not know what another has sent. So only the resume can wait. A query that follows the wake's request also follows every response that precedes that request. The host that gave such a response either has the home's acknowledgement of its final notice, or knows that it lacks it.
+
+**Fix.** Before a resume, the home queries each host that could admit since the instance's previous wake, also one that has been fenced since. Without all answers within 1 s it stops the instance. That instance usually has the latest data, so its successor waits for the whole shutdown: with the usual 2 s, a replica's failure would lose a slow flush. Both runs then returned the right count.
+
+**Tests.** `TestWakeDoesNotOvertakeADelayedStartNotice`, `TestStartQueryAllowsAResume`, `TestStartAfterAnUnansweredQueryWaitsForTheWholeShutdown`, `TestResumeNeedsTheAnswerOfEachReplica`.
+
+**Cost.** One round trip for each resume: on an overloaded machine, the median of 40 resumes rose from 31 to 36 ms (one run each). After a replica fails, the next wake of each suspended service takes 1 s, a shutdown and a new instance, and so does each wake until the replica is fenced. A failover waits for nothing.
+
+**Open.** A host's exit loses its unacknowledged notices: `TestWakeDoesNotMissAStartOnAHostThatHasCrashed`, marked as a known bug. A fix would sync each failover to disk, or stop suspended instances at every restart of a replica. Hosts of another release are not queried, since the last one cannot answer.

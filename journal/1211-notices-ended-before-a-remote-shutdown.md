@@ -12,4 +12,14 @@
 
 **Cost.** One notice for each stop on a former home, and one a second during a slow shutdown. An instance that runs beside such a shutdown is not suspended.
 
-**Open.** A start within a shutdown of less than 1 s: `TestNoticesCoverAShortShutdownOnAnotherHost`, marked as a known bug.
+## Shutdowns of less than 1 s
+
+**Reproduction.** With a flush 0.7 s after SIGTERM, a wake on the home loaded the old count, was suspended, and later overwrote the increment (one run).
+
+**Fix.** A shutdown report precedes the final notice, and a second one follows the exit. The second stops nothing, so it cannot race with a successor that has waited for a lock. Between the two, the home's first boot waits, and no other new instance or deploy's boot is suspended. The run then returned the right count. Notices during a start now count too, unless it ends with a connection.
+
+**Tests.** `TestNoticesCoverAShortShutdownOnAnotherHost`, `TestBootThatOutlastsARemoteInstanceIsNotSuspended`.
+
+**Cost.** Two messages for each shutdown outside the home, and a wait of up to 2 s for a boot that begins during one.
+
+**Open.** A boot that outlasts the other instance and ends with a connection: `TestConnectedBootThatOutlastsARemoteInstanceIsNotSuspended`, marked as a known bug. The host sees the same events as in a wait for a lock. Deleting the exception in `restoreProcess` would fix it for one more boot after a failover, but `TestSuspendedLockBlocksNoStandby` expects that successor to be suspended.

@@ -11,6 +11,7 @@ import (
 	"cirrus.example/cirrus/internal/host/provision"
 	"cirrus.example/cirrus/internal/host/suspension"
 	"cirrus.example/cirrus/internal/util/quota"
+	"cirrus.example/cirrus/internal/util/version"
 )
 
 // Suspended instances may use these fractions of the disk and of RLIMIT_NOFILE.
@@ -44,7 +45,20 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 		SendStopReport: func(hostName, serviceKey string, startDelay time.Duration) {
 			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindQueuedStop, StartingService: serviceKey, StartDelay: startDelay}})
 		},
+		SendShutdownReport: func(hostName, serviceKey string, isRunning bool) {
+			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindShutdown, StartingService: serviceKey, IsRunning: isRunning}})
+		},
+		SendStartQuery: func(hostName, serviceKey string, queryID uint64) {
+			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindStartQuery, StartingService: serviceKey, StartSequence: queryID}})
+		},
+		AnswersStartQueries: func(hostName string) bool { return answersStartQueries(h.follower.GetNode(hostName)) },
 	}), nil
+}
+
+// answersStartQueries is true for a host that has failed, because it may have served requests behind a partition.
+func answersStartQueries(record *clusterv1.NodeRecord) bool {
+	hasLeft := record == nil || record.Phase == clusterv1.NodePhase_NODE_PHASE_STOPPED || record.State == clusterv1.NodeState_NODE_STATE_REMOVED
+	return !hasLeft && record.Version == version.Get()
 }
 
 // receiveSuspensionMessage ignores the kinds that belong to the escrow protocol.
@@ -60,6 +74,13 @@ func (h *host) receiveSuspensionMessage(sender string, message escrow.Message) {
 		h.suspensions.RecordAcknowledgement(message.StartingService, message.StartSequence)
 	case escrow.KindQueuedStop:
 		h.suspensions.RecordRemoteStop(sender, message.StartingService, message.StartDelay)
+	case escrow.KindShutdown:
+		h.suspensions.RecordRemoteShutdown(sender, message.StartingService, message.IsRunning)
+	case escrow.KindStartQuery:
+		message.Kind, message.IsRunning = escrow.KindStartAnswer, h.suspensions.MayHaveRun(message.StartingService)
+		h.network.Send(escrow.Envelope{To: sender, Message: message})
+	case escrow.KindStartAnswer:
+		h.suspensions.RecordStartAnswer(sender, message.StartingService, message.StartSequence, message.IsRunning)
 	default:
 	}
 }

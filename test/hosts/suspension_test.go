@@ -144,6 +144,38 @@ func TestLockOfASuspendedInstanceBlocksNoFailover(t *testing.T) {
 	s.requireCount(1)
 }
 
+func TestResumeNeedsTheAnswerOfEachReplica(t *testing.T) {
+	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 2, Arguments: []string{"--restart=false"}})
+	if s == nil {
+		return
+	}
+	// A stall can cause a failover, after which only a further request leaves a suspended instance.
+	suspendInstance := func() {
+		harness.WaitUntil(t, "web is suspended", func() bool {
+			hasProcess := len(s.listProcesses()) > 0
+			suspension := s.cluster.GetStatus(t, "web").GetSuspension()
+			if !hasProcess && !suspension.GetIsSuspended() {
+				s.cluster.Get(t, "web", "/count")
+			}
+			return suspension.GetIsSuspended()
+		})
+	}
+	harness.WaitUntil(t, "an instance has resumed", func() bool {
+		suspendInstance()
+		response := s.cluster.Get(t, "web", "/count")
+		return response.Status == http.StatusOK && response.Body != "1"
+	})
+	suspendInstance()
+	home := findHome(t, s.cluster, "web")
+	for _, host := range s.cluster.ListNodes(pki.RoleHost) {
+		if host.Name != home.Name {
+			s.cluster.SignalNode(host.Name, syscall.SIGKILL)
+			harness.WaitUntil(t, "the replica has exited", func() bool { return hasExited(host) })
+		}
+	}
+	s.requireCount(1)
+}
+
 func TestLockOfAPausedHomeBlocksNoFailover(t *testing.T) {
 	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 3})
 	if s == nil {

@@ -62,7 +62,7 @@ func newTestShell(t testing.TB, fake *fakedriver.Driver) *Shell {
 	require.NoError(t, errors.Join(storeError, artifactsError, logsError))
 	records, start := catalog.New("host"), time.Now()
 	suspensions := suspension.New(suspension.Config{
-		Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }, SendStartNotice: func(string, string, uint64) {},
+		HostName: "host", Driver: fake, Catalog: records, ReadClock: func() time.Duration { return 0 }, SendStartNotice: func(string, string, uint64) {},
 	})
 	shell, err := New(Config{
 		Core: core.NewDefaultConfig("host"), Driver: fake, Catalog: records, Logs: logStore, Usage: usage.NewMeter(nil),

@@ -33,8 +33,10 @@ func (i *Identity) hasSameRevision(other Identity) bool {
 
 // Instance follows one instance of the gate. Its owner calls Start, and later End exactly once.
 type Instance struct {
-	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's exit.
+	// OnStartDelay, if set, is called before Start waits up to delay for a predecessor's exit or another host's answer.
 	OnStartDelay func(delay time.Duration)
+	// BeforeRestore, if set, follows those waits and precedes a resume or a restore. It may block.
+	BeforeRestore func()
 
 	manager   *Manager
 	identity  Identity
@@ -54,9 +56,10 @@ type Instance struct {
 	isRunning     bool   // counted in service.runningCount
 	entry         *entry // set by MarkIdle
 	refusalReason string // set by MarkUnhealthy or MarkIdle
-	// initialRemoteStartCount is service.remoteStartCount before a resume, or after a new instance's start,
-	// which may have waited for the lock of the other host's instance.
+	// initialRemoteStartCount is service.remoteStartCount when the instance's data was current.
 	initialRemoteStartCount int
+	// overlapsRemoteShutdown means that the instance has started while service.remoteShutdowns was not empty.
+	overlapsRemoteShutdown bool
 }
 
 // Track registers an instance that is about to start.
@@ -81,6 +84,10 @@ func (i *Instance) MayResume() bool { return i.mayResume }
 func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.Instance, error) {
 	m := i.manager
 	i.spec = spec
+	m.stopEntryIfOutdated(i.identity.ServiceKey, i.OnStartDelay)
+	if i.BeforeRestore != nil {
+		i.BeforeRestore()
+	}
 	if found := m.takeEntry(i.identity); found != nil {
 		i.process = m.resumeEntry(found, spec)
 		if i.process != nil {
@@ -101,11 +108,32 @@ func (i *Instance) Start(ctx context.Context, spec driver.RestoreSpec) (driver.I
 	}
 	m.startNotices(i.identity.ServiceKey)
 	m.waitForDelayedStops(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.OnStartDelay)
-	process, err := m.config.Driver.Restore(ctx, spec)
+	m.waitForPredecessors(ctx, i.identity.ServiceKey, i.benefit.Load() != nil, i.OnStartDelay)
+	if i.BeforeRestore != nil {
+		i.BeforeRestore()
+	}
+	return i.restoreProcess(ctx)
+}
+
+// restoreProcess starts a new instance, and records whether another host may outdate the data that it loads.
+func (i *Instance) restoreProcess(ctx context.Context) (driver.Instance, error) {
+	m, key := i.manager, i.identity.ServiceKey
+	m.updateService(key, func(row *service) {
+		i.initialRemoteStartCount, i.overlapsRemoteShutdown = row.remoteStartCount, len(row.remoteShutdowns) > 0
+	})
+	process, err := m.config.Driver.Restore(ctx, i.spec)
 	i.process, _ = process.(driver.Suspender)
-	m.updateService(i.identity.ServiceKey, func(row *service) { i.initialRemoteStartCount = row.remoteStartCount })
+	var mayBeOutdated bool
+	m.updateService(key, func(row *service) { mayBeOutdated = i.mayBeOutdatedLocked(row) })
+	// An app that has a connection may have waited for the other instance's lock, and have loaded its data afterwards. This misses one that takes no lock.
+	if mayBeOutdated && i.process != nil && i.process.HasOutboundConnection() {
+		m.updateService(key, func(row *service) { i.initialRemoteStartCount, i.overlapsRemoteShutdown = row.remoteStartCount, false })
+	}
 	return process, err
+}
+
+func (i *Instance) mayBeOutdatedLocked(row *service) bool {
+	return i.overlapsRemoteShutdown || row.remoteStartCount != i.initialRemoteStartCount
 }
 
 // takeEntry returns the service's entry if the starting instance may use it, and stops any other.
@@ -117,6 +145,7 @@ func (m *Manager) takeEntry(starting Identity) (found *entry) {
 		} else {
 			m.stopEntryLocked(row, errOtherStart)
 		}
+		m.resetAdmittingHostsLocked(row, starting.ServiceKey)
 	})
 	return found
 }
@@ -183,7 +212,7 @@ func (i *Instance) MarkIdle() {
 			return
 		}
 		i.recordIdleLocked(row)
-		if row.remoteStartCount != i.initialRemoteStartCount {
+		if i.mayBeOutdatedLocked(row) {
 			i.refusalReason = "ran beside one on another host" // which may have changed the data that this one has loaded
 			return
 		}
@@ -264,6 +293,7 @@ func (i *Instance) forgetIdleProcess(isTakenOver bool) {
 		if row.idleProcess == i.process {
 			row.idleProcess = nil
 		}
+		i.manager.reportExitLocked(row, i.identity.ServiceKey)
 	})
 }
 

@@ -39,6 +39,12 @@ type Config struct {
 	SendStartNotice func(hostName, serviceKey string, sequence uint64)
 	// SendStopReport makes one attempt to call RecordRemoteStop on the host hostName. It must not block.
 	SendStopReport func(hostName, serviceKey string, startDelay time.Duration)
+	// SendShutdownReport makes one attempt to call RecordRemoteShutdown on the host hostName. It must not block.
+	SendShutdownReport func(hostName, serviceKey string, isRunning bool)
+	// SendStartQuery makes one attempt to call MayHaveRun on the host hostName, and then RecordStartAnswer on this one. It must not block.
+	SendStartQuery func(hostName, serviceKey string, queryID uint64)
+	// AnswersStartQueries is false for a host that has shut down, has been removed or runs another release. It must not block.
+	AnswersStartQueries func(hostName string) bool
 	// IsHostReachable reports whether the host accepts a connection before ctx ends.
 	IsHostReachable func(ctx context.Context, hostName string) bool
 	GetHostState    func(hostName string) clusterv1.NodeState
@@ -63,9 +69,10 @@ type Manager struct {
 	retrySignal chan struct{}
 
 	mutex             sync.Mutex
-	services          map[string]*service // has no row for which isEmpty is true
-	probedHosts       map[string]bool     // those for which probeHost runs
-	noticeSequence    uint64              // that of the latest notice to a home
+	services          map[string]*service    // has no row for which isEmpty is true
+	probedHosts       map[string]bool        // those for which probeHost runs
+	noticeSequence    uint64                 // that of the latest notice to a home
+	startQueries      map[uint64]*startQuery // by ID
 	isDraining        bool
 	admissionDeadline time.Duration
 	admissionTimer    *time.Timer
@@ -79,16 +86,20 @@ type service struct {
 	hasRunDuringBoot bool
 	// remoteStartCount counts the calls of RecordRemoteStart.
 	remoteStartCount int
+	// admittingHosts has the other hosts that could have started the service since its instance here started or resumed.
+	admittingHosts []string
 	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
 	stopping           []*entry
-	runningCount       int                    // calls of Track without their Instance.End
-	exitingCount       int                    // processes that have left runningCount, and have neither exited nor been taken over
-	slowExitCount      int                    // calls of notifyUntilExit that send notices
-	bootCount          int                    // calls of BeginBoot without their end
-	notices            *noticeState           // set while repeatNotices runs
-	remoteStops        map[string]*remoteStop // by host name
+	runningCount       int             // calls of Track without their Instance.End
+	exitingCount       int             // processes that have left runningCount, and have neither exited nor been taken over
+	slowExitCount      int             // calls of notifyUntilExit that send notices
+	bootCount          int             // calls of BeginBoot without their end
+	notices            *noticeState    // set while repeatNotices runs
+	lastNoticeTime     time.Time       // that of the latest notice to the home
+	remoteStops        remoteStopTable // see RecordRemoteStop
+	remoteShutdowns    remoteStopTable // see RecordRemoteShutdown
 	refusal            refusal
 	costlyExitRevision naming.Revision // set by measureExit; otherwise zero
 }
@@ -102,10 +113,12 @@ type refusal struct {
 }
 
 func (s *service) isEmpty() bool {
-	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
+	return s.entry == nil && s.idleProcess == nil && s.notices == nil && len(s.stopping)+len(s.remoteStops)+len(s.remoteShutdowns)+len(s.connectedBuilds)+s.runningCount+s.exitingCount+s.slowExitCount+s.bootCount == 0 && s.refusal.reason == "" && s.costlyExitRevision == 0
 }
 
 func (s *service) isRunning() bool { return s.runningCount+s.bootCount > 0 }
+
+func (s *service) isExiting() bool { return s.exitingCount+len(s.stopping) > 0 }
 
 func (s *service) needsNotices() bool { return s.isRunning() || s.slowExitCount > 0 }
 
@@ -113,12 +126,13 @@ func (s *service) needsNotices() bool { return s.isRunning() || s.slowExitCount 
 func New(config Config) *Manager {
 	factory := promauto.With(config.Metrics)
 	m := &Manager{
-		config:      config,
-		services:    map[string]*service{},
-		probedHosts: map[string]bool{},
-		retrySignal: make(chan struct{}, 1),
-		saveSlots:   semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
-		stopSlots:   semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
+		config:       config,
+		services:     map[string]*service{},
+		startQueries: map[uint64]*startQuery{},
+		probedHosts:  map[string]bool{},
+		retrySignal:  make(chan struct{}, 1),
+		saveSlots:    semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
+		stopSlots:    semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),
 		events: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "cirrus_host_suspension_events_total",
 			Help: "Idle instances that were suspended, aborted or refused, and suspended ones that were resumed, stopped or lost.",

@@ -184,10 +184,12 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 			startTime := time.Now()
 			f := &fixture{t, New(Config{
 				HostName: "host", Driver: app, Catalog: catalog.New("host"), Logs: logStore, DiskBytes: quota.NewPool(100), Connections: quota.NewPool(10),
-				ReadClock:       func() time.Duration { return time.Since(startTime) },
-				SendStartNotice: func(homeName, _ string, _ uint64) { app.recordNotice(homeName) },
-				IsHostReachable: func(context.Context, string) bool { return true },
-				ReadDiskSpace:   func() (int64, int64, error) { return 0, 1, nil },
+				ReadClock:           func() time.Duration { return time.Since(startTime) },
+				SendStartNotice:     func(homeName, _ string, _ uint64) { app.recordNotice(homeName) },
+				SendShutdownReport:  func(string, string, bool) {},
+				AnswersStartQueries: func(hostName string) bool { return hostName == "host" || hostName == "other" },
+				IsHostReachable:     func(context.Context, string) bool { return true },
+				ReadDiskSpace:       func() (int64, int64, error) { return 0, 1, nil },
 			}), app}
 			defer logStore.Flush()
 			defer f.Close()

@@ -21,43 +21,49 @@ type remoteStop struct {
 	expiryTimer *time.Timer
 }
 
+// remoteStopTable is indexed by host name.
+type remoteStopTable map[string]*remoteStop
+
+func (t remoteStopTable) removeHost(hostName string) {
+	if stop := t[hostName]; stop != nil {
+		stop.expiryTimer.Stop()
+		close(stop.stopped)
+		delete(t, hostName)
+	}
+}
+
 // RecordRemoteStop takes a call of Config.SendStopReport on the host hostName. It does not block.
 func (m *Manager) RecordRemoteStop(hostName, key string, startDelay time.Duration) {
 	m.updateService(key, func(row *service) {
-		stop := row.remoteStops[hostName]
 		if startDelay <= 0 {
-			if stop != nil {
-				stop.expiryTimer.Stop()
-				close(stop.stopped)
-				delete(row.remoteStops, hostName)
-			}
+			row.remoteStops.removeHost(hostName)
 			return
 		}
-		if stop == nil {
-			stop = m.addRemoteStopLocked(row, hostName, key)
-		}
-		stop.startDelay = startDelay
-		stop.expiryTimer.Reset(stopReportTimeout)
+		m.renewRemoteStopLocked(&row.remoteStops, hostName, key, stopReportTimeout).startDelay = startDelay
 		if row.isRunning() {
 			m.config.SendStartNotice(hostName, key, 0)
 		}
 	})
 }
 
-func (m *Manager) addRemoteStopLocked(row *service, hostName, key string) *remoteStop {
+// renewRemoteStopLocked returns the stop of hostName in table, which belongs to the service key. The stop expires after timeout.
+func (m *Manager) renewRemoteStopLocked(table *remoteStopTable, hostName, key string, timeout time.Duration) *remoteStop {
+	if stop := (*table)[hostName]; stop != nil {
+		stop.expiryTimer.Reset(timeout)
+		return stop
+	}
 	stop := &remoteStop{stopped: make(chan struct{})}
-	stop.expiryTimer = time.AfterFunc(stopReportTimeout, func() {
-		m.updateService(key, func(row *service) {
-			if row.remoteStops[hostName] == stop {
-				close(stop.stopped)
-				delete(row.remoteStops, hostName)
+	stop.expiryTimer = time.AfterFunc(timeout, func() {
+		m.updateService(key, func(*service) {
+			if (*table)[hostName] == stop {
+				table.removeHost(hostName)
 			}
 		})
 	})
-	if row.remoteStops == nil {
-		row.remoteStops = map[string]*remoteStop{}
+	if *table == nil {
+		*table = remoteStopTable{}
 	}
-	row.remoteStops[hostName] = stop
+	(*table)[hostName] = stop
 	return stop
 }
 

@@ -1,7 +1,6 @@
 package suspension
 
 import (
-	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,7 +11,6 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/host/catalog"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // hostPair connects the managers of "host" and "other", which are the replicas of the service.
@@ -20,6 +18,7 @@ type hostPair struct {
 	*fixture
 	other         *fixture
 	dropsMessages atomic.Bool
+	isOtherFenced atomic.Bool
 }
 
 func runPairTest(t *testing.T, name string, test func(*hostPair)) {
@@ -28,6 +27,12 @@ func runPairTest(t *testing.T, name string, test func(*hostPair)) {
 		config, otherApp := f.config, &fakeApp{}
 		config.HostName, config.Driver, config.Catalog = "other", otherApp, catalog.New("other")
 		p := &hostPair{fixture: f, other: &fixture{f.T, New(config), otherApp}}
+		f.config.GetHostState = func(string) clusterv1.NodeState {
+			if p.isOtherFenced.Load() {
+				return clusterv1.NodeState_NODE_STATE_FENCED
+			}
+			return clusterv1.NodeState_NODE_STATE_ACTIVE
+		}
 		p.connectManagers(f, p.other)
 		p.connectManagers(p.other, f)
 		p.other.SetAdmissionDeadline(maxSleep, true)
@@ -65,6 +70,12 @@ func (p *hostPair) connectManagers(sender, receiver *fixture) {
 			receiver.RecordRemoteStart(key)
 			sender.RecordAcknowledgement(key, sequence)
 		})
+	}
+	sender.config.SendShutdownReport = func(hostName, key string, isRunning bool) {
+		sendMessage(hostName, func() { receiver.RecordRemoteShutdown(sender.config.HostName, key, isRunning) })
+	}
+	sender.config.SendStartQuery = func(hostName, key string, queryID uint64) {
+		sendMessage(hostName, func() { sender.RecordStartAnswer(hostName, key, queryID, receiver.MayHaveRun(key)) })
 	}
 	sender.config.SendStopReport = func(hostName, key string, startDelay time.Duration) {
 		sendMessage(hostName, func() { receiver.RecordRemoteStop(sender.config.HostName, key, startDelay) })
@@ -220,35 +231,5 @@ func TestFormerHomeNotifiesTheHomeOfAFastStop(t *testing.T) {
 		p.applyHome("other")
 		synctest.Wait()
 		require.False(p, p.other.startInstance().IsResumed())
-	})
-}
-
-func TestNoticesCoverAShortShutdownOnAnotherHost(t *testing.T) {
-	runPairTest(t, "during which the home starts an instance", func(p *hostPair) {
-		predecessor := p.other.startInstance()
-		require.False(p, endIdleInstance(predecessor))
-		synctest.Wait()
-		instance := p.startInstance()
-		time.Sleep(startNoticeInterval / 2)
-		predecessor.process.Stop(0)
-		synctest.Wait()
-		var violation error
-		if endIdleInstance(instance) {
-			violation = errors.New("the home suspended an instance that ran during another host's shutdown")
-		}
-		knownbug.Expect(p.T, "no start notice follows a shutdown of less than 1 s", violation)
-	})
-}
-
-func TestWakeDoesNotOvertakeADelayedStartNotice(t *testing.T) {
-	runPairTest(t, "in a short partition", func(p *hostPair) {
-		require.True(p, endIdleInstance(p.startInstance()))
-		p.dropsMessages.Store(true)
-		p.serveOnOtherHost(func() {})
-		var violation error
-		if p.startInstance().IsResumed() {
-			violation = errors.New("the home resumed its instance after another host had run one")
-		}
-		knownbug.Expect(p.T, "a wake precedes a start notice that a network fault delays", violation)
 	})
 }

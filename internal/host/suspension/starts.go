@@ -33,11 +33,13 @@ func (m *Manager) RecordAcknowledgement(key string, sequence uint64) {
 
 // RecordRemoteStart takes another host's call of Config.SendStartNotice. It does not block.
 func (m *Manager) RecordRemoteStart(key string) {
-	m.updateService(key, func(row *service) {
-		row.hasRunDuringBoot = true
-		row.remoteStartCount++
-		m.stopEntryLocked(row, errOtherStart)
-	})
+	m.updateService(key, m.recordRemoteStartLocked)
+}
+
+func (m *Manager) recordRemoteStartLocked(row *service) {
+	row.hasRunDuringBoot = true
+	row.remoteStartCount++
+	m.stopEntryLocked(row, errOtherStart)
 }
 
 // BeginBoot stops the service's suspended instance and waits for its end, so that it
@@ -52,8 +54,9 @@ func (m *Manager) BeginBoot(key string) (endBoot func()) {
 	waitForLocks(m.ctx, stopping)
 	m.updateService(key, func(row *service) {
 		if row.bootCount == 1 {
-			row.hasRunDuringBoot = row.runningCount+row.exitingCount+len(row.stopping) > 0
+			row.hasRunDuringBoot = row.runningCount+len(row.remoteShutdowns) > 0 || row.isExiting()
 		}
+		m.resetAdmittingHostsLocked(row, key)
 	})
 	m.startNotices(key)
 	return func() {
@@ -81,11 +84,11 @@ func (m *Manager) startHomeNoticesLocked(row *service, key string) {
 		row.notices = &noticeState{}
 		go m.repeatNotices(key, row.notices)
 	}
-	*row.notices = noticeState{finalSequence: m.notifyHomeLocked(key)}
+	*row.notices = noticeState{finalSequence: m.notifyHomeLocked(row, key)}
 }
 
 // notifyUntilExit covers a shutdown, in which an app may store its data. It returns when exited is closed or m.ctx ends.
-// It misses one that is shorter than startNoticeInterval: that notice would race with the start
+// Shutdown reports cover one that is shorter than startNoticeInterval: a notice after it would race with the start
 // of a successor that has waited for the app's lock, and prevent its suspension at random.
 func (m *Manager) notifyUntilExit(key string, exited <-chan struct{}) {
 	select {
@@ -112,7 +115,7 @@ func (m *Manager) notifyUntilExit(key string, exited <-chan struct{}) {
 // sendFinalNoticeLocked follows the end of an instance or build, because the home may have suspended its own since the previous notice.
 func (m *Manager) sendFinalNoticeLocked(row *service, key string) {
 	if row.notices != nil && !row.needsNotices() {
-		*row.notices = noticeState{finalSequence: m.notifyHomeLocked(key)}
+		*row.notices = noticeState{finalSequence: m.notifyHomeLocked(row, key)}
 	}
 }
 
@@ -137,7 +140,7 @@ func (m *Manager) repeatNotices(key string, notices *noticeState) {
 				return
 			}
 			notices.retryCount++
-			m.notifyHomeLocked(key)
+			m.notifyHomeLocked(row, key)
 		})
 	}
 }
@@ -162,11 +165,15 @@ func (m *Manager) findRemoteHome(key string) string {
 }
 
 // notifyHomeLocked returns the sequence of the notice that it has sent, or zero.
-func (m *Manager) notifyHomeLocked(key string) (sequence uint64) {
+func (m *Manager) notifyHomeLocked(row *service, key string) (sequence uint64) {
 	homeName := m.findRemoteHome(key)
 	if homeName == "" {
 		return 0
 	}
+	if row.isExiting() && !row.needsNotices() {
+		m.config.SendShutdownReport(homeName, key, true)
+	}
+	row.lastNoticeTime = time.Now()
 	m.noticeSequence++
 	m.config.SendStartNotice(homeName, key, m.noticeSequence)
 	return m.noticeSequence

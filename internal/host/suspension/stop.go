@@ -31,7 +31,7 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	for _, record := range update.Services {
 		keys = append(keys, record.Key)
 	}
-	if len(update.Shards)+len(update.DroppedShards) > 0 {
+	if len(update.Nodes)+len(update.Shards)+len(update.DroppedShards) > 0 {
 		m.mutex.Lock()
 		for key := range m.services {
 			keys = append(keys, key)
@@ -40,6 +40,7 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	}
 	for _, key := range keys {
 		m.updateService(key, func(row *service) {
+			m.addAdmittingHostsLocked(row, key)
 			if row.entry != nil {
 				m.stopIfDisallowedLocked(row)
 				m.startProbesLocked(row.entry)
@@ -128,24 +129,32 @@ func waitForLocks(ctx context.Context, entries []*entry) {
 
 // waitForPredecessors waits, up to handoverTimeout, for the stops of the service's suspended instances, and for an idle one
 // that has connections. They may store data or hold a lock that the new instance needs, or take a job that it enqueues.
-// Before it waits, it calls onDelay, which may be nil.
-func (m *Manager) waitForPredecessors(ctx context.Context, key string, onDelay func(time.Duration)) {
+// If includesOtherHosts, it also waits for service.remoteShutdowns. Before it waits, it calls onDelay, which may be nil.
+func (m *Manager) waitForPredecessors(ctx context.Context, key string, includesOtherHosts bool, onDelay func(time.Duration)) {
+	var exits []<-chan struct{}
 	var stopping []*entry
 	var idleProcess driver.Suspender
 	m.updateService(key, func(row *service) {
 		stopping = slices.Clone(row.stopping)
 		idleProcess = row.idleProcess
+		if includesOtherHosts && row.runningCount == 1 { // A further instance shares the service with another anyway.
+			for _, shutdown := range row.remoteShutdowns {
+				exits = append(exits, shutdown.stopped)
+			}
+		}
 	})
-	hasConnectedProcess := idleProcess != nil && idleProcess.HasOutboundConnection()
-	if (len(stopping) > 0 || hasConnectedProcess) && onDelay != nil {
+	if idleProcess != nil && idleProcess.HasOutboundConnection() {
+		exits = append(exits, idleProcess.Exited())
+	}
+	if len(stopping)+len(exits) > 0 && onDelay != nil {
 		onDelay(handoverTimeout)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
 	defer cancel()
 	waitForLocks(ctx, stopping)
-	if hasConnectedProcess {
+	for _, exited := range exits {
 		select {
-		case <-idleProcess.Exited():
+		case <-exited:
 		case <-ctx.Done():
 		}
 	}
@@ -187,6 +196,7 @@ func (m *Manager) startStopLocked(row *service, e *entry, cause error) {
 		}
 		m.updateService(e.ServiceKey, func(row *service) {
 			row.stopping = slices.DeleteFunc(row.stopping, func(other *entry) bool { return other == e })
+			m.reportExitLocked(row, e.ServiceKey)
 			if e.queue.wasQueued {
 				m.reportStopsLocked(row, e)
 			}

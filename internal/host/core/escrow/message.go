@@ -50,6 +50,12 @@ const (
 	KindStartAcknowledgement
 	// KindQueuedStop asks a start of StartingService to wait up to StartDelay for an exit on the sender. Zero reports that exit.
 	KindQueuedStop
+	// KindShutdown tells a home that the sender's last instance of StartingService shuts down or, without IsRunning, has exited.
+	KindShutdown
+	// KindStartQuery asks for a KindStartAnswer with the same StartingService and StartSequence.
+	KindStartQuery
+	// KindStartAnswer has IsRunning if the sender runs StartingService, or its final KindStart has not been acknowledged.
+	KindStartAnswer
 )
 
 // Message is exchanged between the home of a shard and one holder. All values
@@ -70,6 +76,7 @@ type Message struct {
 	StartingService string        `json:"starting_service,omitempty"`
 	StartSequence   uint64        `json:"start_sequence,omitempty"`
 	StartDelay      time.Duration `json:"start_delay,omitempty"`
+	IsRunning       bool          `json:"running,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each
