@@ -6,4 +6,10 @@
 
 **Failed attempt.** The sampler reported no CPU use until the restore began, as during a download, which freed the slot. The script passed, but nothing took a slot again. The `handovers` tester updated 24 services on one CPU: all booted at once and timed out, and the first 200 took 40 s instead of 7. That is worse, so the change was undone.
 
-**Open.** A fix must queue the start again after its wait. Starts whose downloads end together may have the same defect; that was not tested. `TestStartThatWaitsForAPredecessorReportsNoCPUUse` shows the [known issue](../docs/known-issues.md).
+**Fix.** The gate takes the slot when a start reports a delay. After its wait the start queues again, before the wakes that have not had a turn, and its restore timeout begins when it gets a slot. Both testers' scripts then passed.
+
+**Tests.** `TestDelayedStartsReleaseTheirWakeSlotsAndQueueAgain`, `TestRestoreTimeoutBeginsAfterAStartDelay`, `TestStartsThatWaitForPredecessorsDelayNoOtherWake`.
+
+**Cost.** On a busy host, such a start waits for a slot twice.
+
+**Not tested.** Starts whose downloads end together do not queue again, and may exceed the limit.

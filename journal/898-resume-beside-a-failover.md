@@ -4,8 +4,8 @@
 
 **Cause.** The home resumed the instance for a request that the router had already moved. Start notices stopped only suspended instances.
 
-**Fix.** A notice also stops a resumed instance that has had no lease.
+**Fix.** A notice also stops a resumed instance that has had no lease, or only leases that were aborted before delivery. The first version missed those, which a reading of the code found.
 
-**Test.** `TestRemoteStartStopsOnlyAnUnusedResume`.
+**Tests.** `TestRemoteStartStopsOnlyAnUnusedResume`, `TestRemoteStartStopsAResumeWhoseLeaseWasNotDelivered`.
 
 **Cost.** None. The same rule stops an unused clone that has run overdue timers.

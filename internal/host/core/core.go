@@ -163,6 +163,11 @@ func (c *Core) ReportStartDelay(instance gate.InstanceID, delay, now time.Durati
 	c.gate.ReportStartDelay(instance, delay, now)
 }
 
+// RequeueStart is gate.Gate.RequeueStart.
+func (c *Core) RequeueStart(instance gate.InstanceID, now time.Duration) {
+	c.gate.RequeueStart(instance, now)
+}
+
 // ReportResume reports that an instance continues a suspended one.
 func (c *Core) ReportResume(instance gate.InstanceID) { c.gate.ReportResume(instance) }
 
@@ -213,7 +218,7 @@ func (c *Core) Tick(now time.Duration) {
 // HasOutput reports whether TakeOutput has actions or an earlier NextTick.
 func (c *Core) HasOutput() bool {
 	output := &c.output
-	return len(output.Decisions)+len(output.Restores)+len(output.Stops)+len(output.Samples)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
+	return len(output.Decisions)+len(output.Restores)+len(output.Continuations)+len(output.Stops)+len(output.Samples)+len(output.Messages)+len(output.HolderUpdates) > 0 ||
 		c.escrow.NeedsFlush() || c.announcedTick == timerheap.Never || c.timers.GetNextDeadline() < c.announcedTick
 }
 
@@ -223,7 +228,7 @@ func (c *Core) TakeOutput(output *Output, now time.Duration) {
 	c.announcedTick = min(c.timers.GetNextDeadline(), now+maxTickInterval)
 	c.output.NextTick = c.announcedTick
 	*output, c.output = c.output, Output{
-		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Stops: output.Stops[:0], Samples: output.Samples[:0]},
+		Output:  gate.Output{Decisions: output.Decisions[:0], Restores: output.Restores[:0], Continuations: output.Continuations[:0], Stops: output.Stops[:0], Samples: output.Samples[:0]},
 		Actions: escrow.Actions{Messages: output.Messages[:0], HolderUpdates: output.HolderUpdates[:0]},
 	}
 }

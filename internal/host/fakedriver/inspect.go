@@ -24,7 +24,7 @@ func (*Instance) IsAwaitingReply() bool { return false }
 func (*Instance) EndWake() {}
 
 // RecordUnavailableStart implements driver.Inspector.
-func (*Instance) RecordUnavailableStart() {}
+func (i *Instance) RecordUnavailableStart() { i.HadUnavailableStart.Store(true) }
 
 // ReadDiskTime implements driver.Inspector.
 func (*Instance) ReadDiskTime() time.Duration { return 0 }

@@ -46,6 +46,13 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 	health := healthState{isAccepting: i.suspension.HasRunBefore()} // Only checkSilence may end an instance with that state.
 	timer, isTimerActive := time.NewTimer(healthCheckInterval), true
 	defer timer.Stop()
+	defer func() { // The select below is random if the instance's end directly follows its first response.
+		select {
+		case responseTime := <-i.endpoint.FirstResponse():
+			s.recordFirstResponse(i, responseTime)
+		default:
+		}
+	}()
 	for {
 		select {
 		case <-ctx.Done():
@@ -58,10 +65,7 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			}
 			return
 		case responseTime := <-i.endpoint.FirstResponse():
-			s.recordWake(i, responseTime)
-			if i.endpoint.WasInitiallyUnavailable() {
-				i.process.RecordUnavailableStart()
-			}
+			s.recordFirstResponse(i, responseTime)
 		case <-i.endpoint.SilenceStarted():
 		case <-timer.C:
 			isTimerActive = false
@@ -72,6 +76,13 @@ func (s *Shell) monitorHealth(ctx context.Context, i *instance) {
 			isTimerActive = true
 			timer.Reset(healthCheckInterval)
 		}
+	}
+}
+
+func (s *Shell) recordFirstResponse(i *instance, responseTime time.Time) {
+	s.recordWake(i, responseTime)
+	if i.endpoint.WasInitiallyUnavailable() {
+		i.process.RecordUnavailableStart()
 	}
 }
 

@@ -1,13 +1,31 @@
 package instances
 
 import (
+	"context"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/host/fakedriver"
+	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/host/forwarder/silence"
+	"cirrus.example/cirrus/internal/host/suspension"
 )
+
+func TestFirstUnavailableResponseIsRecordedDespiteAStop(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 100 { // A select chooses at random between the response and the stop.
+		process := &fakedriver.Instance{}
+		stopped := &instance{process: process, suspension: new(suspension.Instance), endpoint: forwarder.NewEndpoint(process, forwarder.ProtocolHTTP1)}
+		stopped.wake.resumeBackground = func() {}
+		stopped.endpoint.RecordStatus(http.StatusServiceUnavailable)
+		new(Shell).monitorHealth(ctx, stopped)
+		require.True(t, process.HadUnavailableStart.Load())
+	}
+}
 
 func TestSilenceCountsAsAHangOnlyWithEnoughEvidence(t *testing.T) {
 	const never = time.Hour

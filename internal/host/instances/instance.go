@@ -43,7 +43,8 @@ type instance struct {
 	// Guarded by Shell.mutex.
 	unmeteredRequestCount uint64
 	meteredUntil          time.Duration
-	isLeasable            bool // written only by runInstance
+	isLeasable            bool          // written only by runInstance
+	wakeSlotGranted       chan struct{} // set by waitForWakeSlot
 }
 
 func (s *Shell) formatInstanceName(id gate.InstanceID) string {

@@ -51,7 +51,15 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.core.ReportResume(i.id)
 		s.unlockCore(now)
 	}
+	isDelayed := false
+	i.suspension.BeforeRestore = func() {
+		if isDelayed {
+			isDelayed = false
+			s.waitForWakeSlot(ctx, i)
+		}
+	}
 	i.suspension.OnStartDelay = func(delay time.Duration) {
+		isDelayed = true
 		now := s.lockCore()
 		s.core.ReportStartDelay(i.id, delay, now)
 		s.unlockCore(now)
@@ -98,6 +106,19 @@ func (s *Shell) restoreInstance(ctx context.Context, i *instance) (err error) {
 		s.endProcess(i, gracePeriod)
 	}
 	return err
+}
+
+// waitForWakeSlot follows a start delay. It also returns when ctx ends.
+func (s *Shell) waitForWakeSlot(ctx context.Context, i *instance) {
+	granted := make(chan struct{})
+	now := s.lockCore()
+	i.wakeSlotGranted = granted
+	s.core.RequeueStart(i.id, now)
+	s.unlockCore(now)
+	select {
+	case <-granted:
+	case <-ctx.Done():
+	}
 }
 
 // completeRestore waits for the app to run and makes the instance leasable.

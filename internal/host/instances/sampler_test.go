@@ -2,19 +2,18 @@ package instances
 
 import (
 	"context"
-	"errors"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"cirrus.example/cirrus/internal/driver"
-	"cirrus.example/cirrus/internal/host/core"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/host/forwarder"
+	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRequestsForABusyInstanceReturnToTheRouter(t *testing.T) {
@@ -32,25 +31,30 @@ func TestRequestsForABusyInstanceReturnToTheRouter(t *testing.T) {
 	t.Fatal("spinning instances got the whole cap")
 }
 
-func TestStartThatWaitsForAPredecessorReportsNoCPUUse(t *testing.T) {
-	shell := newTestShell(t, &fakedriver.Driver{})
-	deployService(shell, "web", time.Hour)
-	suspensions := shell.config.Suspensions
-	suspensions.RecordRemoteStop("other", "web", time.Minute)
-	shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: "web"}, Owner: testOwner}, make(channelWaiter, 10))
-	require.Eventually(t, func() bool {
-		suspensions.RecordRemoteStop("other", "web", time.Minute)
-		return suspensions.DescribeService("web", 1, driver.StartDecision{}).Reason == "the service is awake"
-	}, time.Minute, time.Millisecond)
-	var violation error
-	shell.CallCore(func(*core.Core, time.Duration) {
-		for _, waiting := range shell.instances {
-			if _, isKnown := waiting.sampler.readUsage(gate.SampleRequest{}); !isKnown {
-				violation = errors.New("the start has no CPU sample, so it keeps its wake slot")
+func TestStartsThatWaitForPredecessorsDelayNoOtherWake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shell := newTestShell(t, &fakedriver.Driver{})
+		waiters := map[string]channelWaiter{}
+		for index := range 2 * shell.config.Core.Gate.MaxParallelRestores {
+			key := strconv.Itoa(index)
+			deployService(shell, key, time.Hour)
+			shell.config.Suspensions.RecordRemoteStop("other", key, time.Minute)
+			waiters[key] = make(channelWaiter, 10)
+			shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: key}, Owner: testOwner}, waiters[key])
+		}
+		synctest.Wait()
+		deployService(shell, "unrelated", time.Hour)
+		startTime := time.Now()
+		_, decision := acquireLease(shell, "unrelated")
+		require.NotNil(t, decision.Endpoint)
+		require.Less(t, time.Since(startTime), shell.config.Core.Gate.SlowRestoreTimeout)
+		for key, waiter := range waiters {
+			shell.config.Suspensions.RecordRemoteStop("other", key, 0)
+			for decision = <-waiter; decision.Endpoint == nil; decision = <-waiter {
+				require.Equal(t, failure.None, decision.Rejection.Code)
 			}
 		}
 	})
-	knownbug.ExpectIntermittent(t, "a start that waits for a predecessor delays other wakes", violation) // A stall can end the wait.
 }
 
 func TestSamplerAppliesTheRequestedWeight(t *testing.T) {

@@ -179,6 +179,11 @@ func (s *Shell) executeOutputLocked(now time.Duration) {
 	for _, action := range s.output.Restores {
 		s.startInstanceLocked(action)
 	}
+	for _, id := range s.output.Continuations {
+		if continued := s.instances[id]; continued != nil {
+			close(continued.wakeSlotGranted)
+		}
+	}
 	for _, action := range s.output.Stops {
 		s.stopInstanceLocked(action)
 	}

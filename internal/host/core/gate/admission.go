@@ -107,6 +107,9 @@ func (g *Gate) Release(id LeaseID, outcome Outcome, now time.Duration) {
 	service, instance := lease.service, lease.instance
 	if instance != nil {
 		lease.leaveLimiter(outcome == Aborted, now)
+		if outcome == Aborted && !lease.isDelivered {
+			instance.undeliveredCount++
+		}
 	}
 	g.detachLease(lease)
 	g.leases.recycle(lease)

@@ -32,6 +32,7 @@ type instance struct {
 
 	startedAt, readyAt, lastUsedAt time.Duration
 	requestCount                   uint64
+	undeliveredCount               uint64 // the part of requestCount that was aborted before MarkDelivered
 	consecutiveFailures            int
 	isPreempted                    bool // see InstanceAction.IsPreempted
 	// isWaking lasts until the first response, or until the restore or that response is slow.
@@ -49,6 +50,8 @@ type instance struct {
 	isAppStarved bool
 	// isResume is set by ReportResume.
 	isResume bool
+	// delayState is startNotDelayed except from ReportStartDelay until the instance is in Output.Continuations.
+	delayState startDelayState
 	// isVerified means that the restore has been counted as a success or a failure.
 	isVerified bool
 	// hasCrashed means that the instance exited without being stopped.
@@ -137,7 +140,7 @@ func (g *Gate) updateInstance(instance *instance, now time.Duration) {
 				g.endWake(instance)
 			}
 		}
-		if g.isDue(service, instance.startedAt+g.config.RestoreTimeout+instance.pool.bootTimeout, now) {
+		if instance.delayState == startNotDelayed && g.isDue(service, instance.startedAt+g.config.RestoreTimeout+instance.pool.bootTimeout, now) {
 			instance.recordRestoreFailure(now)
 			g.stopInstance(instance)
 		}

@@ -50,17 +50,6 @@ func (g *Gate) ReportBoot(id InstanceID, bootTimeout time.Duration) {
 	}
 }
 
-// ReportStartDelay reports that a Restoring instance waits up to delay for its predecessor's exit.
-// That extends the wake timeout of the requests that arrive until then. No second instance starts beside it.
-func (g *Gate) ReportStartDelay(id InstanceID, delay, now time.Duration) {
-	if instance := g.instances[id]; instance != nil && instance.state == Restoring {
-		pool := instance.pool
-		instance.isResume = true
-		pool.startDelay, pool.startDelayEndsAt = max(pool.startDelay, delay), max(pool.startDelayEndsAt, now+delay)
-		g.reportWaitTimeouts(pool)
-	}
-}
-
 func (g *Gate) reportWaitTimeouts(pool *pool) {
 	for _, waiters := range []leaseList{pool.waiters, pool.service.activity.slotQueue} {
 		for lease := waiters.head; lease != nil; lease = lease.next {
@@ -85,7 +74,7 @@ func (g *Gate) StopUnusedResumes(service *Service, now time.Duration) {
 	}
 	for _, pool := range service.activity.pools {
 		for _, instance := range pool.instances {
-			if instance.state == Ready && instance.isResume && instance.requestCount == 0 {
+			if instance.state == Ready && instance.isResume && instance.requestCount == instance.undeliveredCount {
 				instance.isPreempted = true
 				g.stopInstance(instance)
 			}

@@ -102,6 +102,23 @@ func TestRemoteStartStopsOnlyAnUnusedResume(t *testing.T) {
 	}
 }
 
+func TestRemoteStartStopsAResumeWhoseLeaseWasNotDelivered(t *testing.T) {
+	for isDelivered, expectedStopCount := range map[bool]int{false: 1, true: 0} {
+		f := newFixture(t, 100, 100)
+		pending := f.acquireOne()
+		f.ReportResume(f.output.Restores[0].Instance)
+		f.finishRestores(failure.None)
+		f.StopUnusedResumes(f.service, f.now)
+		require.Empty(t, f.output.Stops, "the lease is open")
+		if isDelivered {
+			f.MarkDelivered(pending.Lease, f.now)
+		}
+		f.Release(pending.Lease, Aborted, f.now)
+		f.StopUnusedResumes(f.service, f.now)
+		require.Len(t, f.output.Stops, expectedStopCount)
+	}
+}
+
 func TestRepeatedlyHungRestoresBackOff(t *testing.T) {
 	f := newFixture(t, 100, 100)
 	f.queueRequests(1)

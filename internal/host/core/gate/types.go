@@ -173,6 +173,8 @@ type Output struct {
 	Decisions []Decision
 	// Restores are each answered by exactly one call of FinishRestore.
 	Restores []InstanceAction
+	// Continuations has the instances that have got a wake slot after RequeueStart.
+	Continuations []InstanceID
 	// Stops are each answered by RemoveInstance when the instance's processes are
 	// gone. A stop of an instance that is still being restored cancels the restore.
 	Stops   []InstanceAction

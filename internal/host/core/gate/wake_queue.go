@@ -113,7 +113,10 @@ func (g *Gate) startRestores(now time.Duration) {
 			return
 		}
 		pool := g.popRestoreQueue()
-		switch {
+		switch requeued := pool.findRequeuedInstance(); {
+		case requeued != nil:
+			g.continueStart(requeued, now)
+			g.planRestore(pool, now)
 		case !g.needsRestore(pool, pool.countInstances()):
 		case g.checkRestoreAllowed(pool, now) != failure.None:
 			g.timers.ScheduleBy(&pool.service.activity.timer, now)
@@ -127,20 +130,23 @@ func (g *Gate) startRestores(now time.Duration) {
 func (g *Gate) startInstance(pool *pool, now time.Duration) {
 	pool.isWarmingUp = false
 	g.lastInstance++
-	started := &instance{
-		id: g.lastInstance, pool: pool, startedAt: now, isWaking: true,
-		limiter: limiter.New(g.config.InstanceBurstSize), sampling: samplingState{time: now},
-	}
+	started := &instance{id: g.lastInstance, pool: pool}
 	started.sampleTimer.Fire = func(now time.Duration) { g.requestSample(started, now) }
 	g.instances[started.id] = started
-	if len(g.wakingInstances) >= restoresPerCPU { // Fewer wakes cannot lower the limit.
-		g.timers.ScheduleBy(&started.sampleTimer, now+blockedSampleInterval)
-	}
 	pool.instances = append(pool.instances, started)
-	g.wakingInstances = append(g.wakingInstances, started)
+	g.beginWake(started, now)
 	g.output.Restores = append(g.output.Restores, started.buildAction())
-	g.timers.ScheduleBy(&pool.service.activity.timer, now+g.config.SlowRestoreTimeout)
 	if len(pool.instances) > 1 {
 		pool.service.Observer.StartLoadMeasurement(now)
 	}
+}
+
+func (g *Gate) beginWake(waking *instance, now time.Duration) {
+	waking.startedAt, waking.isWaking = now, true
+	waking.limiter, waking.sampling = limiter.New(g.config.InstanceBurstSize), samplingState{time: now}
+	if len(g.wakingInstances) >= restoresPerCPU { // Fewer wakes cannot lower the limit.
+		g.timers.ScheduleBy(&waking.sampleTimer, now+blockedSampleInterval)
+	}
+	g.wakingInstances = append(g.wakingInstances, waking)
+	g.timers.ScheduleBy(&waking.pool.service.activity.timer, now+g.config.SlowRestoreTimeout)
 }
