@@ -26,7 +26,7 @@ func (a *Announcer) DrainNode(ctx context.Context, name string, isDraining bool)
 	return isFound, err
 }
 
-// RevokeUnknownNode revokes a name that has no record, if the cluster was restored within the lifetime of a
+// RevokeUnknownNode revokes a name that no listed node has, if the cluster was restored within the lifetime of a
 // certificate. Neither the backup nor any node's report has a node that joined and was removed after the backup.
 func (a *Announcer) RevokeUnknownNode(ctx context.Context, name string) (isRevoked bool, err error) {
 	if time.Since(time.UnixMilli(a.Store.Cluster.Get(store.SingletonKey).GetRestoreTimeUnixMillis())) > store.RemovalRetention {
@@ -35,7 +35,8 @@ func (a *Announcer) RevokeUnknownNode(ctx context.Context, name string) (isRevok
 	txn := a.Store.Begin()
 	a.Store.Nodes.Expect(txn, name, 0)
 	a.Store.FormerNodes.Expect(txn, name, 0)
-	a.Store.Controllers.Expect(txn, name, 0)
+	// cirrus recover keeps the records of the members that it drops.
+	a.Store.Controllers.Expect(txn, name, a.Store.Controllers.Get(name).GetStoreRevision())
 	txn.RevokeController(name, 0) // The role is unknown, so the record must not expire.
 	_, err = txn.Commit(ctx)
 	return true, err
