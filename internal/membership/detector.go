@@ -249,10 +249,18 @@ func (d *Detector) computeRouterState(router *trackedNode, now time.Time) State 
 	switch {
 	case router.State == Active && now.Sub(router.silentSince) >= d.timing.SuspectTimeout:
 		return Suspect
-	case router.State == Suspect && router.Phase == Stopping && now.Sub(router.silentSince) < d.timing.DeathDelay():
-		// A removal would close the sessions of a router that is only paused in its drain.
-	case router.State == Suspect && router.DeclaredGone, router.State == Dead && router.RemovalRequested:
+	case router.State == Suspect && d.isRouterRemovalDue(router, now), router.State == Dead && router.RemovalRequested:
 		return Removed
 	}
 	return router.State
+}
+
+// isRouterRemovalDue decides by silence, because no witness observes a router. Hosts close
+// the sessions of a Removed router, so DeathDelay protects the streams of one that is only paused.
+func (d *Detector) isRouterRemovalDue(router *trackedNode, now time.Time) bool {
+	hasDelayElapsed := now.Sub(router.silentSince) >= d.timing.DeathDelay()
+	if router.Phase == Stopping {
+		return router.DeclaredGone && hasDelayElapsed
+	}
+	return router.DeclaredGone || (router.RemovalRequested && hasDelayElapsed)
 }

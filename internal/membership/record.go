@@ -127,10 +127,9 @@ func (r Record) AssignRevision(revision int64) Record {
 	return r
 }
 
-// RequestRemoval applies an operator's request. A silent host may still run, so only isForced declares it gone.
-// No witness observes a router, so the first request does that too. A script repeats it while the router drains.
+// RequestRemoval applies an operator's request. A silent node may still run, so only isForced declares it gone.
 func (r *Record) RequestRemoval(isForced bool) {
-	r.DeclaredGone = r.DeclaredGone || isForced || (r.Role == RoleRouter && !r.RemovalRequested)
+	r.DeclaredGone = r.DeclaredGone || isForced
 	r.RemovalRequested = true
 }
 

@@ -9,7 +9,7 @@ import (
 
 func (c *testCluster) removeRouter(router *testProcess) {
 	c.killProcess(router)
-	c.requestRemoval(router)
+	c.forceRemoval(router)
 	c.waitForState(router, Removed, 4*time.Second)
 }
 
@@ -91,4 +91,17 @@ func TestUnregisteredRouterBlocksTheSlotCount(t *testing.T) {
 	require.False(t, c.records[host.Name].OpenRequestsKnown)
 	detector.ObserveUnregisteredRouters(false)
 	require.Empty(t, c.waitForReports(host, 5*time.Second))
+}
+
+func TestSilentRouterIsRemovedOnlyAfterTheDeathDelay(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	recent, earlier := c.routers[0], c.routers[1]
+	c.killProcess(recent)
+	c.killProcess(earlier)
+	c.requestRemoval(recent)
+	c.runFor(25 * time.Second)
+	require.Equal(t, Suspect, c.records[recent.Name].State)
+	c.waitForState(recent, Removed, 20*time.Second)
+	c.requestRemoval(earlier)
+	c.waitForState(earlier, Removed, 2*time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"cirrus.example/cirrus/internal/membership"
 	frames "cirrus.example/cirrus/internal/transport/session"
 )
 
@@ -117,6 +118,7 @@ func (s *session) isHostResponsive() bool {
 }
 
 // monitorSessions runs once a second at one end. It retransmits, and closes the sessions that have failed.
+// A host also closes those of a removed router.
 func monitorSessions(sessions *[]*session, index int) {
 	for _, s := range slices.Clone(*sessions) {
 		end, peer, now := &s.ends[index], &s.ends[1-index], s.host.cluster.now
@@ -128,7 +130,8 @@ func monitorSessions(sessions *[]*session, index int) {
 			}
 		}
 		isReset := isConnected && !peer.isOpen()
-		if !isReset && now-end.reachableAt < unreachableTimeout && now-end.responsiveAt < pausedPeerTimeout {
+		isRevoked := index == hostEnd && s.host.view.findNode(s.router.name).State == membership.Removed
+		if !isReset && !isRevoked && now-end.reachableAt < unreachableTimeout && now-end.responsiveAt < pausedPeerTimeout {
 			for i := 0; isConnected && i < len(end.inbound); i++ {
 				s.scheduleDelivery(index)
 			}

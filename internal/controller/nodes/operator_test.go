@@ -46,7 +46,7 @@ func TestOnlyAForcedRequestDeclaresAHostOrADrainingRouterGone(t *testing.T) {
 		isRepetition, isForced, expectedGone bool
 	}{
 		{host, false, false, false}, {host, true, false, false}, {host, false, true, true}, {host, true, true, true},
-		{router, false, false, true}, {router, true, false, false}, {router, true, true, true},
+		{router, false, false, false}, {router, true, false, false}, {router, true, true, true},
 	} {
 		s := storetest.Open(t)
 		storetest.Put(t, s, s.Nodes, "node", &clusterv1.NodeRecord{
