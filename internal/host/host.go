@@ -107,6 +107,9 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.ReportUsage, report)
 		return err
 	})
+	if err := h.usage.LoadBacklog(filepath.Join(h.config.DataDir, "usage-v1")); err != nil {
+		slog.Warn("the unreported usage of the previous process is lost", "error", err)
+	}
 	var err error
 	h.agent, err = agent.New(agent.Config{
 		Node:           h.config.Config,

@@ -118,6 +118,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		defer stopComponents()
 		return h.serve(ctx, componentContext, components, &isServing)
 	})
+	defer h.saveUsage()
 	return components.Wait()
 }
 
@@ -231,4 +232,15 @@ func (h *host) reportUsagePeriodically(ctx context.Context) {
 func (h *host) reportUsage(ctx context.Context) error {
 	h.shell.MeterInstances()
 	return h.usage.Report(ctx)
+}
+
+// saveUsage runs after the components have stopped, so that it waits for no call to a controller.
+func (h *host) saveUsage() {
+	if h.shell == nil {
+		return
+	}
+	h.shell.MeterInstances()
+	if err := h.usage.SaveBacklog(); err != nil {
+		slog.Warn("cannot save the unreported usage", "error", err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/api/cluster/v1/clusterv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
@@ -157,4 +158,36 @@ func TestRemovalOfANodeThatTheSurvivorNeverSawCanBeRepeated(t *testing.T) {
 	output, err := site.newCommand("node", "remove", "unknown").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	require.Contains(t, string(output), "is now revoked")
+}
+
+func TestLostControllerCanBeRemovedAfterRecover(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	survivor, lost := site.controllers[0], site.joinNode(pki.RoleController, "lost")
+	site.runCommand("project", "set", "team") // This change follows the write of the new controller's record.
+	killMachines(survivor, lost)
+	survivor.recoverCluster()
+	output, err := site.newCommand("node", "remove", lost.name).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "is now revoked")
+	site.runCommand("node", "remove", lost.name)
+}
+
+func TestUsageDuringAnOutageSurvivesRecover(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	host, router := site.joinNode(pki.RoleHost, "host-0"), site.joinNode(pki.RoleRouter, "router-0")
+	site.deployTestApp("web")
+	site.controllers[0].stopProcess(syscall.SIGTERM)
+	router.waitForAppInfo("web")
+	site.controllers[0].recoverCluster()
+	for _, moved := range []*machine{router, host} {
+		require.Error(t, moved.wait())
+		moved.startProcess()
+	}
+	api := site.newClient()
+	harness.WaitUntil(t, "the request is counted", func() bool {
+		response, _ := api.GetUsage(t.Context(), &cirrusv1.GetUsageRequest{Service: "web"})
+		return response.GetRequestCount() > 0
+	})
 }

@@ -5,8 +5,13 @@ package usage
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -20,13 +25,17 @@ const (
 
 // Meter is safe for concurrent use.
 type Meter struct {
-	send       func(context.Context, *clusterv1.ReportUsageRequest) error
-	reporterID string
+	send func(context.Context, *clusterv1.ReportUsageRequest) error
+	// backlogPath is empty if the meter stores nothing.
+	backlogPath string
 
 	reportMutex sync.Mutex
+	reporterID  string
 	sequence    uint64
-	// unconfirmed may have been counted, so it is repeated unchanged.
-	unconfirmed *clusterv1.ReportUsageRequest
+	// The reports in unconfirmed may have been counted, so they are repeated unchanged. All have reporterID.
+	unconfirmed []*clusterv1.ReportUsageRequest
+	// isResumed means that reporterID is that of an earlier process.
+	isResumed bool
 
 	mutex      sync.Mutex
 	increments map[naming.ServiceIdentity]*clusterv1.ServiceUsage
@@ -67,37 +76,43 @@ func (m *Meter) AddWake(service naming.ServiceIdentity, latency time.Duration) {
 	}
 }
 
-// Report sends the increments. After an error, the next call sends what remains.
+// Report sends the increments. After an error, it saves what remains, and the next call sends that.
 func (m *Meter) Report(ctx context.Context) error {
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
-	for hasMore := true; ; {
-		if m.unconfirmed != nil {
-			if err := m.send(ctx, m.unconfirmed); err != nil {
-				return err
-			}
-			m.unconfirmed = nil
-		}
-		if !hasMore {
-			return nil
-		}
-		services := m.takeIncrements()
-		if hasMore = len(services) == maxServicesPerReport; len(services) > 0 {
-			m.sequence++
-			m.unconfirmed = &clusterv1.ReportUsageRequest{ReporterId: m.reporterID, Sequence: m.sequence, Services: services}
-		}
+	err := m.sendUnconfirmedLocked(ctx)
+	if err == nil {
+		err = m.removeBacklogLocked() // The next reports reuse its sequence numbers.
 	}
+	if err == nil {
+		m.mutex.Lock()
+		m.unconfirmed = m.buildReportsLocked()
+		clear(m.increments)
+		m.mutex.Unlock()
+		m.sequence += uint64(len(m.unconfirmed))
+		err = m.sendUnconfirmedLocked(ctx)
+	}
+	if err != nil {
+		return errors.Join(err, m.saveBacklogLocked())
+	}
+	return nil
 }
 
-func (m *Meter) takeIncrements() (services []*clusterv1.ServiceUsage) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for service, increment := range m.increments {
-		if len(services) == maxServicesPerReport {
-			break
+func (m *Meter) sendUnconfirmedLocked(ctx context.Context) error {
+	for len(m.unconfirmed) > 0 {
+		if err := m.send(ctx, m.unconfirmed[0]); err != nil {
+			return err
 		}
-		services = append(services, increment)
-		delete(m.increments, service)
+		m.unconfirmed = slices.Delete(m.unconfirmed, 0, 1)
 	}
-	return services
+	return nil
+}
+
+// buildReportsLocked copies the increments into the reports that follow sequence. It needs both mutexes.
+func (m *Meter) buildReportsLocked() (reports []*clusterv1.ReportUsageRequest) {
+	for services := range slices.Chunk(slices.Collect(maps.Values(m.increments)), maxServicesPerReport) {
+		report := &clusterv1.ReportUsageRequest{ReporterId: m.reporterID, Sequence: m.sequence + uint64(len(reports)) + 1, Services: services}
+		reports = append(reports, proto.CloneOf(report))
+	}
+	return reports
 }

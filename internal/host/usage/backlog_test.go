@@ -1,0 +1,95 @@
+package usage
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/internal/util/checkedfile"
+)
+
+// fakeLedger recognizes repeated reports as a controller does.
+type fakeLedger struct {
+	reporterID             string
+	sequence, requestCount uint64
+}
+
+func (l *fakeLedger) addReport(_ context.Context, report *clusterv1.ReportUsageRequest) error {
+	if report.ReporterId != l.reporterID || report.Sequence > l.sequence {
+		l.reporterID, l.sequence = report.ReporterId, report.Sequence
+		for _, service := range report.Services {
+			l.requestCount += service.RequestCount
+		}
+	}
+	return nil
+}
+
+func TestRestartsDuringAnOutageNeitherLoseNorDuplicateUsage(t *testing.T) {
+	path, random, ledger, lossProbability := filepath.Join(t.TempDir(), "backlog"), rand.New(rand.NewPCG(1, 1)), &fakeLedger{}, 0.25
+	startMeter := func() *Meter {
+		meter := NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
+			if random.Float64() < lossProbability || ledger.addReport(ctx, report) != nil || random.Float64() < lossProbability {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		require.NoError(t, meter.LoadBacklog(path))
+		return meter
+	}
+	meter, expectedCount := startMeter(), uint64(0)
+	for range 100 {
+		for index := range random.Uint64N(3 * maxServicesPerReport / 2) {
+			meter.AddConsumption(naming.FormatIdentity("web", index), time.Second, 1)
+			expectedCount++
+		}
+		if random.IntN(5) == 0 {
+			require.NoError(t, meter.SaveBacklog())
+			meter = startMeter()
+			continue
+		}
+		for range 1 + random.IntN(3) {
+			_ = meter.Report(t.Context())
+		}
+		if random.IntN(3) == 0 { // a crash
+			meter = startMeter()
+		}
+	}
+	lossProbability = 0
+	require.NoError(t, meter.Report(t.Context()))
+	require.Equal(t, expectedCount, ledger.requestCount)
+	require.NoFileExists(t, path)
+}
+
+func TestOutdatedOrCorruptBacklogHidesNoLaterUsage(t *testing.T) {
+	for _, isCorrupt := range []bool{false, true} {
+		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		meter := NewMeter(ledger.addReport)
+		require.NoError(t, meter.LoadBacklog(path))
+		meter.AddConsumption("web", time.Second, 1)
+		require.NoError(t, meter.SaveBacklog())
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for range 2 {
+			meter.AddConsumption("web", time.Second, 1)
+			require.NoError(t, meter.Report(t.Context()))
+		}
+
+		var expectedError error
+		if isCorrupt {
+			content, expectedError = content[:len(content)-1], checkedfile.ErrCorrupt
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		meter = NewMeter(ledger.addReport)
+		require.ErrorIs(t, meter.LoadBacklog(path), expectedError)
+		meter.AddConsumption("web", time.Second, 1)
+		require.NoError(t, meter.Report(t.Context()))
+		require.EqualValues(t, 4, ledger.requestCount)
+	}
+}
