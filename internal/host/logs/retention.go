@@ -24,6 +24,7 @@ func (s *Store) Delete(services []naming.ServiceIdentity) {
 		s.mutex.Lock()
 		s.deleteTimes[service] = time.Now()
 		s.mutex.Unlock()
+		delete(s.gaps, service)
 		err := errors.Join(os.RemoveAll(s.formatPath(service, previousSuffix)), os.RemoveAll(s.formatPath(service, currentSuffix)))
 		s.fileMutex.Unlock()
 		if err != nil {

@@ -40,6 +40,8 @@ type Store struct {
 	flushMutex sync.Mutex
 	// fileMutex is held while files are read or changed, and is taken before mutex.
 	fileMutex sync.Mutex
+	// gaps has the services whose files do not yet report a failed write. fileMutex guards it.
+	gaps map[naming.ServiceIdentity]gap
 
 	mutex            sync.Mutex
 	unwritten        map[naming.ServiceIdentity]*buffer
@@ -57,6 +59,7 @@ func Open(directory string) (*Store, error) {
 	return &Store{
 		directory:   directory,
 		warnings:    rate.Sometimes{Interval: time.Minute},
+		gaps:        map[naming.ServiceIdentity]gap{},
 		unwritten:   map[naming.ServiceIdentity]*buffer{},
 		deleteTimes: map[naming.ServiceIdentity]time.Time{},
 		followers:   map[naming.ServiceIdentity][]*Follower{},
@@ -88,7 +91,7 @@ func (s *Store) appendEncoded(service naming.ServiceIdentity, encoded []byte) {
 	}
 }
 
-// Flush writes all buffered output to its files. Output that the disk refuses is dropped.
+// Flush writes all buffered output to its files. Output that the disk refuses is replaced by an entry that counts it.
 func (s *Store) Flush() {
 	s.flushMutex.Lock()
 	defer s.flushMutex.Unlock()
@@ -104,6 +107,15 @@ func (s *Store) Flush() {
 	}
 	if lastError != nil {
 		s.warnings.Do(func() { slog.Warn("dropped service output that could not be written", "error", lastError) })
+		return
+	}
+	s.fileMutex.Lock()
+	defer s.fileMutex.Unlock()
+	for service, pending := range s.gaps {
+		if s.appendToFileLocked(service, pending.encodeNotice()) != nil {
+			return
+		}
+		delete(s.gaps, service)
 	}
 }
 
@@ -118,7 +130,17 @@ func (s *Store) flushService(service naming.ServiceIdentity) error {
 	if unwritten == nil || isDeleted {
 		return nil
 	}
-	data, path := unwritten.take(), s.formatPath(service, currentSuffix)
+	output, pending := *unwritten, s.gaps[service]
+	if err := s.appendToFileLocked(service, slices.Concat(pending.encodeNotice(), unwritten.take())); err != nil {
+		s.gaps[service] = pending.addOutput(output)
+		return err
+	}
+	delete(s.gaps, service)
+	return nil
+}
+
+func (s *Store) appendToFileLocked(service naming.ServiceIdentity, data []byte) error {
+	path := s.formatPath(service, currentSuffix)
 	var size int64
 	if info, err := os.Stat(path); err == nil {
 		size = info.Size()
@@ -161,6 +183,7 @@ func (s *Store) Read(service naming.ServiceIdentity) ([]Entry, *Follower, error)
 		}
 		entries = appendDecoded(entries, data)
 	}
+	entries = appendDecoded(entries, s.gaps[service].encodeNotice())
 	follower := &Follower{store: s, service: service, changed: make(chan struct{}, 1)}
 	var unwritten []byte
 	s.mutex.Lock()
