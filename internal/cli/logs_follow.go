@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -35,17 +36,16 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 		return err
 	}
 	cursor := logCursor{lastTimes: map[string]time.Time{}}
+	isRepeated := func(*cirrusv1.LogEntry) bool { return false }
 	err := receiveTail()
 	if err == nil {
 		if entries := batches.Msg().GetEntries(); len(entries) > 0 {
 			cursor.startTime = entries[0].GetTime().AsTime()
 		}
 		if request.Tail == 0 { // The API reads 0 as its default.
-			cursor.recordEntries(batches.Msg())
-			batches.Msg().Reset()
+			isRepeated = cursor.skipTail(batches.Msg(), batches.ResponseHeader())
 		}
 	}
-	isRepeated := func(*cirrusv1.LogEntry) bool { return false }
 	for err == nil {
 		for hasBatch := true; hasBatch; hasBatch = err == nil && batches.Receive() {
 			batch := batches.Msg()
@@ -71,6 +71,21 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 func (c *logCursor) recordEntries(batch *cirrusv1.GetLogsResponse) {
 	for _, entry := range batch.GetEntries() {
 		c.lastTimes[entry.GetHost()] = entry.GetTime().AsTime()
+	}
+}
+
+// skipTail removes the entries of tail, and returns a predicate for the earlier entries that its
+// unreachable hosts send when they return. It uses the controller's clock, from header, since the client's may be wrong.
+func (c *logCursor) skipTail(tail *cirrusv1.GetLogsResponse, header http.Header) func(*cirrusv1.LogEntry) bool {
+	c.recordEntries(tail)
+	tail.Entries = nil
+	tailTime, _ := http.ParseTime(header.Get("Date")) // The zero time skips nothing.
+	for _, host := range tail.UnreachableHosts {
+		c.lastTimes[host] = tailTime
+	}
+	isRepeated := c.newRepetitionFilter()
+	return func(entry *cirrusv1.LogEntry) bool {
+		return slices.Contains(tail.UnreachableHosts, entry.GetHost()) && isRepeated(entry)
 	}
 }
 

@@ -33,6 +33,20 @@ type logReader struct {
 	tailLength int
 	// lastTimes has, by host, the time of the last entry that was read.
 	lastTimes map[string]*timestamppb.Timestamp
+	// tailTime is when readTail began, and unusedTailLength is the part of tailLength that has not been sent.
+	tailTime         time.Time
+	unusedTailLength int
+	// hasMissedTail marks the hosts that did not answer readTail and have not answered since.
+	hasMissedTail map[string]bool
+	// isUnreachable marks the hosts that a response has named since they last answered.
+	isUnreachable map[string]bool
+}
+
+// logBatch is one message of a host's stream, or its end.
+type logBatch struct {
+	host    string
+	entries []*cirrusv1.LogEntry
+	isEnd   bool
 }
 
 func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequest) (*logReader, error) {
@@ -43,7 +57,7 @@ func (s *Server) newLogReader(ctx context.Context, request *cirrusv1.GetLogsRequ
 	tailLength, err := resolveCount("tail", request.Tail, defaultTailLength, maxTailLength)
 	return &logReader{
 		server: s, serviceKey: record.Key, serviceID: record.ServiceId, createTime: getCreateTime(record, record.FirstRevision).AsTime(),
-		tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{},
+		tailLength: tailLength, lastTimes: map[string]*timestamppb.Timestamp{}, hasMissedTail: map[string]bool{}, isUnreachable: map[string]bool{},
 	}, err
 }
 
@@ -75,6 +89,7 @@ func (s *Server) FollowLogs(ctx context.Context, request *cirrusv1.GetLogsReques
 }
 
 func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
+	r.tailTime = time.Now()
 	hosts := store.ListLogHosts(r.server.Store.FindShard(r.serviceKey), r.createTime, time.Now())
 	hosts = append(hosts, r.server.Store.ListHostsBeforeRestore(r.createTime, time.Now())...)
 	slices.Sort(hosts)
@@ -90,6 +105,10 @@ func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 		merged = append(merged, entries...)
 	}
 	sortByTime(merged, (*cirrusv1.LogEntry).GetTime)
+	r.unusedTailLength = max(0, r.tailLength-len(merged))
+	for _, host := range unreachable {
+		r.hasMissedTail[host], r.isUnreachable[host] = true, true
+	}
 	return &cirrusv1.GetLogsResponse{Entries: merged[max(0, len(merged)-r.tailLength):], UnreachableHosts: unreachable}
 }
 
@@ -101,11 +120,32 @@ func (r *logReader) recordProgress(entries []*cirrusv1.LogEntry) {
 	}
 }
 
+// applyBatch returns the response for batch. A host's entries from before tailTime count toward tailLength.
+func (r *logReader) applyBatch(batch logBatch) *cirrusv1.GetLogsResponse {
+	response := &cirrusv1.GetLogsResponse{Entries: batch.entries}
+	if batch.isEnd && !r.isUnreachable[batch.host] {
+		response.UnreachableHosts = []string{batch.host}
+	}
+	r.isUnreachable[batch.host] = batch.isEnd
+	r.recordProgress(batch.entries)
+	if !batch.isEnd && r.hasMissedTail[batch.host] {
+		delete(r.hasMissedTail, batch.host)
+		earlierCount := slices.IndexFunc(batch.entries, func(entry *cirrusv1.LogEntry) bool { return !entry.Time.AsTime().Before(r.tailTime) })
+		if earlierCount < 0 {
+			earlierCount = len(batch.entries)
+		}
+		sentCount := min(earlierCount, r.unusedTailLength)
+		r.unusedTailLength -= sentCount
+		response.Entries = batch.entries[earlierCount-sentCount:]
+	}
+	return response
+}
+
 // followHosts keeps one stream open to each host of the service, as hosts restart and the service spills or moves.
 func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogsResponse) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	batches, streams := make(chan []*cirrusv1.LogEntry), map[string]context.Context{}
+	batches, streams := make(chan logBatch), map[string]context.Context{}
 	check := time.NewTicker(followCheckInterval)
 	defer check.Stop()
 	for {
@@ -114,17 +154,17 @@ func (r *logReader) followHosts(ctx context.Context, send func(*cirrusv1.GetLogs
 				streams[host] = r.startStream(ctx, host, batches)
 			}
 		}
-		var entries []*cirrusv1.LogEntry
+		var response *cirrusv1.GetLogsResponse
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-check.C:
-		case entries = <-batches:
-			r.recordProgress(entries)
+		case batch := <-batches:
+			response = r.applyBatch(batch)
 		}
 		err := errors.Join(r.server.Reauthenticate(ctx), r.checkServiceExists())
-		if err == nil && len(entries) > 0 {
-			err = send(&cirrusv1.GetLogsResponse{Entries: entries})
+		if err == nil && len(response.GetEntries())+len(response.GetUnreachableHosts()) > 0 {
+			err = send(response)
 		}
 		if err != nil {
 			return err
@@ -140,21 +180,23 @@ func (r *logReader) checkServiceExists() error {
 	return catalog.CheckLive(r.serviceKey, record)
 }
 
-// startStream returns a context that ends after the stream's last batch has been received from batches.
-func (r *logReader) startStream(ctx context.Context, host string, batches chan<- []*cirrusv1.LogEntry) context.Context {
+// startStream returns a context that ends followCheckInterval after the stream's end has been received from batches.
+func (r *logReader) startStream(ctx context.Context, host string, batches chan<- logBatch) context.Context {
 	request := &hostv1.ReadLogsRequest{ServiceKey: r.serviceKey, ServiceId: r.serviceID, Follow: true, Since: r.lastTimes[host], TailLineCount: maxTailLength}
 	streamContext, finish := context.WithCancel(ctx)
+	sendBatch := func(batch logBatch) {
+		select {
+		case batches <- batch:
+		case <-ctx.Done():
+		}
+	}
 	go func() {
-		defer finish()
 		// After a failure, followHosts starts another stream.
 		_ = r.server.Hosts.Call(streamContext, host, func(callContext context.Context, client hostpool.Client) error {
-			return readHostLogs(callContext, host, client, request, func(batch []*cirrusv1.LogEntry) {
-				select {
-				case batches <- batch:
-				case <-ctx.Done():
-				}
-			})
+			return readHostLogs(callContext, host, client, request, func(entries []*cirrusv1.LogEntry) { sendBatch(logBatch{host: host, entries: entries}) })
 		})
+		sendBatch(logBatch{host: host, isEnd: true})
+		time.AfterFunc(followCheckInterval, finish) // Each batch wakes followHosts, which would otherwise retry at once.
 	}()
 	return streamContext
 }
@@ -170,9 +212,7 @@ func readHostLogs(ctx context.Context, host string, client hostpool.Client, requ
 		for _, entry := range stream.Msg().Entries {
 			batch = append(batch, &cirrusv1.LogEntry{Time: entry.Time, Revision: formatRevision(entry.Revision), Instance: entry.InstanceId, Host: host, Text: entry.Text})
 		}
-		if len(batch) > 0 {
-			receive(batch)
-		}
+		receive(batch)
 	}
 	return stream.Err()
 }
