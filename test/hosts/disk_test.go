@@ -31,8 +31,8 @@ func corruptSnapshot(t *testing.T, host clusterfile.Node) {
 	require.NoError(t, errors.Join(readError, writeError))
 }
 
+// The last request waits for a rebuild within the wake timeout, so no other cluster of this package runs beside it.
 func TestDamagedSnapshotIsFetchedOrRebuilt(t *testing.T) {
-	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1})
 	cluster.DeployTestApp(t, "web", "--idle-timeout=10ms", "--env=HEAP_MB=16")
 	wakeService := func() (bootID string) {
@@ -52,15 +52,6 @@ func TestDamagedSnapshotIsFetchedOrRebuilt(t *testing.T) {
 	for _, host := range cluster.ListNodes(pki.RoleHost) {
 		corruptSnapshot(t, host)
 	}
-	// A rebuild can outlast the wake timeout, and continues for the next request.
-	harness.WaitUntil(t, "the snapshot is rebuilt", func() bool {
-		response := cluster.Get(t, "web", "/info")
-		if strings.HasPrefix(response.Body, "wake_timeout:") {
-			return false
-		}
-		require.Equal(t, http.StatusOK, response.Status, response.Body)
-		return true
-	})
 	require.NotEqual(t, firstBootID, wakeService(), "the app boots again when no copy is intact")
 }
 
