@@ -73,9 +73,9 @@ func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Ma
 }
 
 func startPreviousRelease(t *testing.T) *testbed.Cluster {
-	t.Parallel()
 	testbed.SkipWithoutRoot(t)
 	released := harness.BuildRelease(t, harness.SecondRelease)
+	t.Parallel() // The build precedes this call, because the compiler would starve running clusters.
 	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
 }
 
@@ -119,9 +119,9 @@ func TestRollingUpgradeInterruptedByHostFailures(t *testing.T) {
 }
 
 func TestUpgradeAcrossProtocolVersions(t *testing.T) {
-	t.Parallel()
 	testbed.SkipWithoutRoot(t)
 	released := harness.BuildRelease(t, harness.FirstRelease)
+	t.Parallel() // The build precedes this call, because the compiler would starve running clusters.
 	// The first release has no boot mode or suspension, and keeps the promises only to plain HTTP/1.1 clients.
 	description := loadUpgradeWorkload(t)
 	description.Groups = slices.DeleteFunc(description.Groups, func(group workload.Group) bool { return group.Broker != "" })
