@@ -57,5 +57,5 @@ func TestH2CAppShutsDownAfterItAbandonsAnUpload(t *testing.T) {
 	if !isFlushedAfter(http.StatusOK) {
 		violation = errors.New("the callback of server.close never ran")
 	}
-	knownbug.ExpectIntermittent(t, "Node ignores the close of a connection after GOAWAY", violation)
+	knownbug.ExpectIntermittent(t, "Node ignores the close of a connection after GOAWAY", violation) // Other versions of Node may differ.
 }

@@ -45,14 +45,15 @@ func TestOnlyTheCrashOfItsWriterFailsACloseDelimitedBody(t *testing.T) {
 func TestWriterOfACloseDelimitedBodyIsToldFromAHelper(t *testing.T) {
 	cluster := startCluster(t)
 	deployServer(t, cluster, "app", "python3 workers.py single")
-	var violation error
-	for range 20 {
-		if _, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/terminate_new_worker")); err == nil {
-			violation = errors.New("half of a body looks complete")
+	knownbug.ExpectInAnyAttempt(t, "SIGTERM right after the head truncates a body silently", func() error {
+		for range 20 {
+			if _, err := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/terminate_new_worker")); err == nil {
+				return errors.New("half of a body looks complete")
+			}
 		}
-	}
-	knownbug.ExpectIntermittent(t, "SIGTERM right after the head truncates a body silently", violation)
-	_, violation = harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/fail_job_after_response"))
+		return nil
+	})
+	_, violation := harness.Fetch(cluster.NewHTTPClient(), harness.FormatURL("app", "/fail_job_after_response"))
 	knownbug.Expect(t, "a forked helper that fails after the last byte resets a complete response", violation)
 }
 

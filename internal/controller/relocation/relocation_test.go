@@ -62,11 +62,12 @@ func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
 	}})
 	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
 	go func() { _ = announcer.Run(t.Context()) }()
-	var violation error
-	for deadline := time.Now().Add(3 * membership.DefaultTiming().FenceDelay()); violation == nil && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if s.FormerNodes.Get("filtered").IsStopped {
-			violation = errors.New("IsStopped is set without any evidence but ECONNREFUSED")
+	knownbug.ExpectInAnyAttempt(t, "a router whose firewall rejects both ports counts as stopped", func() error {
+		for deadline := time.Now().Add(3 * membership.DefaultTiming().FenceDelay()); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if s.FormerNodes.Get("filtered").IsStopped {
+				return errors.New("IsStopped is set without any evidence but ECONNREFUSED")
+			}
 		}
-	}
-	knownbug.ExpectIntermittent(t, "a router whose firewall rejects both ports counts as stopped", violation)
+		return nil
+	})
 }

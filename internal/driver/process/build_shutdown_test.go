@@ -88,5 +88,5 @@ func TestAwaitedBuildInBootModeDoesNotWaitForAShutdown(t *testing.T) {
 	if strings.Contains(output.String(), "killing the app") {
 		violation = errors.New("the build lasted until the end of ShutdownTimeout")
 	}
-	knownbug.ExpectIntermittent(t, "a rebuild in boot mode waits for the shutdown timeout", violation)
+	knownbug.Expect(t, "a rebuild in boot mode waits for the shutdown timeout", violation)
 }

@@ -22,12 +22,14 @@ func TestGoAppThatReadsCPUTimeSurvivesAStallOfTheGuard(t *testing.T) {
 	t.Parallel()
 	const stallDuration = 5 * time.Second
 	d := startDriverWithCgroups(t)
-	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{})).(*instance)
-	require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "100"))
-	resumeGuard := app.sandbox.PauseGuard()
-	time.AfterFunc(stallDuration, resumeGuard)
-	_, violation := fetchBody(app, "/read-cpu-time", "2000")
-	knownbug.ExpectIntermittent(t, "Go starts a thread for each blocked read of CPU time, up to the task limit", violation)
+	spec := buildSnapshot(t, d, driver.BuildSpec{})
+	knownbug.ExpectInAnyAttempt(t, "Go starts a thread for each blocked read of CPU time, up to the task limit", func() error {
+		app := restoreSnapshot(t, d, spec).(*instance)
+		require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "100"))
+		time.AfterFunc(stallDuration, app.sandbox.PauseGuard())
+		_, violation := fetchBody(app, "/read-cpu-time", "2000")
+		return violation
+	})
 }
 
 func TestSleepTrialWaitsForAStalledGuard(t *testing.T) {
@@ -51,12 +53,14 @@ try:
     for _ in range(20000): os.sched_getaffinity(0)
 finally: signal.setitimer(signal.ITIMER_REAL, 0)`
 	d := startDriver(t, Config{})
-	var violation error
-	if output := callApp(t, restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot)), "/", code); output != "" {
-		require.Contains(t, output, "InterruptedError")
-		violation = fmt.Errorf("sched_getaffinity raised %s", output)
-	}
-	knownbug.ExpectIntermittent(t, "a call that the guard serves fails with EINTR", violation)
+	app := restoreSnapshot(t, d, buildInterpreter(t, d, driver.StartBoot))
+	knownbug.ExpectInAnyAttempt(t, "a call that the guard serves fails with EINTR", func() error {
+		if output := callApp(t, app, "/", code); output != "" {
+			require.Contains(t, output, "InterruptedError")
+			return fmt.Errorf("sched_getaffinity raised %s", output)
+		}
+		return nil
+	})
 }
 
 // interruptFailingExit sends signalCount signals to a worker with two threads whose _exit(3) waits for the guard.

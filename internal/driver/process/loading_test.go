@@ -44,14 +44,15 @@ func TestCopyHistoryKeepsTheResultsOfWakes(t *testing.T) {
 func TestUnavailableStartStopsDelayingAnAppThatPolls(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
-	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-m", "http.server", "8080"}, StartMode: driver.StartBoot})
-	restoreSnapshot(t, d, spec).RecordUnavailableStart()
-	restoreSnapshot(t, d, spec)
-	var err error
-	if time.Duration(spec.Snapshot.(*snapshot).loadingDelay.Load()) >= loadingDelayStep {
-		err = errors.New("later boots keep the whole delay")
-	}
-	knownbug.ExpectIntermittent(t, "one status 503 delays every later boot of an app with a periodic timer", err)
+	knownbug.ExpectInAnyAttempt(t, "one status 503 delays every later boot of an app with a periodic timer", func() error {
+		spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-m", "http.server", "8080"}, StartMode: driver.StartBoot})
+		restoreSnapshot(t, d, spec).RecordUnavailableStart()
+		restoreSnapshot(t, d, spec)
+		if time.Duration(spec.Snapshot.(*snapshot).loadingDelay.Load()) >= loadingDelayStep {
+			return errors.New("later boots keep the whole delay")
+		}
+		return nil
+	})
 }
 
 func TestBootedInstanceWaitsForATimerThatReadsAFile(t *testing.T) {
@@ -86,10 +87,11 @@ func TestBootedInstanceWaitsForALoadingTimer(t *testing.T) {
 	t.Parallel()
 	const script = `let state = "empty"; setTimeout(() => state = "loaded", 4000); http.createServer((_, response) => response.end(state)).listen(8080)`
 	d := startDriver(t, Config{})
-	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot})
-	var err error
-	if callApp(t, restoreSnapshot(t, d, spec), "/", "") == "empty" {
-		err = errors.New("the first request preceded the timer")
-	}
-	knownbug.ExpectIntermittent(t, "a booted app that loads on a timer, without status 503 or a readiness path, gets its first request too early", err)
+	knownbug.ExpectInAnyAttempt(t, "a booted app that loads on a timer, without status 503 or a readiness path, gets its first request too early", func() error {
+		spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, StartMode: driver.StartBoot})
+		if callApp(t, restoreSnapshot(t, d, spec), "/", "") == "empty" {
+			return errors.New("the first request preceded the timer")
+		}
+		return nil
+	})
 }

@@ -31,3 +31,18 @@ func TestOnlyAnAbsentDeterministicBugFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAttemptsEndAtTheFirstViolation(t *testing.T) {
+	for _, violatingAttempt := range []int{1, maxAttemptCount, maxAttemptCount + 1} {
+		recorder, attemptCount := &failureRecorder{TB: t}, 0
+		ExpectInAnyAttempt(recorder, "example", func() error {
+			if attemptCount++; attemptCount == violatingAttempt {
+				return errors.New("status = 502, expected 200")
+			}
+			return nil
+		})
+		if attemptCount != min(violatingAttempt, maxAttemptCount) || recorder.hasFailed != (violatingAttempt > maxAttemptCount) {
+			t.Errorf("violatingAttempt = %d: attemptCount = %d, hasFailed = %t", violatingAttempt, attemptCount, recorder.hasFailed)
+		}
+	}
+}

@@ -18,14 +18,24 @@ func TestPagesLeaveTheCacheWhenTheirReaderDies(t *testing.T) {
 		writer.SetTier(Cold)
 		_, _ = writer.Write(content) // Finish reports the error.
 	})
-	require.NoError(t, errors.Join(unix.Fsync(reader.cached), unix.Fadvise(reader.cached, 0, 0, unix.FADV_DONTNEED)))
-	dying, err := Open(reader.path, reader.key)
-	require.NoError(t, err)
-	_, err = dying.ReadAt(content, 0)
-	require.NoError(t, errors.Join(err, unix.Close(dying.direct), unix.Close(dying.cached))) // as at SIGKILL
-	var violation error
-	if size, _ := unix.Preadv2(reader.cached, [][]byte{content[:PageSize]}, 0, unix.RWF_NOWAIT); size > 0 {
-		violation = errors.New("the first page is still cached")
+	isFirstPageCached := func() bool {
+		size, _ := unix.Preadv2(reader.cached, [][]byte{content[:PageSize]}, 0, unix.RWF_NOWAIT)
+		return size > 0
 	}
-	knownbug.ExpectIntermittent(t, "only Reader.Close drops a snapshot from the page cache", violation) // It depends on the file system.
+	_, err := unix.Pread(reader.cached, content[:PageSize], 0)
+	require.NoError(t, err)
+	if !isFirstPageCached() {
+		t.Skip("the file system of TMPDIR does not support RWF_NOWAIT")
+	}
+	knownbug.ExpectInAnyAttempt(t, "only Reader.Close drops a snapshot from the page cache", func() error {
+		require.NoError(t, errors.Join(unix.Fsync(reader.cached), unix.Fadvise(reader.cached, 0, 0, unix.FADV_DONTNEED)))
+		dying, err := Open(reader.path, reader.key)
+		require.NoError(t, err)
+		_, err = dying.ReadAt(content, 0)
+		require.NoError(t, errors.Join(err, unix.Close(dying.direct), unix.Close(dying.cached))) // as at SIGKILL
+		if isFirstPageCached() {
+			return errors.New("the first page is still cached")
+		}
+		return nil
+	})
 }

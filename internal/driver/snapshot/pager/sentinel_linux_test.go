@@ -133,9 +133,12 @@ func TestHostThatIsKilledWithItsSentinelDuringALookupExits(t *testing.T) {
 func TestHostThatIsKilledWithItsSentinelWhileItWaitsForAPageExits(t *testing.T) {
 	t.Parallel()
 	fusemounttest.SkipWithoutMount(t, false)
-	host, _, app := startStalledHost(t)
-	knownbug.ExpectIntermittent(t, "a killed host does not exit", fusemounttest.KillWithSentinel(t, host, 2*time.Second))
-	requireExit(t, app)
+	knownbug.ExpectInAnyAttempt(t, "a killed host does not exit", func() error {
+		host, _, app := startStalledHost(t)
+		violation := fusemounttest.KillWithSentinel(t, host, 2*time.Second)
+		requireExit(t, app)
+		return violation
+	})
 }
 
 func TestAppOfAPausedHostCanBeKilled(t *testing.T) {
