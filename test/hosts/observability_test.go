@@ -15,7 +15,8 @@ func TestLogsLeasesAndUsageNeverWakeAService(t *testing.T) {
 	t.Parallel()
 	// With a second replica, one request can cause two wakes if the home is briefly silent.
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
-	cluster.DeployTestApp(t, "web", "--idle-timeout=10ms", "--env=LOG_REQUESTS=1")
+	// A host starts a second instance beside a slow restore, but not beside a slow boot.
+	cluster.DeployTestApp(t, "web", "--idle-timeout=10ms", "--env=LOG_REQUESTS=1", "--start-mode=boot", "--suspend=never")
 	cluster.DeployTestApp(t, "dormant")
 	follow := cluster.NewCommand("logs", "web", "-f")
 	output, err := follow.StdoutPipe()
