@@ -64,17 +64,14 @@ type exchange struct {
 	isLeasedDeferred     bool
 	isAnswerUnreported   bool
 	isHeld               bool // between HOLD and CONFIRM
-	isAwaitingBody       bool // set by awaitSmallBody
 }
 
 // earlyRequest is what arrived before an instance was ready. Flow control bounds it.
 type earlyRequest struct {
-	head      session.RequestHead
-	body      reactor.Buffer
-	trailers  []byte
-	bodyTimer reactor.Timer
-	hasEnded  bool
-	isSmall   bool // set by awaitSmallBody
+	head     session.RequestHead
+	body     reactor.Buffer
+	trailers []byte
+	hasEnded bool
 }
 
 func (e *exchange) OnAcquire(acquire *session.Acquire) {
@@ -118,9 +115,7 @@ func (e *exchange) applyDecision(decision *Decision) {
 	}
 }
 
-func (e *exchange) canDeliver() bool {
-	return e.endpoint != nil && !e.isHeld && (!e.isAwaitingBody || !e.endpoint.supportsConnectionClose())
-}
+func (e *exchange) canDeliver() bool { return e.endpoint != nil && !e.isHeld }
 
 func (e *exchange) startEarlyRequest() {
 	switch {
@@ -231,15 +226,8 @@ func (e *exchange) sendRequest(head *session.RequestHead) {
 	if e.early.hasEnded {
 		target.sendEnd(e.early.trailers)
 	}
-	e.releaseEarlyRequest()
-}
-
-func (e *exchange) releaseEarlyRequest() {
-	if e.early != nil {
-		e.router.loop.StopTimer(&e.early.bodyTimer)
-		e.early.body.Reset()
-		e.early = nil
-	}
+	e.early.body.Reset()
+	e.early = nil
 }
 
 func (e *exchange) IsPending() bool { return e.state == stateAdmitting }
@@ -255,7 +243,6 @@ func (e *exchange) holdHead(head *session.RequestHead) {
 
 func (e *exchange) OnHead(head *session.RequestHead) {
 	e.hasRequestEnded = head.Framing == session.BodyNone || head.Framing == session.BodyUpgrade
-	e.awaitSmallBody(head)
 	if e.canDeliver() && e.router.backlog.CanStartNow() {
 		e.startRelay(head)
 		return
@@ -282,7 +269,6 @@ func (e *exchange) OnEnd(trailers []byte) {
 		return
 	}
 	e.early.trailers, e.early.hasEnded = bytes.Clone(trailers), true
-	e.stopAwaitingBody()
 }
 
 func (e *exchange) OnWritable() { e.connection.upstream.resumeResponse() }

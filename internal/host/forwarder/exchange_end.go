@@ -117,12 +117,14 @@ func (e *exchange) release(outcome Outcome) {
 	if e.upload != nil {
 		e.router.loop.StopTimer(&e.upload.timer)
 	}
-	e.releaseEarlyRequest()
+	if e.early != nil {
+		e.early.body.Reset()
+	}
 	e.releaseQuota()
 	if e.lease != nil {
 		e.lease.Release(outcome, e.hasResponse)
 	}
-	e.connection, e.lease = nil, nil
+	e.connection, e.early, e.lease = nil, nil, nil
 	e.router.outcomeCounts[outcome].Add(1)
 }
 

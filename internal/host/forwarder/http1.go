@@ -66,13 +66,14 @@ func (c *http1Conn) beginExchange(owner *exchange) {
 func (c *http1Conn) sendHead(head *session.RequestHead) {
 	c.phase, c.framing, c.isHeadMethod = phaseHead, head.Framing, head.IsHeadMethod
 	c.hasRequestEnded = head.Framing == session.BodyNone
-	c.expectsAppClose = (head.Framing == session.BodyNone || c.exchange.hasWholeSmallRequest()) && c.pool.endpoint.supportsConnectionClose()
+	// A server that closes after its response would discard the unread part of a request body.
+	c.expectsAppClose = head.Framing == session.BodyNone && c.pool.endpoint.instance.SupportsConnectionClose()
 	if !c.expectsAppClose {
 		c.conn.Write(head.Text)
 		return
 	}
 	c.conn.Write(bytes.TrimSuffix(head.Text, []byte("\r\n")))
-	c.conn.Write([]byte(connectionCloseField + "\r\n"))
+	c.conn.Write([]byte("Connection: close\r\n\r\n"))
 }
 
 func (c *http1Conn) sendData(data []byte) {
@@ -253,7 +254,7 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
-	if c.expectsAppClose && !c.hasAppClosed {
+	if c.expectsAppClose {
 		// The last byte of a response can precede the end of its handler, which would take a FIN for the client's disconnect.
 		c.startLingering(appCloseTimeout)
 	}

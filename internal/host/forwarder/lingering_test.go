@@ -70,7 +70,7 @@ func TestLingeringEndsIfTheAppNeverCloses(t *testing.T) {
 	require.Eventually(t, func() bool { return f.countIdleConnections() == 0 }, testTimeout, 10*time.Millisecond)
 }
 
-func TestConnectionCloseNeedsSupportAndAWholeRequest(t *testing.T) {
+func TestConnectionCloseNeedsSupportAndARequestWithoutABody(t *testing.T) {
 	f := newClosingFixture(t)
 	f.serveHTTP(func(writer http.ResponseWriter, request *http.Request) { _, _ = fmt.Fprint(writer, request.Close) })
 	f.performCall(getHead).requireComplete(t, "true")

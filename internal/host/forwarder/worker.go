@@ -4,7 +4,6 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"cirrus.example/cirrus/internal/host/forwarder/backlog"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -20,8 +19,6 @@ type worker struct {
 	admitter Admitter
 	logger   *slog.Logger
 	timeouts session.Timeouts
-
-	smallBodyTimeout time.Duration
 
 	sessions       map[*routerSession]struct{}
 	isClosing      bool
@@ -64,8 +61,6 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, linge
 		lingeringQuota: lingeringQuota,
 		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
-
-		smallBodyTimeout: smallBodyTimeout,
 	}
 }
 

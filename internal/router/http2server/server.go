@@ -48,8 +48,6 @@ type Config struct {
 	MaxBacklogSize int64
 	// BacklogInterval is the period over which a connection with such a response is checked for progress.
 	BacklogInterval time.Duration
-	// UnreadResponseTimeout is how long a client may show no progress on a response that has ended.
-	UnreadResponseTimeout time.Duration
 }
 
 // Server serves connections on which HTTP/2 is already chosen. It is safe for concurrent use.
@@ -86,7 +84,9 @@ func (w *worker) resetFramer() {
 func New(loops []*reactor.Loop, config Config) *Server {
 	server := &Server{config: config, backlogs: quota.NewPool(config.MaxBacklogSize), closer: linger.Closer{
 		SilenceTimeout: lingerTimeout, MaxDuration: config.IdleTimeout, OutputTimeout: config.IdleTimeout, IsNearLimit: config.IsNearLimit, OnClosed: config.OnClosed,
+		MaxOutputTimeout: config.UnreadResponseTimeout,
 	}}
+	server.closer.IsDraining = server.IsDraining
 	for _, loop := range loops {
 		added := &worker{Worker: server.AddWorker(loop, config.Dispatchers), server: server}
 		added.resetFramer()

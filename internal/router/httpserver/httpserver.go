@@ -28,6 +28,8 @@ type Config struct {
 	IsNearLimit func() bool
 	// OnClosed is called once for each connection, by the server that served it last.
 	OnClosed func()
+	// UnreadResponseTimeout is how long a client may show no progress on a response that has ended.
+	UnreadResponseTimeout time.Duration
 }
 
 // Worker is the part of a server that belongs to one loop.

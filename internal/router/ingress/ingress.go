@@ -108,12 +108,13 @@ func Start(ctx context.Context, config Config, listeners Listeners) (*Ingress, e
 		ChargeConnection: config.Connections.chargeConnection,
 		IsNearLimit:      config.Connections.needsEviction,
 		OnClosed:         config.Connections.remove,
+
+		UnreadResponseTimeout: cmp.Or(config.UnreadResponseTimeout, defaultUnreadResponseTimeout),
 	}
 	i.http2Server = http2server.New(config.Loops.Loops(), http2server.Config{
-		Config:                serverConfig,
-		MaxBacklogSize:        cmp.Or(config.MaxBacklogSize, defaultMaxBacklogSize),
-		BacklogInterval:       cmp.Or(config.BacklogInterval, defaultBacklogInterval),
-		UnreadResponseTimeout: cmp.Or(config.UnreadResponseTimeout, defaultUnreadResponseTimeout),
+		Config:          serverConfig,
+		MaxBacklogSize:  cmp.Or(config.MaxBacklogSize, defaultMaxBacklogSize),
+		BacklogInterval: cmp.Or(config.BacklogInterval, defaultBacklogInterval),
 	})
 	i.http1Server = http1server.New(config.Loops.Loops(), http1server.Config{
 		Config:             serverConfig,

@@ -67,6 +67,24 @@ func TestUnreadResponseDelaysADrainOnlyForTheIdleTimeout(t *testing.T) {
 	require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
 }
 
+func TestPausedDownloadOutlastsTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	for _, option := range []string{"keep-alive", "close"} {
+		t.Run(option, func(t *testing.T) {
+			t.Parallel()
+			const idleTimeout = 3 * time.Second
+			f := routertest.Start(t, writeUnreadResponse, func(f *routertest.Fixture) { f.Options.IdleTimeout = idleTimeout })
+			client := f.SendRaw("GET / HTTP/1.1\r\nHost: app.localhost\r\nConnection: " + option + "\r\n\r\n")
+			f.WaitForMetric("responses_total", 1)
+			time.Sleep(3 * idleTimeout) // The idle timer and linger.Closer.OutputTimeout expire meanwhile.
+			require.EqualValues(t, 1, f.ReadMetric("connections"))
+			require.NoError(t, client.SetDeadline(time.Now().Add(routertest.WaitTimeout)))
+			require.Equal(t, unreadResponseSize, len(client.ReadResponse().Text))
+			f.WaitForMetric("connections", 0)
+		})
+	}
+}
+
 func TestUnreadResponsesDoNotFillTheRouter(t *testing.T) {
 	t.Parallel()
 	const maxConnections = 16

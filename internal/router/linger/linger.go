@@ -23,8 +23,10 @@ type Closer struct {
 	// Once the output is in the kernel, input is discarded until it pauses for
 	// SilenceTimeout, and for at most MaxDuration.
 	SilenceTimeout, MaxDuration time.Duration
-	// OutputTimeout bounds the wait for a client that does not read.
-	OutputTimeout time.Duration
+	// OutputTimeout bounds the wait for a client that does not read. It is extended to
+	// MaxOutputTimeout while neither IsDraining nor IsNearLimit holds.
+	OutputTimeout, MaxOutputTimeout time.Duration
+	IsDraining                      func() bool
 	// IsNearLimit ends the wait for an acknowledgement if no input is expected. The kernel goes on sending.
 	IsNearLimit func() bool
 	// OnClosed is called once for each connection.
@@ -35,7 +37,7 @@ type Closer struct {
 // output. If expectsInput, it also waits for the client's FIN. onSent, which may be nil,
 // runs before the close if the kernel has accepted all output. projectCharge is released at the close.
 func (c *Closer) Close(conn *reactor.Conn, projectCharge quota.Charge, expectsInput bool, onSent func()) {
-	closing := &connection{closer: c, conn: conn, projectCharge: projectCharge, onSent: onSent, expectsInput: expectsInput}
+	closing := &connection{closer: c, conn: conn, projectCharge: projectCharge, onSent: onSent, expectsInput: expectsInput, startTime: conn.Loop().Now()}
 	conn.SetHandler(closing)
 	if conn.Flush(); expectsInput {
 		conn.CloseWrite()
@@ -79,7 +81,7 @@ type connection struct {
 	projectCharge       quota.Charge
 	onSent              func()
 	timer               reactor.Timer
-	deadline            time.Duration
+	startTime, deadline time.Duration
 	sentTime            time.Duration // when the wait of awaitAcknowledgement began, or zero
 	unacknowledgedBytes int           // at the start of timer
 	expectsInput        bool
@@ -98,7 +100,7 @@ func (c *connection) closeOrWait() {
 // OutputTimeout. The kernel's send queue is lost if the machine stops after that exit.
 func (c *connection) awaitAcknowledgement() {
 	loop := c.conn.Loop()
-	if IsOutputAcknowledged(c.conn) || c.closer.IsNearLimit() || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout {
+	if IsOutputAcknowledged(c.conn) || c.closer.IsNearLimit() || c.sentTime != 0 && loop.Now()-c.sentTime >= c.closer.OutputTimeout && !c.mayExtendTimeout() {
 		c.close()
 		return
 	}
@@ -108,6 +110,10 @@ func (c *connection) awaitAcknowledgement() {
 		c.conn.CloseWrite()
 	}
 	loop.StartTimer(&c.timer, min(max(loop.Now()-c.sentTime, minPollInterval), maxPollInterval), reactor.TimerFunc(c.closeOrWait))
+}
+
+func (c *connection) mayExtendTimeout() bool {
+	return c.conn.Loop().Now()-c.startTime < c.closer.MaxOutputTimeout && !c.closer.IsDraining() && !c.closer.IsNearLimit()
 }
 
 func (c *connection) reportSent() {
@@ -135,9 +141,9 @@ func (c *connection) OnError(error) { c.release() }
 // client, whose next input would then cause a reset.
 func (c *connection) OnTimer() {
 	switch loop := c.conn.Loop(); {
-	case c.conn.Buffered() > 0 && countUnacknowledgedBytes(c.conn) < c.unacknowledgedBytes:
+	case c.conn.Buffered() > 0 && (countUnacknowledgedBytes(c.conn) < c.unacknowledgedBytes || c.mayExtendTimeout()):
 		c.closeOrWait()
-	case c.conn.Buffered() == 0 && !IsOutputAcknowledged(c.conn) && loop.Now() < c.deadline+c.closer.OutputTimeout:
+	case c.conn.Buffered() == 0 && !IsOutputAcknowledged(c.conn) && (loop.Now() < c.deadline+c.closer.OutputTimeout || c.mayExtendTimeout()):
 		loop.StartTimer(&c.timer, c.closer.SilenceTimeout, c)
 	default:
 		c.close()
