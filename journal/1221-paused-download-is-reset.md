@@ -6,7 +6,7 @@
 
 **Cause.** The app closes a socket with unsent data, and the host does not read while the client is paused. Linux aborts an orphaned socket with a zero window once its probe back-off reaches `TCP_RTO_MAX`, after about 330 s. The tester's runs were not traced.
 
-**Regression.** Yes: fd32a551 passed its one run. Since 37f3e39d, the host sends `Connection: close` to Node and CPython apps. Servers that close by themselves probably failed before, which is untested.
+**Regression.** Yes: fd32a551 passed its one run. 37f3e39d made the host send `Connection: close` to Node and CPython apps. A forking server that closes by itself failed 40 of 80 downloads in 2161006, to clients that sent that field, and none after the fix.
 
 **Fix.** The app's FIN waits behind its data, so no event reports the close. Every 2 s, a paused exchange asks `sock_diag` whether a process still has the app's socket.
 If none has, the host reads the remainder into its own memory, and forwards it under flow control. That covers every runtime, and also a server's own keep-alive timeout.

@@ -30,9 +30,9 @@ type Inspector interface {
 	// DetectServerModel returns ServerUnknown if the instance has exited.
 	DetectServerModel() ServerModel
 
-	// SupportsConnectionClose reports whether a request may say "Connection: close". An unknown server
-	// might then replace chunked encoding with a close-delimited body, which hides a truncation. It does not block.
-	SupportsConnectionClose() bool
+	// HasEventLoop reports whether the app is known to watch its connections while their handlers run,
+	// and to accept new ones beside idle ones. It does not block.
+	HasEventLoop() bool
 
 	// CountUnreadBytes returns the bytes that wait in the app's socket of the connection from client. It does not block.
 	CountUnreadBytes(client netip.AddrPort) (int, error)

@@ -12,19 +12,16 @@ import (
 	"cirrus.example/cirrus/test/harness"
 )
 
-// delayedEndServer ends the response of /file only at the next request, which reports whether its socket was still open.
+// delayedEndServer ends the response of /file after its last byte. Other requests report whether its socket was still open.
 const delayedEndServer = `
-let download;
-require("node:http").createServer((request, response) => {
-  if (request.url === "/file") {
-    download = response.writeHead(200, { "Content-Length": 2 });
-    download.write("ok");
-    return;
-  }
-  setTimeout(() => {
-    response.end(download?.socket?.writable ? "open" : "closed");
-    download?.end();
-  }, 100);
+let socketState;
+require("node:http").createServer(async (request, response) => {
+  if (request.url !== "/file") return response.end(await socketState);
+  response.writeHead(200, { "Content-Length": 2 }).write("ok");
+  socketState = new Promise((resolve) => setTimeout(() => {
+    resolve(response.socket?.writable ? "open" : "closed");
+    response.end();
+  }, 100));
 }).listen(process.env.PORT);
 `
 
@@ -32,12 +29,12 @@ func TestCompleteResponseIsNoDisconnect(t *testing.T) {
 	cluster := startCluster(t)
 	for _, startMode := range []string{"auto", "boot"} {
 		cluster.Deploy(t, startMode, getAppDirectory(t, ""), []string{"--idle-timeout=10m", "--start-mode=" + startMode}, []string{"node", "-e", delayedEndServer})
-		// An attempt fails if the machine stalls for longer than the host waits for the app's close.
+		// An attempt fails if the machine stalls for longer than the host delays its close.
 		harness.WaitUntil(t, "the handler keeps its connection after its last byte", func() bool {
 			require.EqualValues(t, "ok", cluster.Get(t, startMode, "/file").Body)
 			return cluster.Get(t, startMode, "/").Body == "open"
 		})
-		harness.WaitUntil(t, "the handler of a small POST keeps its connection too", func() bool {
+		harness.WaitUntil(t, "the handler of a POST keeps its connection too", func() bool {
 			response, err := cluster.NewHTTPClient().Post(harness.FormatURL(startMode, "/file"), "text/plain", strings.NewReader("query"))
 			require.NoError(t, err)
 			defer response.Body.Close()

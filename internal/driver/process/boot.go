@@ -63,7 +63,7 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	}
 	booted := d.newInstance(box, &snapshot{secrets: newSecretList(plan.Secrets), manifest: &manifest{AfterRestorePath: plan.AfterRestorePath, UsesH2C: plan.UsesH2C, IsForkingServer: plan.IsForkingServer}}, spec, options)
 	booted.snapshot.manifest.HasTimerIO, booted.snapshot.manifest.IsNeverQuiescent = plan.HasTimerIO, plan.IsNeverQuiescent
-	booted.snapshot.manifest.SupportsConnectionClose = plan.SupportsConnectionClose
+	booted.snapshot.manifest.HasEventLoop = plan.HasEventLoop
 	booted.snapshot.layer = preloadLayer
 	booted.origin.sources = newSourceBaseline(plan.SourceDirectories)
 	var bootError error

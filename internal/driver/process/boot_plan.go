@@ -48,8 +48,8 @@ type bootPlan struct {
 	FootprintBytes int64
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool
-	// SupportsConnectionClose is the result of detectConnectionCloseSupport.
-	SupportsConnectionClose bool
+	// HasEventLoop is the result of detectEventLoop.
+	HasEventLoop bool
 }
 
 // hasProbePath reports whether a request shows when a booted instance can serve.

@@ -233,7 +233,7 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 	defer upper.Close()
 	manifest := &manifest{Version: sandboxVersion, AfterRestorePath: b.spec.AfterRestorePath, UsesH2C: b.spec.UsesH2C}
 	manifest.IsForkingServer, manifest.FootprintBytes = b.plan.IsForkingServer, b.plan.FootprintBytes
-	manifest.IsNeverQuiescent, manifest.SupportsConnectionClose = b.plan.IsNeverQuiescent, b.plan.SupportsConnectionClose
+	manifest.IsNeverQuiescent, manifest.HasEventLoop = b.plan.IsNeverQuiescent, b.plan.HasEventLoop
 	var sources sourceVersions
 	return checkpoint.Save(ctx, checkpoint.Options{
 		InitPID:            initPID,

@@ -5,6 +5,7 @@ package process
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"regexp"
@@ -76,23 +77,45 @@ func (i *instance) DetectServerModel() (model driver.ServerModel) {
 	return model
 }
 
-var nodeOrPythonPath = regexp.MustCompile(`/(node|nodejs|python[0-9.]*t?)$`)
+var (
+	nodeExecutablePath   = regexp.MustCompile(`/node(js)?$`)
+	pythonExecutablePath = regexp.MustCompile(`/python[0-9.]*t?$`)
+)
 
-// detectConnectionCloseSupport reports whether each process with a socket runs Node or CPython. It misses a renamed executable.
-func (i *instance) detectConnectionCloseSupport() (isSupported bool) {
+// detectEventLoop reports whether each process with a socket runs Node or CPython, and one runs Node or has the listener in an epoll set.
+// It misses a renamed executable, and every limit on connections other than uvicorn's flag, which counts idle ones too.
+func (i *instance) detectEventLoop() (isFound bool) {
+	sockets, _ := i.listPortSockets() // fails if the instance has exited
 	visitProcesses(i.sandbox, func(process appProcess) bool {
 		if !process.hasSocket() {
 			return true
 		}
-		executablePath, _ := os.Readlink(procfs.FormatPath(process.pid, "exe")) // fails if the process has ended
-		isSupported = nodeOrPythonPath.MatchString(executablePath)
-		return isSupported
+		executablePath, _ := os.Readlink(procfs.FormatPath(process.pid, "exe")) // Both fail if the process has ended.
+		command, _ := procfs.ReadText(process.pid, "cmdline")
+		isNode := nodeExecutablePath.MatchString(executablePath)
+		isEligible := isNode || pythonExecutablePath.MatchString(executablePath) && !strings.Contains(command, "--limit-concurrency")
+		isFound = isEligible && (isFound || isNode || process.pollsListener(sockets))
+		return isEligible
 	})
-	return isSupported
+	return isFound
 }
 
-// SupportsConnectionClose implements driver.Inspector.
-func (i *instance) SupportsConnectionClose() bool { return i.snapshot.manifest.SupportsConnectionClose }
+// pollsListener reports whether an epoll set of p has a listener of sockets.
+func (p appProcess) pollsListener(sockets prometheusprocfs.NetTCP) bool {
+	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
+	for _, descriptor := range descriptors {
+		info, _ := procfs.ReadText(p.pid, "fdinfo/"+strconv.Itoa(descriptor)) // fails if it has been closed
+		for _, socket := range sockets {
+			if socket.St == unix.BPF_TCP_LISTEN && strings.Contains(info, "tfd:") && strings.Contains(info, fmt.Sprintf(" ino:%x ", socket.Inode)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// HasEventLoop implements driver.Inspector.
+func (i *instance) HasEventLoop() bool { return i.snapshot.manifest.HasEventLoop }
 
 func (p appProcess) hasSocket() bool {
 	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
@@ -119,27 +142,37 @@ func (i *instance) IsAwaitingReply() bool {
 	return len(i.sandbox.ReadEgressActivity().AwaitedDestinations) > 0
 }
 
-// CountConnections implements driver.Inspector.
-func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error) {
+// listPortSockets returns the app's listeners and its ends of the connections to them.
+func (i *instance) listPortSockets() (portSockets prometheusprocfs.NetTCP, err error) {
 	initPID, err := i.sandbox.ReadInitPID()
 	if err != nil {
-		return counts, driver.ErrInstanceExited
+		return nil, driver.ErrInstanceExited
 	}
 	fileSystem, err := prometheusprocfs.NewFS(procfs.FormatPath(initPID, ""))
 	if err != nil {
-		return counts, err
+		return nil, err
 	}
 	sockets, err := fileSystem.NetTCP() //nolint:staticcheck // netlink would need a socket in the namespace of the sandbox
 	if err != nil {
-		return counts, err
+		return nil, err
 	}
 	ipv6Sockets, err := fileSystem.NetTCP6() //nolint:staticcheck // netlink would need a socket in the namespace of the sandbox
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return counts, err
+		return nil, err
 	}
 	for _, socket := range append(sockets, ipv6Sockets...) {
+		if socket.LocalPort == uint64(i.address.Port()) {
+			portSockets = append(portSockets, socket)
+		}
+	}
+	return portSockets, nil
+}
+
+// CountConnections implements driver.Inspector.
+func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error) {
+	sockets, err := i.listPortSockets()
+	for _, socket := range sockets {
 		switch {
-		case socket.LocalPort != uint64(i.address.Port()):
 		case socket.St == unix.BPF_TCP_LISTEN:
 			counts.ListenerCount++
 			counts.QueuedCount += int(socket.RxQueue)
@@ -147,5 +180,5 @@ func (i *instance) CountConnections() (counts driver.ConnectionCounts, err error
 			counts.AcceptedCount++
 		}
 	}
-	return counts, nil
+	return counts, err
 }

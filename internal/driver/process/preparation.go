@@ -48,7 +48,7 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 	ctx, cancel := b.plan.applyBootTimeout(ctx)
 	defer cancel()
 	b.plan.IsForkingServer = app.detectForkingServer(ctx)
-	b.plan.SupportsConnectionClose = app.detectConnectionCloseSupport()
+	b.plan.HasEventLoop = app.detectEventLoop()
 	if err := b.warmUpApp(ctx, app); err != nil {
 		return err
 	}

@@ -33,8 +33,8 @@ type manifest struct {
 	Start driver.StartDecision `json:"start"`
 	// IsForkingServer is the result of detectForkingServer.
 	IsForkingServer bool `json:"is_forking_server,omitempty"`
-	// SupportsConnectionClose is the result of detectConnectionCloseSupport.
-	SupportsConnectionClose bool `json:"supports_connection_close,omitempty"`
+	// HasEventLoop is the result of detectEventLoop.
+	HasEventLoop bool `json:"has_event_loop,omitempty"`
 	// IsLayerConfidential means that the boot layer may contain secrets.
 	IsLayerConfidential bool `json:"is_layer_confidential,omitempty"`
 	// ConnectionCount is the number of outbound connections in the image.

@@ -29,7 +29,7 @@ type Instance interface {
 	Exited() <-chan struct{}
 	IsCrashing() bool
 	DetectServerModel() driver.ServerModel
-	SupportsConnectionClose() bool
+	HasEventLoop() bool
 	ForksPerConnection() bool
 	WaitForWorker(client netip.AddrPort)
 	WatchForCrash(client netip.AddrPort) driver.CrashWatch
@@ -56,6 +56,7 @@ type Endpoint struct {
 	dialCount      atomic.Int64
 	openCount      atomic.Int32
 	keptAliveCount atomic.Int32 // open, and have completed an exchange
+	lingeringCount atomic.Int32 // not in openCount
 	provenCapacity atomic.Int32 // the highest keptAliveCount so far
 	// slowResponseTime is a decaying maximum of the response times on kept-alive connections.
 	slowResponseTime atomic.Int64
@@ -63,6 +64,8 @@ type Endpoint struct {
 	mayLimitConnections atomic.Bool
 	// hasRefusedConnection means that the app has closed a new connection unanswered, beside kept-alive ones.
 	hasRefusedConnection atomic.Bool
+	// rejectsLingering is set by stopLingeringForHandlers.
+	rejectsLingering atomic.Bool
 	// probingPool is the only pool that keeps another client's connection to measure the keep-alive timeout.
 	probingPool atomic.Pointer[idlePool]
 
@@ -127,6 +130,7 @@ func (e *Endpoint) addPool(pool *idlePool) (ok bool) {
 // recordRefusedConnection makes the loops share one bound on idle connections, since the app may have a limit.
 // They do not from the start, because that costs dials, and each close can cancel a handler after its last byte.
 func (e *Endpoint) recordRefusedConnection() {
+	e.stopLingeringForHandlers()
 	if e.keptAliveCount.Load() > 0 {
 		e.hasRefusedConnection.Store(true)
 		e.evictIdleConnections()
@@ -147,11 +151,13 @@ func (e *Endpoint) evictFromAnotherPool(dialingPool *idlePool) {
 }
 
 // evictIdleConnections closes one idle connection on each loop.
-func (e *Endpoint) evictIdleConnections() {
+func (e *Endpoint) evictIdleConnections() { e.postToPools((*idlePool).closeOldest) }
+
+func (e *Endpoint) postToPools(task func(*idlePool)) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, pool := range e.pools {
-		pool.worker.loop.Post(pool.closeOldest)
+		pool.worker.loop.Post(func() { task(pool) })
 	}
 }
 

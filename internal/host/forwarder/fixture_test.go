@@ -47,7 +47,7 @@ type fakeInstance struct {
 	restored, exited chan struct{}
 	isCrashing       atomic.Bool
 	hidesSockets     atomic.Bool
-	supportsClose    atomic.Bool
+	hasEventLoop     atomic.Bool
 	serverModel      atomic.Uint32
 	connectCount     atomic.Int32
 }
@@ -62,7 +62,7 @@ func (i *fakeInstance) DetectServerModel() driver.ServerModel {
 func (*fakeInstance) ForksPerConnection() bool     { return false }
 func (*fakeInstance) WaitForWorker(netip.AddrPort) {}
 
-func (i *fakeInstance) SupportsConnectionClose() bool { return i.supportsClose.Load() }
+func (i *fakeInstance) HasEventLoop() bool { return i.hasEventLoop.Load() }
 
 func (i *fakeInstance) WatchForCrash(netip.AddrPort) driver.CrashWatch {
 	return fakedriver.CrashWatch(i.isCrashing.Load())

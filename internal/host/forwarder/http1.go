@@ -47,7 +47,7 @@ type http1Relay struct {
 	isSuccessful     bool // the status is 2xx
 	isAcknowledging  bool
 	mustClose        bool
-	expectsAppClose  bool // the request says "Connection: close", and so does the response once it has begun
+	mayLinger        bool // the response has a known length, so its end need not be that of its handler
 	hasAppClosed     bool
 	isWriteClosed    bool
 }
@@ -66,14 +66,7 @@ func (c *http1Conn) beginExchange(owner *exchange) {
 func (c *http1Conn) sendHead(head *session.RequestHead) {
 	c.phase, c.framing, c.isHeadMethod = phaseHead, head.Framing, head.IsHeadMethod
 	c.hasRequestEnded = head.Framing == session.BodyNone
-	// A server that closes after its response would discard the unread part of a request body.
-	c.expectsAppClose = head.Framing == session.BodyNone && c.pool.endpoint.instance.SupportsConnectionClose()
-	if !c.expectsAppClose {
-		c.conn.Write(head.Text)
-		return
-	}
-	c.conn.Write(bytes.TrimSuffix(head.Text, []byte("\r\n")))
-	c.conn.Write([]byte("Connection: close\r\n\r\n"))
+	c.conn.Write(head.Text)
 }
 
 func (c *http1Conn) sendData(data []byte) {
@@ -144,7 +137,7 @@ func (c *http1Conn) OnData(data []byte) (consumed int) {
 	}
 	if c.body.IsDone() {
 		if consumed < len(data) {
-			c.mustClose, c.expectsAppClose = true, false
+			c.mustClose, c.mayLinger = true, false
 		}
 		c.endResponse()
 	} else {
@@ -197,13 +190,16 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 		endpoint.recordResponseTime(c.pool.worker.loop.Now() - c.exchange.startTime)
 	}
 	c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
+	if response.Status == http.StatusServiceUnavailable {
+		c.pool.endpoint.stopLingeringForHandlers()
+	}
 	c.isSuccessful = response.Status < http.StatusMultipleChoices
 	// A response body where none is allowed would corrupt the next response,
 	// and a request body that the app has left unread would corrupt the next request.
 	maySendStrayBody := c.isHeadMethod || c.body.IsDone() && (response.Chunked || response.ContentLength > 0)
 	mayHaveUnreadBody := c.framing != session.BodyNone && !c.isSuccessful
-	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody || c.expectsAppClose
-	c.expectsAppClose = c.expectsAppClose && !c.body.IsCloseDelimited() && bytes.EqualFold(response.GetValue(http1.FieldConnection), []byte("close"))
+	c.mustClose = response.Close || c.body.IsCloseDelimited() || c.framing == session.BodyUpgrade || maySendStrayBody || mayHaveUnreadBody
+	c.mayLinger = (c.body.IsDone() || !response.Chunked) && !c.body.IsCloseDelimited() && c.framing != session.BodyUpgrade
 	switch {
 	case !c.body.IsCloseDelimited():
 		c.exchange.closeCrashWatch()
@@ -239,6 +235,9 @@ func (c *http1Conn) endUpload() { c.finishExchange(nil) }
 
 func (c *http1Conn) endResponse() {
 	if !c.isUploading() {
+		if c.mayLinger {
+			c.lingerForHandler()
+		}
 		c.finishExchange(c.body.Trailers())
 		return
 	}
@@ -254,11 +253,7 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
-	if c.expectsAppClose {
-		// The last byte of a response can precede the end of its handler, which would take a FIN for the client's disconnect.
-		c.startLingering(appCloseTimeout)
-	}
-	isReusable := !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
+	isReusable := !c.isClosed && !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
 	c.http1Relay = http1Relay{}
 	c.completeExchange(trailers, isReusable)
 }

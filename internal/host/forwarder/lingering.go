@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// appCloseTimeout bounds the wait for the close that a complete HTTP/1 response has announced.
-	appCloseTimeout = 5 * time.Second
+	// handlerLingerTimeout is how long an HTTP/1 handler can continue after the last byte of its response.
+	handlerLingerTimeout = 250 * time.Millisecond
+	// maxLingeringHandlers bounds the idle connections that this leaves in one instance.
+	maxLingeringHandlers = 64
 	// stoppingLingerTimeout bounds the timeout of a lingeringConn once its instance stops, because a
 	// server's shutdown may wait for the connection. It leaves half of the default shutdown timeout to the app.
 	stoppingLingerTimeout = driver.DefaultGracePeriod / 2
@@ -29,6 +31,48 @@ type lingeringConn struct {
 	timer              reactor.Timer
 }
 
+// lingerForHandler delays the close after a complete HTTP/1 response. "Connection: close" would leave the close to the app,
+// but a server, or a backend to which it passes that field, may then send a close-delimited body, which hides a truncation.
+func (c *appConn) lingerForHandler() {
+	endpoint := c.pool.endpoint
+	if !endpoint.instance.HasEventLoop() || endpoint.rejectsLingering.Load() || c.pool.isClosed {
+		return
+	}
+	if endpoint.lingeringCount.Load() >= maxLingeringHandlers {
+		if len(c.pool.lingering) == 0 {
+			return
+		}
+		c.pool.findOldestLingering().OnEOF()
+	}
+	c.startLingering(c.pool.worker.handlerLingerTimeout)
+}
+
+func (p *idlePool) findOldestLingering() (oldest *lingeringConn) {
+	for lingering := range p.lingering {
+		if oldest == nil || lingering.startTime < oldest.startTime {
+			oldest = lingering
+		}
+	}
+	return oldest
+}
+
+// stopLingeringForHandlers follows a refusal that the connections of lingerForHandler may have caused.
+func (e *Endpoint) stopLingeringForHandlers() {
+	if e.protocol == ProtocolHTTP1 && e.lingeringCount.Load() > 0 && !e.rejectsLingering.Swap(true) {
+		e.postToPools((*idlePool).shortenLingering)
+	}
+}
+
+func (p *idlePool) shortenLingering() {
+	for lingering := range p.lingering {
+		if p.endpoint.protocol == ProtocolHTTP1 {
+			lingering.OnEOF()
+		} else {
+			lingering.startTimer()
+		}
+	}
+}
+
 // startLingering counts against maxIdleConnections, so that the pools yield, but is not limited by it.
 func (c *appConn) startLingering(timeout time.Duration) {
 	worker, service := c.pool.worker, c.exchange.service
@@ -37,6 +81,7 @@ func (c *appConn) startLingering(timeout time.Duration) {
 		lingering.conn.SetHandler(lingering)
 		lingering.conn.ResumeRead()
 		worker.idleCount.Add(1)
+		c.pool.endpoint.lingeringCount.Add(1)
 		c.pool.lingering[lingering] = struct{}{}
 		lingering.startTimer()
 	}
@@ -62,6 +107,7 @@ func (l *lingeringConn) OnError(error) { l.OnEOF() }
 
 func (l *lingeringConn) OnEOF() {
 	delete(l.pool.lingering, l)
+	l.pool.endpoint.lingeringCount.Add(-1)
 	l.pool.worker.idleCount.Add(-1)
 	l.pool.worker.lingeringQuota.Release(l.service, 1)
 	l.pool.worker.loop.StopTimer(&l.timer)

@@ -158,9 +158,7 @@ func (p *idlePool) close() {
 		p.closeOldest()
 	}
 	p.isClosed = true
-	for lingering := range p.lingering {
-		lingering.startTimer()
-	}
+	p.shortenLingering()
 	p.worker.loop.StopTimer(&p.timer)
 	delete(p.worker.pools, p.endpoint)
 }

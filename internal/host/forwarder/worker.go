@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"cirrus.example/cirrus/internal/host/forwarder/backlog"
 	"cirrus.example/cirrus/internal/transport/http1"
@@ -19,6 +20,8 @@ type worker struct {
 	admitter Admitter
 	logger   *slog.Logger
 	timeouts session.Timeouts
+
+	handlerLingerTimeout time.Duration
 
 	sessions       map[*routerSession]struct{}
 	isClosing      bool
@@ -61,6 +64,8 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, linge
 		lingeringQuota: lingeringQuota,
 		backlog:        backlog.NewQueue(loop),
 		scratch:        make([]byte, 0, 1024),
+
+		handlerLingerTimeout: handlerLingerTimeout,
 	}
 }
 

@@ -67,8 +67,8 @@ func (h *ScriptedHost) IsCrashing() bool { return false }
 // DetectServerModel implements forwarder.Instance.
 func (*ScriptedHost) DetectServerModel() driver.ServerModel { return driver.ServerPreemptive }
 
-// SupportsConnectionClose implements forwarder.Instance.
-func (*ScriptedHost) SupportsConnectionClose() bool { return false }
+// HasEventLoop implements forwarder.Instance.
+func (*ScriptedHost) HasEventLoop() bool { return false }
 
 // ForksPerConnection implements forwarder.Instance.
 func (*ScriptedHost) ForksPerConnection() bool { return false }
