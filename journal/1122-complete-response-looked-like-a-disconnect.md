@@ -25,3 +25,4 @@ An h2c exchange is unchanged, since it ends at the app's own END_STREAM.
 and `TestPythonAppHasAnEventLoopOnlyIfItPollsItsListener`.
 
 **Cost.** An app whose connection limit leaves no room for the delayed closes refuses requests once in each instance: `TestLingeringStaysWithinTheAppsConnectionLimit`. Speed was not measured.
+FastAPI finished all of 8,000 generators with 20 ms of work each. At load averages above 500, three runs counted only 85 to 99 of 100 handlers for some apps, for a cause that was not traced.
