@@ -17,6 +17,7 @@ uvicorn's `--limit-concurrency` turns the delay off. So does a 503 or an unanswe
 | Send that field with every request body | A Node handler that answered first never got the end of a body of 1 MB |
 | Always delay the close by 100 ms | Of 200 sequential requests, 186 failed with Node's `maxConnections = 1`, and 184 with uvicorn's `--limit-concurrency 2`. With an immediate close, 1 and 0 did |
 | Delay it until the next dial | 86 of the 200 failed with Node, and a client's next request would still cancel the handler |
+| Delay it only if the app has read the request before its response ends | FastAPI finished 85 of 100 generators after a POST |
 
 **Still open:** longer work, and other runtimes, which `TestEveryHandlerKeepsItsConnectionAfterItsLastByte` shows.
 An h2c exchange is unchanged, since it ends at the app's own END_STREAM.
@@ -25,4 +26,4 @@ An h2c exchange is unchanged, since it ends at the app's own END_STREAM.
 and `TestPythonAppHasAnEventLoopOnlyIfItPollsItsListener`.
 
 **Cost.** An app whose connection limit leaves no room for the delayed closes refuses requests once in each instance: `TestLingeringStaysWithinTheAppsConnectionLimit`. Speed was not measured.
-FastAPI finished all of 8,000 generators with 20 ms of work each. At load averages above 500, three runs counted only 85 to 99 of 100 handlers for some apps, for a cause that was not traced.
+FastAPI finished all of 8,000 generators with 20 ms of work each. At a load average of 1,400, two runs counted only 89 to 99 of 100 Node handlers, without an error in the app. The cause was not traced.

@@ -235,9 +235,6 @@ func (c *http1Conn) endUpload() { c.finishExchange(nil) }
 
 func (c *http1Conn) endResponse() {
 	if !c.isUploading() {
-		if c.mayLinger {
-			c.lingerForHandler()
-		}
 		c.finishExchange(c.body.Trailers())
 		return
 	}
@@ -253,6 +250,9 @@ func (c *http1Conn) finishIfUploaded() {
 }
 
 func (c *http1Conn) finishExchange(trailers []byte) {
+	if c.mayLinger && c.hasRequestEnded && !c.hasAppClosed && c.conn.Buffered() == 0 {
+		c.lingerForHandler()
+	}
 	isReusable := !c.isClosed && !c.mustClose && !c.conn.HasPendingInput() && c.conn.Buffered() == 0
 	c.http1Relay = http1Relay{}
 	c.completeExchange(trailers, isReusable)

@@ -149,3 +149,12 @@ func TestEveryHandlerKeepsItsConnectionAfterItsLastByte(t *testing.T) {
 		})
 	}
 }
+
+func TestConnectionLingersAfterAnAnsweredUpload(t *testing.T) {
+	f := newEventLoopFixture(t)
+	conn, _ := f.answerBeforeReading(t, 1)
+	_, err := io.ReadFull(conn, make([]byte, len("1\r\na\r\n0\r\n\r\n")))
+	require.NoError(t, err)
+	f.requireOutcome(OutcomeCompleted)
+	require.Equal(t, 1, f.countIdleConnections())
+}
