@@ -6,6 +6,8 @@
 
 **Fix.** A move of the service's home ends the back-off. A build that fails after such a move is repeated once, since wakes have joined it.
 
-**Test.** `TestMoveOfTheHomeRepeatsAFailedRebuild`.
+**Gap.** The `procedures` tester's apps exit if the lock is taken, and need 1 s to shut down. The build after the move failed too, and kept the back-off at 30 s: refusals lasted up to 34 s. A move now resets it to 2 s.
 
-**Cost.** One more boot of a failing app for each move of its home.
+**Tests.** `TestMoveOfTheHomeRepeatsAFailedRebuild`, `TestMoveOfTheHomeResetsTheRebuildBackoff`.
+
+**Cost.** Up to five earlier boots of a failing app for each move of its home.

@@ -129,7 +129,11 @@ func (f *rebuildFailures) recordResult(key, home string, err error) {
 	if f.byKey == nil {
 		f.byKey = map[string]rebuildFailure{}
 	}
-	backoff := min(max(2*f.byKey[key].backoff, minRebuildBackoff), maxRebuildBackoff)
+	backoff := minRebuildBackoff
+	// After a move, the instance on the previous home may still be shutting down.
+	if previous := f.byKey[key]; previous.home == home {
+		backoff = min(max(2*previous.backoff, minRebuildBackoff), maxRebuildBackoff)
+	}
 	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff), home: home}
 }
 

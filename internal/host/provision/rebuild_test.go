@@ -108,3 +108,16 @@ func TestMoveOfTheHomeRepeatsAFailedRebuild(t *testing.T) {
 		require.NoError(t, err, "isMovedDuringBuild %v", isMovedDuringBuild)
 	}
 }
+
+func TestMoveOfTheHomeResetsTheRebuildBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failures rebuildFailures
+		for range 5 {
+			failures.recordResult("key", "previous", errDatabaseDown)
+		}
+		failures.recordResult("key", "home", errDatabaseDown)
+		require.ErrorIs(t, failures.checkBackoff("key", "home"), errDatabaseDown)
+		time.Sleep(minRebuildBackoff)
+		require.NoError(t, failures.checkBackoff("key", "home"))
+	})
+}
