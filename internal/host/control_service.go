@@ -158,3 +158,7 @@ func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[
 		}
 	}
 }
+
+func (s *controlService) ListFailedRebuilds(context.Context, *connect.Request[hostv1.ListFailedRebuildsRequest]) (*connect.Response[hostv1.ListFailedRebuildsResponse], error) {
+	return connect.NewResponse(&hostv1.ListFailedRebuildsResponse{ServiceKeys: s.provisioner.ListFailedRebuilds()}), nil
+}

@@ -2029,6 +2029,86 @@ func (x *RebuildSnapshotResponse) GetFailure() *BuildFailure {
 	return nil
 }
 
+type ListFailedRebuildsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFailedRebuildsRequest) Reset() {
+	*x = ListFailedRebuildsRequest{}
+	mi := &file_host_v1_host_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFailedRebuildsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFailedRebuildsRequest) ProtoMessage() {}
+
+func (x *ListFailedRebuildsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFailedRebuildsRequest.ProtoReflect.Descriptor instead.
+func (*ListFailedRebuildsRequest) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{31}
+}
+
+type ListFailedRebuildsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceKeys   []string               `protobuf:"bytes,1,rep,name=service_keys,json=serviceKeys,proto3" json:"service_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListFailedRebuildsResponse) Reset() {
+	*x = ListFailedRebuildsResponse{}
+	mi := &file_host_v1_host_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListFailedRebuildsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListFailedRebuildsResponse) ProtoMessage() {}
+
+func (x *ListFailedRebuildsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_host_v1_host_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListFailedRebuildsResponse.ProtoReflect.Descriptor instead.
+func (*ListFailedRebuildsResponse) Descriptor() ([]byte, []int) {
+	return file_host_v1_host_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ListFailedRebuildsResponse) GetServiceKeys() []string {
+	if x != nil {
+		return x.ServiceKeys
+	}
+	return nil
+}
+
 var File_host_v1_host_proto protoreflect.FileDescriptor
 
 const file_host_v1_host_proto_rawDesc = "" +
@@ -2207,10 +2287,14 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x0fartifact_digest\x18\x04 \x01(\tR\x0eartifactDigest\x12/\n" +
 	"\x13compatibility_class\x18\x05 \x01(\tR\x12compatibilityClass\"Q\n" +
 	"\x17RebuildSnapshotResponse\x126\n" +
-	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure2\xf4\x05\n" +
+	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure\"\x1b\n" +
+	"\x19ListFailedRebuildsRequest\"?\n" +
+	"\x1aListFailedRebuildsResponse\x12!\n" +
+	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys2\xe1\x06\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
-	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12e\n" +
+	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12k\n" +
+	"\x12ListFailedRebuilds\x12).cirrus.host.v1.ListFailedRebuildsRequest\x1a*.cirrus.host.v1.ListFailedRebuildsResponse\x12e\n" +
 	"\x10PrefetchArtifact\x12'.cirrus.host.v1.PrefetchArtifactRequest\x1a(.cirrus.host.v1.PrefetchArtifactResponse\x12Z\n" +
 	"\x10DescribeSnapshot\x12'.cirrus.host.v1.DescribeSnapshotRequest\x1a\x1d.cirrus.host.v1.StartDecision\x12V\n" +
 	"\vApplyRecord\x12\".cirrus.host.v1.ApplyRecordRequest\x1a#.cirrus.host.v1.ApplyRecordResponse\x12S\n" +
@@ -2236,97 +2320,101 @@ func file_host_v1_host_proto_rawDescGZIP() []byte {
 	return file_host_v1_host_proto_rawDescData
 }
 
-var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_host_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_host_v1_host_proto_goTypes = []any{
-	(*CheckDomainRequest)(nil),        // 0: cirrus.host.v1.CheckDomainRequest
-	(*CheckDomainResponse)(nil),       // 1: cirrus.host.v1.CheckDomainResponse
-	(*BootSpec)(nil),                  // 2: cirrus.host.v1.BootSpec
-	(*StartDecision)(nil),             // 3: cirrus.host.v1.StartDecision
-	(*Suspension)(nil),                // 4: cirrus.host.v1.Suspension
-	(*Peer)(nil),                      // 5: cirrus.host.v1.Peer
-	(*BuildSnapshotRequest)(nil),      // 6: cirrus.host.v1.BuildSnapshotRequest
-	(*BuildSnapshotResponse)(nil),     // 7: cirrus.host.v1.BuildSnapshotResponse
-	(*DescribeSnapshotRequest)(nil),   // 8: cirrus.host.v1.DescribeSnapshotRequest
-	(*BuildFailure)(nil),              // 9: cirrus.host.v1.BuildFailure
-	(*ReplicateSnapshotRequest)(nil),  // 10: cirrus.host.v1.ReplicateSnapshotRequest
-	(*ReplicateSnapshotResponse)(nil), // 11: cirrus.host.v1.ReplicateSnapshotResponse
-	(*PrefetchArtifactRequest)(nil),   // 12: cirrus.host.v1.PrefetchArtifactRequest
-	(*PrefetchArtifactResponse)(nil),  // 13: cirrus.host.v1.PrefetchArtifactResponse
-	(*ApplyRecordRequest)(nil),        // 14: cirrus.host.v1.ApplyRecordRequest
-	(*ApplyRecordResponse)(nil),       // 15: cirrus.host.v1.ApplyRecordResponse
-	(*ListLeasesRequest)(nil),         // 16: cirrus.host.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),        // 17: cirrus.host.v1.ListLeasesResponse
-	(*Lease)(nil),                     // 18: cirrus.host.v1.Lease
-	(*ListInstancesRequest)(nil),      // 19: cirrus.host.v1.ListInstancesRequest
-	(*ListInstancesResponse)(nil),     // 20: cirrus.host.v1.ListInstancesResponse
-	(*FailingRevision)(nil),           // 21: cirrus.host.v1.FailingRevision
-	(*Wake)(nil),                      // 22: cirrus.host.v1.Wake
-	(*Instance)(nil),                  // 23: cirrus.host.v1.Instance
-	(*ReadLogsRequest)(nil),           // 24: cirrus.host.v1.ReadLogsRequest
-	(*ReadLogsResponse)(nil),          // 25: cirrus.host.v1.ReadLogsResponse
-	(*LogEntry)(nil),                  // 26: cirrus.host.v1.LogEntry
-	(*FetchSnapshotRequest)(nil),      // 27: cirrus.host.v1.FetchSnapshotRequest
-	(*FetchSnapshotResponse)(nil),     // 28: cirrus.host.v1.FetchSnapshotResponse
-	(*RebuildSnapshotRequest)(nil),    // 29: cirrus.host.v1.RebuildSnapshotRequest
-	(*RebuildSnapshotResponse)(nil),   // 30: cirrus.host.v1.RebuildSnapshotResponse
-	nil,                               // 31: cirrus.host.v1.BootSpec.EnvironmentEntry
-	nil,                               // 32: cirrus.host.v1.BootSpec.SealedSecretsEntry
-	(*durationpb.Duration)(nil),       // 33: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 34: google.protobuf.Timestamp
+	(*CheckDomainRequest)(nil),         // 0: cirrus.host.v1.CheckDomainRequest
+	(*CheckDomainResponse)(nil),        // 1: cirrus.host.v1.CheckDomainResponse
+	(*BootSpec)(nil),                   // 2: cirrus.host.v1.BootSpec
+	(*StartDecision)(nil),              // 3: cirrus.host.v1.StartDecision
+	(*Suspension)(nil),                 // 4: cirrus.host.v1.Suspension
+	(*Peer)(nil),                       // 5: cirrus.host.v1.Peer
+	(*BuildSnapshotRequest)(nil),       // 6: cirrus.host.v1.BuildSnapshotRequest
+	(*BuildSnapshotResponse)(nil),      // 7: cirrus.host.v1.BuildSnapshotResponse
+	(*DescribeSnapshotRequest)(nil),    // 8: cirrus.host.v1.DescribeSnapshotRequest
+	(*BuildFailure)(nil),               // 9: cirrus.host.v1.BuildFailure
+	(*ReplicateSnapshotRequest)(nil),   // 10: cirrus.host.v1.ReplicateSnapshotRequest
+	(*ReplicateSnapshotResponse)(nil),  // 11: cirrus.host.v1.ReplicateSnapshotResponse
+	(*PrefetchArtifactRequest)(nil),    // 12: cirrus.host.v1.PrefetchArtifactRequest
+	(*PrefetchArtifactResponse)(nil),   // 13: cirrus.host.v1.PrefetchArtifactResponse
+	(*ApplyRecordRequest)(nil),         // 14: cirrus.host.v1.ApplyRecordRequest
+	(*ApplyRecordResponse)(nil),        // 15: cirrus.host.v1.ApplyRecordResponse
+	(*ListLeasesRequest)(nil),          // 16: cirrus.host.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),         // 17: cirrus.host.v1.ListLeasesResponse
+	(*Lease)(nil),                      // 18: cirrus.host.v1.Lease
+	(*ListInstancesRequest)(nil),       // 19: cirrus.host.v1.ListInstancesRequest
+	(*ListInstancesResponse)(nil),      // 20: cirrus.host.v1.ListInstancesResponse
+	(*FailingRevision)(nil),            // 21: cirrus.host.v1.FailingRevision
+	(*Wake)(nil),                       // 22: cirrus.host.v1.Wake
+	(*Instance)(nil),                   // 23: cirrus.host.v1.Instance
+	(*ReadLogsRequest)(nil),            // 24: cirrus.host.v1.ReadLogsRequest
+	(*ReadLogsResponse)(nil),           // 25: cirrus.host.v1.ReadLogsResponse
+	(*LogEntry)(nil),                   // 26: cirrus.host.v1.LogEntry
+	(*FetchSnapshotRequest)(nil),       // 27: cirrus.host.v1.FetchSnapshotRequest
+	(*FetchSnapshotResponse)(nil),      // 28: cirrus.host.v1.FetchSnapshotResponse
+	(*RebuildSnapshotRequest)(nil),     // 29: cirrus.host.v1.RebuildSnapshotRequest
+	(*RebuildSnapshotResponse)(nil),    // 30: cirrus.host.v1.RebuildSnapshotResponse
+	(*ListFailedRebuildsRequest)(nil),  // 31: cirrus.host.v1.ListFailedRebuildsRequest
+	(*ListFailedRebuildsResponse)(nil), // 32: cirrus.host.v1.ListFailedRebuildsResponse
+	nil,                                // 33: cirrus.host.v1.BootSpec.EnvironmentEntry
+	nil,                                // 34: cirrus.host.v1.BootSpec.SealedSecretsEntry
+	(*durationpb.Duration)(nil),        // 35: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),      // 36: google.protobuf.Timestamp
 }
 var file_host_v1_host_proto_depIdxs = []int32{
-	31, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
-	32, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
-	33, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
-	33, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
+	33, // 0: cirrus.host.v1.BootSpec.environment:type_name -> cirrus.host.v1.BootSpec.EnvironmentEntry
+	34, // 1: cirrus.host.v1.BootSpec.sealed_secrets:type_name -> cirrus.host.v1.BootSpec.SealedSecretsEntry
+	35, // 2: cirrus.host.v1.BootSpec.boot_timeout:type_name -> google.protobuf.Duration
+	35, // 3: cirrus.host.v1.StartDecision.wake_duration:type_name -> google.protobuf.Duration
 	4,  // 4: cirrus.host.v1.StartDecision.suspension:type_name -> cirrus.host.v1.Suspension
 	2,  // 5: cirrus.host.v1.BuildSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	5,  // 6: cirrus.host.v1.BuildSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
-	33, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
+	35, // 7: cirrus.host.v1.BuildSnapshotRequest.shutdown_timeout:type_name -> google.protobuf.Duration
 	9,  // 8: cirrus.host.v1.BuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	3,  // 9: cirrus.host.v1.BuildSnapshotResponse.start:type_name -> cirrus.host.v1.StartDecision
 	2,  // 10: cirrus.host.v1.ReplicateSnapshotRequest.spec:type_name -> cirrus.host.v1.BootSpec
 	5,  // 11: cirrus.host.v1.ReplicateSnapshotRequest.sources:type_name -> cirrus.host.v1.Peer
 	18, // 12: cirrus.host.v1.ListLeasesResponse.leases:type_name -> cirrus.host.v1.Lease
-	34, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
-	34, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
+	36, // 13: cirrus.host.v1.Lease.start_time:type_name -> google.protobuf.Timestamp
+	36, // 14: cirrus.host.v1.Lease.deadline:type_name -> google.protobuf.Timestamp
 	23, // 15: cirrus.host.v1.ListInstancesResponse.instances:type_name -> cirrus.host.v1.Instance
 	22, // 16: cirrus.host.v1.ListInstancesResponse.wakes:type_name -> cirrus.host.v1.Wake
 	21, // 17: cirrus.host.v1.ListInstancesResponse.failing_revisions:type_name -> cirrus.host.v1.FailingRevision
-	34, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
-	33, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
-	33, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
-	33, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
-	33, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
-	34, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
-	34, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
+	36, // 18: cirrus.host.v1.Wake.start_time:type_name -> google.protobuf.Timestamp
+	35, // 19: cirrus.host.v1.Wake.queue:type_name -> google.protobuf.Duration
+	35, // 20: cirrus.host.v1.Wake.disk:type_name -> google.protobuf.Duration
+	35, // 21: cirrus.host.v1.Wake.restore:type_name -> google.protobuf.Duration
+	35, // 22: cirrus.host.v1.Wake.app:type_name -> google.protobuf.Duration
+	36, // 23: cirrus.host.v1.Instance.start_time:type_name -> google.protobuf.Timestamp
+	36, // 24: cirrus.host.v1.ReadLogsRequest.since:type_name -> google.protobuf.Timestamp
 	26, // 25: cirrus.host.v1.ReadLogsResponse.entries:type_name -> cirrus.host.v1.LogEntry
-	34, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
+	36, // 26: cirrus.host.v1.LogEntry.time:type_name -> google.protobuf.Timestamp
 	9,  // 27: cirrus.host.v1.RebuildSnapshotResponse.failure:type_name -> cirrus.host.v1.BuildFailure
 	6,  // 28: cirrus.host.v1.HostService.BuildSnapshot:input_type -> cirrus.host.v1.BuildSnapshotRequest
 	10, // 29: cirrus.host.v1.HostService.ReplicateSnapshot:input_type -> cirrus.host.v1.ReplicateSnapshotRequest
-	12, // 30: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
-	8,  // 31: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
-	14, // 32: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
-	16, // 33: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
-	19, // 34: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
-	24, // 35: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
-	27, // 36: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
-	29, // 37: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
-	0,  // 38: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
-	7,  // 39: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
-	11, // 40: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
-	13, // 41: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
-	3,  // 42: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
-	15, // 43: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
-	17, // 44: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
-	20, // 45: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
-	25, // 46: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
-	28, // 47: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
-	30, // 48: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
-	1,  // 49: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
-	39, // [39:50] is the sub-list for method output_type
-	28, // [28:39] is the sub-list for method input_type
+	31, // 30: cirrus.host.v1.HostService.ListFailedRebuilds:input_type -> cirrus.host.v1.ListFailedRebuildsRequest
+	12, // 31: cirrus.host.v1.HostService.PrefetchArtifact:input_type -> cirrus.host.v1.PrefetchArtifactRequest
+	8,  // 32: cirrus.host.v1.HostService.DescribeSnapshot:input_type -> cirrus.host.v1.DescribeSnapshotRequest
+	14, // 33: cirrus.host.v1.HostService.ApplyRecord:input_type -> cirrus.host.v1.ApplyRecordRequest
+	16, // 34: cirrus.host.v1.HostService.ListLeases:input_type -> cirrus.host.v1.ListLeasesRequest
+	19, // 35: cirrus.host.v1.HostService.ListInstances:input_type -> cirrus.host.v1.ListInstancesRequest
+	24, // 36: cirrus.host.v1.HostService.ReadLogs:input_type -> cirrus.host.v1.ReadLogsRequest
+	27, // 37: cirrus.host.v1.PeerService.FetchSnapshot:input_type -> cirrus.host.v1.FetchSnapshotRequest
+	29, // 38: cirrus.host.v1.PeerService.RebuildSnapshot:input_type -> cirrus.host.v1.RebuildSnapshotRequest
+	0,  // 39: cirrus.host.v1.DomainService.CheckDomain:input_type -> cirrus.host.v1.CheckDomainRequest
+	7,  // 40: cirrus.host.v1.HostService.BuildSnapshot:output_type -> cirrus.host.v1.BuildSnapshotResponse
+	11, // 41: cirrus.host.v1.HostService.ReplicateSnapshot:output_type -> cirrus.host.v1.ReplicateSnapshotResponse
+	32, // 42: cirrus.host.v1.HostService.ListFailedRebuilds:output_type -> cirrus.host.v1.ListFailedRebuildsResponse
+	13, // 43: cirrus.host.v1.HostService.PrefetchArtifact:output_type -> cirrus.host.v1.PrefetchArtifactResponse
+	3,  // 44: cirrus.host.v1.HostService.DescribeSnapshot:output_type -> cirrus.host.v1.StartDecision
+	15, // 45: cirrus.host.v1.HostService.ApplyRecord:output_type -> cirrus.host.v1.ApplyRecordResponse
+	17, // 46: cirrus.host.v1.HostService.ListLeases:output_type -> cirrus.host.v1.ListLeasesResponse
+	20, // 47: cirrus.host.v1.HostService.ListInstances:output_type -> cirrus.host.v1.ListInstancesResponse
+	25, // 48: cirrus.host.v1.HostService.ReadLogs:output_type -> cirrus.host.v1.ReadLogsResponse
+	28, // 49: cirrus.host.v1.PeerService.FetchSnapshot:output_type -> cirrus.host.v1.FetchSnapshotResponse
+	30, // 50: cirrus.host.v1.PeerService.RebuildSnapshot:output_type -> cirrus.host.v1.RebuildSnapshotResponse
+	1,  // 51: cirrus.host.v1.DomainService.CheckDomain:output_type -> cirrus.host.v1.CheckDomainResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -2343,7 +2431,7 @@ func file_host_v1_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_host_v1_host_proto_rawDesc), len(file_host_v1_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

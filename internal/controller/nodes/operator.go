@@ -124,13 +124,16 @@ func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string
 	return err
 }
 
-// requestRemoval stores the request, which starts the node's drain. It fails like expectSuccessors.
+// requestRemoval stores the request, which starts the node's drain. It fails like expectSuccessors and checkFailedRebuilds.
 func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) error {
 	return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
 		if !isGone || record.State == membership.Active {
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
 			}
+		}
+		if err := s.checkFailedRebuilds(ctx, name); err != nil {
+			return err
 		}
 		record.RequestRemoval(isGone)
 		return nil

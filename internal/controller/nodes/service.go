@@ -31,6 +31,8 @@ type Config struct {
 	ListPeers func() []string
 	// CheckRegistration, if set, returns an error while the named host must not register.
 	CheckRegistration func(hostName string) error
+	// ListFailedRebuilds, if set, returns the keys of the services whose app the named host cannot boot.
+	ListFailedRebuilds func(ctx context.Context, hostName string) ([]string, error)
 	// IsUpgradeComplete, if set, reports whether every controller runs this release.
 	IsUpgradeComplete func(context.Context) bool
 	// Metrics may be nil.

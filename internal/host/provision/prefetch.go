@@ -124,6 +124,9 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 			} else if lastError == nil {
 				lastError = fmt.Errorf("%w: %w", errRevisionLost, err)
 			}
+			if DescribeBuildFailure(err) != nil {
+				p.failedPrefetches.Store(serviceKey, request)
+			}
 			// A build needs the controllers' blobs also for an extracted artifact, if that is corrupt or has no local manifest.
 			isArtifactUsable := p.hasArtifact(request) && connect.CodeOf(err) != connect.CodeNotFound
 			isSnapshotPending = isSnapshotPending || (DescribeBuildFailure(err) == nil && isArtifactUsable)
@@ -131,7 +134,21 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 		}
 		files.Release()
 	}
+	if lastError == nil {
+		p.failedPrefetches.Delete(serviceKey)
+	}
 	return isSnapshotPending, lastError
+}
+
+// ListFailedRebuilds returns the keys of the services that lack a snapshot because their app has failed to boot.
+func (p *Provisioner) ListFailedRebuilds() (serviceKeys []string) {
+	for _, value := range p.failedPrefetches.Range {
+		// A wake may have built the snapshot since.
+		if request := value.(Request); p.verifySnapshot(request.SnapshotKey) != nil {
+			serviceKeys = append(serviceKeys, request.ServiceKey)
+		}
+	}
+	return serviceKeys
 }
 
 func (p *Provisioner) hasArtifact(request Request) bool {

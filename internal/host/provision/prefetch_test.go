@@ -105,3 +105,14 @@ func TestSnapshotOfAnArtifactWithALostManifestIsNotPending(t *testing.T) {
 		require.Equal(t, expectedPending, isPending, code)
 	}
 }
+
+func TestFailedRebuildIsListedUntilTheSnapshotExists(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("c", &fakedriver.Driver{})
+	failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: errDatabaseDown}
+	provisioner.config.Driver = failing
+	require.NoError(t, provisioner.prepareShard([]string{"web"}))
+	require.Equal(t, []string{"web"}, provisioner.ListFailedRebuilds())
+	failing.isRepaired.Store(true)
+	require.NoError(t, provisioner.buildSnapshot(testRequest))
+	require.Empty(t, provisioner.ListFailedRebuilds())
+}

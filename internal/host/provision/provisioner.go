@@ -79,15 +79,17 @@ type Provisioner struct {
 	snapshotFlights singleflight.Group
 	rebuildFlights  singleflight.Group
 	rebuildFailures rebuildFailures
-	rejectedKeys    sync.Map
-	buildSlots      *fairqueue.Queue
-	disk            diskLedger
-	prefetchQueue   prefetchQueue
-	catalogChanged  chan struct{}
-	mayHaveGarbage  atomic.Bool
-	lacksDiskSpace  atomic.Bool
-	downloadCounter prometheus.Counter
-	buildCounter    prometheus.Counter
+	// failedPrefetches has, by service key, the Request of a revision whose app failed to boot since the last successful prefetch.
+	failedPrefetches sync.Map
+	rejectedKeys     sync.Map
+	buildSlots       *fairqueue.Queue
+	disk             diskLedger
+	prefetchQueue    prefetchQueue
+	catalogChanged   chan struct{}
+	mayHaveGarbage   atomic.Bool
+	lacksDiskSpace   atomic.Bool
+	downloadCounter  prometheus.Counter
+	buildCounter     prometheus.Counter
 }
 
 // Request names the files of one revision.

@@ -44,6 +44,9 @@ const (
 	// HostServiceReplicateSnapshotProcedure is the fully-qualified name of the HostService's
 	// ReplicateSnapshot RPC.
 	HostServiceReplicateSnapshotProcedure = "/cirrus.host.v1.HostService/ReplicateSnapshot"
+	// HostServiceListFailedRebuildsProcedure is the fully-qualified name of the HostService's
+	// ListFailedRebuilds RPC.
+	HostServiceListFailedRebuildsProcedure = "/cirrus.host.v1.HostService/ListFailedRebuilds"
 	// HostServicePrefetchArtifactProcedure is the fully-qualified name of the HostService's
 	// PrefetchArtifact RPC.
 	HostServicePrefetchArtifactProcedure = "/cirrus.host.v1.HostService/PrefetchArtifact"
@@ -80,6 +83,8 @@ type HostServiceClient interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
+	// Returns the services whose snapshot the host lacks because their app has failed to boot.
+	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
@@ -115,6 +120,12 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+HostServiceReplicateSnapshotProcedure,
 			connect.WithSchema(hostServiceMethods.ByName("ReplicateSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		listFailedRebuilds: connect.NewClient[v1.ListFailedRebuildsRequest, v1.ListFailedRebuildsResponse](
+			httpClient,
+			baseURL+HostServiceListFailedRebuildsProcedure,
+			connect.WithSchema(hostServiceMethods.ByName("ListFailedRebuilds")),
 			connect.WithClientOptions(opts...),
 		),
 		prefetchArtifact: connect.NewClient[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse](
@@ -158,14 +169,15 @@ func NewHostServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // hostServiceClient implements HostServiceClient.
 type hostServiceClient struct {
-	buildSnapshot     *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
-	replicateSnapshot *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
-	prefetchArtifact  *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
-	describeSnapshot  *connect.Client[v1.DescribeSnapshotRequest, v1.StartDecision]
-	applyRecord       *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
-	listLeases        *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
-	listInstances     *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
-	readLogs          *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
+	buildSnapshot      *connect.Client[v1.BuildSnapshotRequest, v1.BuildSnapshotResponse]
+	replicateSnapshot  *connect.Client[v1.ReplicateSnapshotRequest, v1.ReplicateSnapshotResponse]
+	listFailedRebuilds *connect.Client[v1.ListFailedRebuildsRequest, v1.ListFailedRebuildsResponse]
+	prefetchArtifact   *connect.Client[v1.PrefetchArtifactRequest, v1.PrefetchArtifactResponse]
+	describeSnapshot   *connect.Client[v1.DescribeSnapshotRequest, v1.StartDecision]
+	applyRecord        *connect.Client[v1.ApplyRecordRequest, v1.ApplyRecordResponse]
+	listLeases         *connect.Client[v1.ListLeasesRequest, v1.ListLeasesResponse]
+	listInstances      *connect.Client[v1.ListInstancesRequest, v1.ListInstancesResponse]
+	readLogs           *connect.Client[v1.ReadLogsRequest, v1.ReadLogsResponse]
 }
 
 // BuildSnapshot calls cirrus.host.v1.HostService.BuildSnapshot.
@@ -176,6 +188,11 @@ func (c *hostServiceClient) BuildSnapshot(ctx context.Context, req *connect.Requ
 // ReplicateSnapshot calls cirrus.host.v1.HostService.ReplicateSnapshot.
 func (c *hostServiceClient) ReplicateSnapshot(ctx context.Context, req *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error) {
 	return c.replicateSnapshot.CallUnary(ctx, req)
+}
+
+// ListFailedRebuilds calls cirrus.host.v1.HostService.ListFailedRebuilds.
+func (c *hostServiceClient) ListFailedRebuilds(ctx context.Context, req *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error) {
+	return c.listFailedRebuilds.CallUnary(ctx, req)
 }
 
 // PrefetchArtifact calls cirrus.host.v1.HostService.PrefetchArtifact.
@@ -218,6 +235,8 @@ type HostServiceHandler interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
+	// Returns the services whose snapshot the host lacks because their app has failed to boot.
+	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
 	// DescribeSnapshot describes a stored snapshot, or fails with NOT_FOUND.
@@ -249,6 +268,12 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 		HostServiceReplicateSnapshotProcedure,
 		svc.ReplicateSnapshot,
 		connect.WithSchema(hostServiceMethods.ByName("ReplicateSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	hostServiceListFailedRebuildsHandler := connect.NewUnaryHandler(
+		HostServiceListFailedRebuildsProcedure,
+		svc.ListFailedRebuilds,
+		connect.WithSchema(hostServiceMethods.ByName("ListFailedRebuilds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	hostServicePrefetchArtifactHandler := connect.NewUnaryHandler(
@@ -293,6 +318,8 @@ func NewHostServiceHandler(svc HostServiceHandler, opts ...connect.HandlerOption
 			hostServiceBuildSnapshotHandler.ServeHTTP(w, r)
 		case HostServiceReplicateSnapshotProcedure:
 			hostServiceReplicateSnapshotHandler.ServeHTTP(w, r)
+		case HostServiceListFailedRebuildsProcedure:
+			hostServiceListFailedRebuildsHandler.ServeHTTP(w, r)
 		case HostServicePrefetchArtifactProcedure:
 			hostServicePrefetchArtifactHandler.ServeHTTP(w, r)
 		case HostServiceDescribeSnapshotProcedure:
@@ -320,6 +347,10 @@ func (UnimplementedHostServiceHandler) BuildSnapshot(context.Context, *connect.R
 
 func (UnimplementedHostServiceHandler) ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ReplicateSnapshot is not implemented"))
+}
+
+func (UnimplementedHostServiceHandler) ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cirrus.host.v1.HostService.ListFailedRebuilds is not implemented"))
 }
 
 func (UnimplementedHostServiceHandler) PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error) {
