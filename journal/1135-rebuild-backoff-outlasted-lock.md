@@ -7,7 +7,8 @@
 **Fix.** A move of the service's home ends the back-off. A build that fails after such a move is repeated once, since wakes have joined it.
 
 **Gap.** The `procedures` tester's apps exit if the lock is taken, and need 1 s to shut down. The build after the move failed too, and kept the back-off at 30 s: refusals lasted up to 34 s. A move now resets it to 2 s.
+With that alone, two of eight services were still refused for 24 and 32 s. An instance can also run on a replica that is not the home, so the drain or stop of any replica counts like a move.
 
-**Tests.** `TestMoveOfTheHomeRepeatsAFailedRebuild`, `TestMoveOfTheHomeResetsTheRebuildBackoff`.
+**Tests.** `TestMoveOfTheHomeRepeatsAFailedRebuild`, `TestMoveOfTheHomeResetsTheRebuildBackoff`, `TestDrainAndStopOfAReplicaEndTheRebuildBackoff`.
 
-**Cost.** Up to five earlier boots of a failing app for each move of its home.
+**Cost.** Up to five earlier boots of a failing app for each such change.

@@ -3,12 +3,14 @@ package provision
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/model/naming"
@@ -76,20 +78,31 @@ func (p *Provisioner) rebuildLocally(request Request) error {
 		if p.verifySnapshot(key) == nil {
 			return nil, nil
 		}
-		_, shard := p.config.Catalog.FindService(request.ServiceKey)
-		if err := p.rebuildFailures.checkBackoff(key, shard.GetHome()); err != nil {
+		placement := p.formatPlacement(request.ServiceKey)
+		if err := p.rebuildFailures.checkBackoff(key, placement); err != nil {
 			return nil, err
 		}
 		defer p.mayHaveGarbage.Store(true)
 		err := p.buildSnapshot(request)
 		// The wakes that followed a new home have joined a build that the previous one may have made fail.
-		if _, current := p.config.Catalog.FindService(request.ServiceKey); current.GetHome() != shard.GetHome() && DescribeBuildFailure(err) != nil {
-			shard, err = current, p.buildSnapshot(request)
+		if current := p.formatPlacement(request.ServiceKey); current != placement && DescribeBuildFailure(err) != nil {
+			placement, err = current, p.buildSnapshot(request)
 		}
-		p.rebuildFailures.recordResult(key, shard.GetHome(), err)
+		p.rebuildFailures.recordResult(key, placement, err)
 		return nil, err
 	})
 	return err
+}
+
+// formatPlacement returns a value that changes when the service's home moves, and when one of its replicas drains or stops.
+func (p *Provisioner) formatPlacement(serviceKey string) string {
+	_, shard := p.config.Catalog.FindService(serviceKey)
+	placement := []byte(shard.GetHome())
+	for _, name := range shard.GetReplicas() {
+		record := p.config.FindNode(name)
+		placement = fmt.Appendf(placement, " %s:%t:%t", name, record.GetDraining(), record.GetState() >= clusterv1.NodeState_NODE_STATE_DEAD)
+	}
+	return string(placement)
 }
 
 // rebuildFailures holds, by snapshot key, the apps whose last rebuild failed.
@@ -102,22 +115,22 @@ type rebuildFailure struct {
 	err       error
 	backoff   time.Duration
 	retryTime time.Time
-	// home is the service's home at the start of the build. A change ends the back-off,
-	// because an instance there may have held a lock that the boot needs.
-	home string
+	// placement is from formatPlacement at the start of the build. A change ends the back-off,
+	// because an instance on another replica may have held a lock that the boot needs.
+	placement string
 }
 
-func (f *rebuildFailures) checkBackoff(key, home string) error {
+func (f *rebuildFailures) checkBackoff(key, placement string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if failure := f.byKey[key]; failure.home == home && time.Now().Before(failure.retryTime) {
+	if failure := f.byKey[key]; failure.placement == placement && time.Now().Before(failure.retryTime) {
 		return failure.err
 	}
 	return nil
 }
 
 // recordResult ignores an error of the platform, after which the app has not run or has not failed.
-func (f *rebuildFailures) recordResult(key, home string, err error) {
+func (f *rebuildFailures) recordResult(key, placement string, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if err == nil {
@@ -130,11 +143,11 @@ func (f *rebuildFailures) recordResult(key, home string, err error) {
 		f.byKey = map[string]rebuildFailure{}
 	}
 	backoff := minRebuildBackoff
-	// After a move, the instance on the previous home may still be shutting down.
-	if previous := f.byKey[key]; previous.home == home {
+	// After a change, the instance on the other replica may still be shutting down.
+	if previous := f.byKey[key]; previous.placement == placement {
 		backoff = min(max(2*previous.backoff, minRebuildBackoff), maxRebuildBackoff)
 	}
-	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff), home: home}
+	f.byKey[key] = rebuildFailure{err: err, backoff: backoff, retryTime: time.Now().Add(backoff), placement: placement}
 }
 
 func (f *rebuildFailures) retainKeys(isReferenced map[string]bool) {

@@ -121,3 +121,17 @@ func TestMoveOfTheHomeResetsTheRebuildBackoff(t *testing.T) {
 		require.NoError(t, failures.checkBackoff("key", "home"))
 	})
 }
+
+func TestDrainAndStopOfAReplicaEndTheRebuildBackoff(t *testing.T) {
+	cluster, fake := newTestCluster(t), &fakedriver.Driver{BeforeBuild: func(driver.BuildSpec) error { return errDatabaseDown }}
+	provisioner := cluster.addHost("a", fake)
+	for index, record := range []*clusterv1.NodeRecord{
+		{State: clusterv1.NodeState_NODE_STATE_ACTIVE},
+		{State: clusterv1.NodeState_NODE_STATE_ACTIVE, Draining: true},
+		{State: clusterv1.NodeState_NODE_STATE_DEAD, Draining: true},
+	} {
+		cluster.nodes["b"] = record
+		require.ErrorContains(t, provisioner.rebuildLocally(testRequest), "the database is down")
+		require.EqualValues(t, index+1, fake.BuildCount.Load())
+	}
+}
