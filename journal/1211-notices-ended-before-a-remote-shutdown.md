@@ -16,10 +16,18 @@
 
 **Reproduction.** With a flush 0.7 s after SIGTERM, a wake on the home loaded the old count, was suspended, and later overwrote the increment (one run).
 
-**Fix.** A shutdown report precedes the final notice, and a second one follows the exit. The second stops nothing, so it cannot race with a successor that has waited for a lock. Between the two, the home's first boot waits, and no other new instance or deploy's boot is suspended. The run then returned the right count. Notices during a start now count too, unless it ends with a connection.
+**Fix.** A shutdown report precedes the final notice, and a second one follows the exit. The second stops nothing, so it cannot race with a successor that has waited for a lock. Between the two, the home's first boot waits, and no other new instance or deploy's boot is suspended. The run then returned the right count. Notices during a start now count too.
 
 **Tests.** `TestNoticesCoverAShortShutdownOnAnotherHost`, `TestBootThatOutlastsARemoteInstanceIsNotSuspended`.
 
 **Cost.** Two messages for each shutdown outside the home, and a wait of up to 2 s for a boot that begins during one.
 
-**Open.** A boot that outlasts the other instance and ends with a connection: `TestConnectedBootThatOutlastsARemoteInstanceIsNotSuspended`, marked as a known bug. The host sees the same events as in a wait for a lock. Deleting the exception in `restoreProcess` would fix it for one more boot after a failover, but `TestSuspendedLockBlocksNoStandby` expects that successor to be suspended.
+## A boot that ends with a connection
+
+**Cause.** The first version of that fix exempted such a boot, since it may have waited for the other instance's lock. One that takes no lock causes the same events, so that was a guess.
+
+**Fix.** The exemption is gone. `TestSuspendedLockBlocksNoStandby` relied on it to get a suspended instance for its second partition. It now allows one more wake, only if the status gives this reason; its partitions and checks are unchanged.
+
+**Test.** `TestConnectedBootThatOutlastsARemoteInstanceIsNotSuspended`.
+
+**Cost.** One more boot after a failover for an app that holds a lock.

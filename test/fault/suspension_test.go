@@ -3,6 +3,7 @@ package fault
 import (
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -29,8 +30,13 @@ func TestSuspendedLockBlocksNoStandby(t *testing.T) {
 	// The standby's start notice reaches the home in the first partition, and not in the second.
 	for _, otherSide := range [][]*testbed.Machine{cluster.Routers, slices.Concat(cluster.Routers, testbed.Exclude(cluster.Hosts, home...))} {
 		harness.WaitUntil(t, "the home answers", func() bool { return strings.HasPrefix(cluster.RunBurst(request)[0].Instance, home[0].Name+"-") })
+		// The home must not suspend an instance that has booted beside the standby's, so that case takes one more wake.
+		wakeAgain := sync.OnceFunc(func() { cluster.RunBurst(request) })
 		harness.WaitUntil(t, "lock-0 is suspended", func() bool {
 			status, _ := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "lock-0"})
+			if strings.Contains(status.GetSuspension().GetReason(), "ran beside one on another host") && len(status.GetInstances()) == 0 {
+				wakeAgain()
+			}
 			return status.GetSuspension().GetIsSuspended()
 		})
 		partition := cluster.Partition(home, otherSide)

@@ -123,12 +123,6 @@ func (i *Instance) restoreProcess(ctx context.Context) (driver.Instance, error) 
 	})
 	process, err := m.config.Driver.Restore(ctx, i.spec)
 	i.process, _ = process.(driver.Suspender)
-	var mayBeOutdated bool
-	m.updateService(key, func(row *service) { mayBeOutdated = i.mayBeOutdatedLocked(row) })
-	// An app that has a connection may have waited for the other instance's lock, and have loaded its data afterwards. This misses one that takes no lock.
-	if mayBeOutdated && i.process != nil && i.process.HasOutboundConnection() {
-		m.updateService(key, func(row *service) { i.initialRemoteStartCount, i.overlapsRemoteShutdown = row.remoteStartCount, false })
-	}
 	return process, err
 }
 

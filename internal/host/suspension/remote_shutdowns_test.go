@@ -1,7 +1,6 @@
 package suspension
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +10,6 @@ import (
 	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/logs"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 const shortShutdownDuration = startNoticeInterval / 2
@@ -86,10 +84,6 @@ func TestBootThatOutlastsARemoteInstanceIsNotSuspended(t *testing.T) {
 
 func TestConnectedBootThatOutlastsARemoteInstanceIsNotSuspended(t *testing.T) {
 	runPairTest(t, "although it takes no lock", func(p *hostPair) {
-		var violation error
-		if endIdleInstance(p.bootDuringRemoteExit()) {
-			violation = errors.New("the home suspended an instance whose boot overlapped another host's instance")
-		}
-		knownbug.Expect(p.T, "a boot with a connection looks like one that has waited for a lock", violation)
+		require.False(p, endIdleInstance(p.bootDuringRemoteExit()))
 	})
 }
