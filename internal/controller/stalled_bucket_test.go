@@ -33,6 +33,7 @@ func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
 		case strings.Contains(query.Get("prefix"), "blobs-v1/default/"):
 			stalledCount.Add(1)
 			<-r.Context().Done()
+			stalledCount.Add(-1)
 		default:
 			w.WriteHeader(http.StatusForbidden)
 		}
@@ -59,4 +60,6 @@ func TestStalledBucketBlocksNoDownloadFromDisk(t *testing.T) {
 	}
 	harness.WaitUntil(t, "the downloads wait for the bucket", func() bool { return stalledCount.Load() >= hostSlotCount })
 	require.Equal(t, "content", c.fetchApp("web"))
+	// The margin covers the controller's own requests, and a retry that overlaps a canceled request.
+	require.LessOrEqual(t, int(stalledCount.Load()), 3*hostSlotCount, "downloads without a slot have reached the bucket")
 }

@@ -60,6 +60,27 @@ func TestRouterExitsOnlyAfterItsHostHasConfirmedAReset(t *testing.T) {
 	harness.WaitUntil(t, "the router has exited", hasExited)
 }
 
+// A lease ends before the router has its last bytes, which an earlier exit would lose.
+func TestStoppingHostWaitsForAPausedRouter(t *testing.T) {
+	t.Parallel()
+	// The session of a paused router ends 20 s after its last input, which follows requestTime.
+	const minSessionLifetime = 16 * time.Second
+	cluster := startCluster(t)
+	hostPID := cluster.GetNode("host-0").PID
+	requestTime := time.Now()
+	waitForStatus(t, "200", cluster.GetNode("router-0").Address, "http://app.localhost/")
+
+	defer cluster.SignalNode("router-0", syscall.SIGCONT)
+	pauseNode(t, cluster, "router-0")
+	cluster.SignalNode("host-0", syscall.SIGTERM)
+	hasExited := func() bool { return syscall.Kill(hostPID, 0) != nil }
+	maySessionEnd := func() bool { return time.Since(requestTime) >= minSessionLifetime }
+	harness.WaitUntil(t, "the host has exited or its session may end", func() bool { return hasExited() || maySessionEnd() })
+	require.True(t, maySessionEnd(), "the host exited after %v, while its router was paused", time.Since(requestTime))
+	cluster.SignalNode("router-0", syscall.SIGCONT)
+	harness.WaitUntil(t, "the host has exited", hasExited)
+}
+
 // pauseNode returns once SIGSTOP has stopped every thread of the named node.
 func pauseNode(t *testing.T, cluster *harness.Cluster, name string) {
 	pid := cluster.GetNode(name).PID

@@ -1,6 +1,7 @@
 package relocation
 
 import (
+	"context"
 	"errors"
 	"net"
 	"testing"
@@ -70,4 +71,22 @@ func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestChangesWaitWhileAStoppedRouterCouldFindAHostWithALease(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	storetest.Put(t, s, s.FormerNodes, "host", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{Name: "host", Role: clusterv1.NodeRole_NODE_ROLE_HOST}})
+	storetest.Put(t, s, s.FormerNodes, "router", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{Name: "router", Role: clusterv1.NodeRole_NODE_ROLE_ROUTER}, IsStopped: true})
+	// With a canceled context, WaitForRouters returns an error exactly if it would wait.
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// routerSeenAt is in the future, so that the lease cannot expire during a stall of the test.
+	announcer := &Announcer{Store: s, routerSeenAt: time.Now().Add(time.Hour)}
+	require.ErrorIs(t, announcer.WaitForRouters(ctx), context.Canceled)
+	require.ErrorContains(t, announcer.CheckRegistration("host"), "admission leases")
+
+	announcer.routerSeenAt = time.Now().Add(-membership.DefaultTiming().FenceDelay() - minAnnounceInterval)
+	require.NoError(t, announcer.WaitForRouters(ctx))
+	require.NoError(t, announcer.CheckRegistration("host"))
 }

@@ -43,3 +43,25 @@ func TestQuiesceEndsWithTheSession(t *testing.T) {
 	})
 	f.server.Quiesce(t.Context())
 }
+
+// After its first pong, a router may still send a request's bytes without a lease.
+func TestQuiesceWaitsForARouterThatPausesAfterItsFirstPong(t *testing.T) {
+	f := newFixture(t, ProtocolHTTP1)
+	f.serveRaw(respondWith(okResponse, false))
+	f.performCall(getHead).requireComplete(t, "ok")
+	// An attempt is repeated if the second ping may have preceded the pause.
+	for isPausedInTime := false; !isPausedInTime; {
+		startTime, quiesced := time.Now(), make(chan struct{})
+		go func() {
+			f.server.Quiesce(t.Context())
+			close(quiesced)
+		}()
+		time.Sleep(quiescePeriod / 4)
+		f.routerLoop.Call(func() {
+			if isPausedInTime = time.Since(startTime) < quiescePeriod/2; isPausedInTime {
+				assert.Never(t, func() bool { return isSignaled(quiesced) }, 3*quiescePeriod, 10*time.Millisecond)
+			}
+		})
+		<-quiesced
+	}
+}
