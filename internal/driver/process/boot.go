@@ -56,6 +56,12 @@ func (d *Driver) bootInstance(ctx context.Context, plan *bootPlan, spec driver.R
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	if spec.SnapshotPath == "" && !options.omitsMACAddress {
+		if err := box.SetMACAddress(ctx, sandbox.NewMACAddress()); err != nil {
+			box.Discard()
+			return nil, classifyError(err)
+		}
+	}
 	preloadLayer, err := d.mountBootLayers(ctx, box, spec)
 	if err != nil {
 		box.Discard()

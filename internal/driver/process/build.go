@@ -204,16 +204,17 @@ func (b *build) bootApp(ctx context.Context) (*instance, error) {
 
 // bootWithOptionalAgent is Driver.bootInstance with the Java agent, if the app needs it and can load it.
 func (b *build) bootWithOptionalAgent(ctx context.Context, spec driver.RestoreSpec, prepare func(context.Context, *instance) error) (*instance, error) {
+	options := restoreOptions{omitsMACAddress: spec.SnapshotPath == "" && b.reportHazard(nil) == nil}
 	if needsJavaAgent(&b.spec) {
 		planWithAgent := b.plan
 		planWithAgent.Command = addJavaAgent(b.spec.Command)
-		app, err := b.driver.bootInstance(ctx, &planWithAgent, spec, restoreOptions{}, prepare)
+		app, err := b.driver.bootInstance(ctx, &planWithAgent, spec, options, prepare)
 		if err == nil || !javaAgentRefusal.MatchString(b.output.String()) {
 			return app, err
 		}
 		b.logChunk([]byte("cirrus: this JVM cannot load the warm-up agent; starting it again without the agent\n"))
 	}
-	return b.driver.bootInstance(ctx, &b.plan, spec, restoreOptions{}, prepare)
+	return b.driver.bootInstance(ctx, &b.plan, spec, options, prepare)
 }
 
 // patchFinder is checkpoint.Options.WhileStopped with a context.

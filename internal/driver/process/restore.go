@@ -21,11 +21,14 @@ const restoreTimeout = 30 * time.Second
 
 // restoreOptions are set only for the trials of a build and for a resume.
 type restoreOptions struct {
-	mode            plan.Mode
-	disablesEgress  bool
-	isolatesEgress  bool // see egress.Tenant.IsIsolated
-	isIdleResume    bool // see driver.Suspended.PrepareIdleResume
-	omitsSleep      bool // likewise
+	mode           plan.Mode
+	disablesEgress bool
+	isolatesEgress bool // see egress.Tenant.IsIsolated
+	isIdleResume   bool // see driver.Suspended.PrepareIdleResume
+	omitsSleep     bool // likewise
+	// omitsMACAddress is for a boot that may be cloned. A library then draws a random
+	// value, which the build detects, instead of caching an address for all clones.
+	omitsMACAddress bool
 	addedTimeAsleep time.Duration
 	connections     *egress.KeptConnections
 	withheldOutput  <-chan []byte

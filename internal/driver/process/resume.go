@@ -41,6 +41,7 @@ type suspendedInstance struct {
 	isIdleResume   bool
 	omitsSleep     bool
 	sources        sourceBaseline
+	macAddress     sandbox.MACAddress
 	cancelTrial    func()
 	systemFiles    []*retainedFile
 	withheldOutput <-chan []byte // see outputFilter
@@ -100,6 +101,9 @@ func (s *suspendedInstance) restoreImage(ctx context.Context, spec driver.Restor
 		return nil, classifyError(err)
 	}
 	usesReplacedFiles, err := s.driver.retained.mountReplacedFiles(ctx, box, s.systemFiles)
+	if err == nil {
+		err = box.SetMACAddress(ctx, s.macAddress)
+	}
 	if err != nil {
 		box.Discard()
 		return nil, classifyError(err)

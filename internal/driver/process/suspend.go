@@ -257,7 +257,7 @@ func (s *suspension) commitImage() error {
 	result.sources = s.instance.origin.sources
 	result.snapshot.hasUnansweredTimer.Store(s.instance.snapshot.hasUnansweredTimer.Load())
 	written.Realtime -= int64(s.instance.origin.omittedSleep)
-	result.snapshot.hostnames = s.instance.sandbox.Hostnames()
+	result.snapshot.hostnames, result.macAddress = s.instance.sandbox.Hostnames(), s.instance.sandbox.MACAddress()
 	result.snapshot.lastLoadBytes.Store(s.instance.snapshot.lastLoadBytes.Load())
 	result.snapshot.metadata, result.snapshot.manifest, result.connections = written.Metadata, new(s.manifest), s.pause.Detach()
 	return nil

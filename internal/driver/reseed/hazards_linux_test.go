@@ -78,6 +78,8 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 			http.createServer((_, response) => response.end(new ObjectId().toString().slice(8))).listen(8080)'`, "bson", ""},
 		"Node first use in a request":   {runNode(`const { randomUUID } = require("crypto")`, "randomUUID()"), "", ""},
 		"Node seed from Math.random":    {runNode("let counter = Math.random()", "counter++"), `"Math.random"`, ""},
+		"Node MAC address prefix":       {runNode(`const { mac } = os.networkInterfaces().lo[0]`, "mac"), `"os.networkInterfaces"`, ""},
+		"Node MAC address in a request": {runNode(`const { address } = os.networkInterfaces().lo[0]`, "os.networkInterfaces().lo[0].mac"), "", ""},
 		"Node pool":                     {runNode(`const a = require("crypto").randomFillSync(Buffer.alloc(64))`, `a.toString("hex")`), `"randomFillSync"`, ""},
 		"Node Web Crypto pool":          {runNode(`const a = require("crypto").getRandomValues(new Uint8Array(64))`, "a"), `"getRandomValues"`, ""},
 		"Node prefix from an import":    {runNode(`const a = import("node:crypto").then(({ randomUUID }) => randomUUID())`, "await a"), `"randomUUID"`, ""},

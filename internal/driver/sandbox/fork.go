@@ -26,6 +26,13 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		program, s.oomKillCount = p.recycleProgram, s.countOOMKills()
 	}
 	s.isUsed = true // after a failure the slot is destroyed
+	var macAddress MACAddress
+	if use == useForRestore {
+		macAddress = NewMACAddress() // The slot's previous address may belong to a suspended instance.
+		if err := setLoopbackAddress(ctx, s.slotParent, macAddress); err != nil {
+			return nil, err
+		}
+	}
 	channel, err := s.slotParent.Fork(program)
 	if err != nil {
 		return nil, err
@@ -34,7 +41,7 @@ func (p *Pool) forkSandbox(ctx context.Context, s *slot, use sandboxUse) (*Sandb
 		channel.Close()
 		return nil, explainFirstReply(err)
 	}
-	sandbox := &Sandbox{pool: p, slot: s, channel: channel, process: noProcess, releasePermit: func() {}, releaseEndpoint: func() {}}
+	sandbox := &Sandbox{pool: p, slot: s, channel: channel, macAddress: macAddress, process: noProcess, releasePermit: func() {}, releaseEndpoint: func() {}}
 	if use == useForRestore {
 		sandbox.target = restore.NewTarget(channel)
 		s.raiseCPUWeight()

@@ -46,6 +46,7 @@ type Sandbox struct {
 	scratch       int // descriptor of the root of the scratch filesystem
 	view          resourceview.View
 	hostnames     Hostnames
+	macAddress    MACAddress
 
 	cpuMillicores int
 	// These are set when the app's directory is mounted, if the pool has an artifact file system.

@@ -1,4 +1,4 @@
-// Records the first call of Math.random or of a random function of node:crypto, for the host to find in memory.
+// Records the first call of Math.random or of a random function of node:crypto, or read of a MAC address, for the host to find in memory.
 // The result may be a pool, a seed or a prefix of identifiers, which all clones would share.
 "use strict";
 
@@ -164,6 +164,27 @@ for (const name of Object.keys(nodeCrypto)) {
 }
 const webCryptoPrototype = Object.getPrototypeOf(nodeCrypto.webcrypto);
 for (const name of ["getRandomValues", "randomUUID"]) trackFunction(webCryptoPrototype, name, webCryptoPrototype[name]);
+
+// Servers list the interfaces to log their IP addresses, so only a read of `mac` counts.
+const os = require("node:os");
+os.networkInterfaces = new Proxy(os.networkInterfaces, {
+  apply(target) {
+    const interfaces = target();
+    for (const address of hasCall ? [] : Object.values(interfaces).flatMap((addresses) => addresses ?? [])) {
+      let { mac } = address;
+      Object.defineProperty(address, "mac", {
+        get: function getMacAddress() {
+          recordCall("os.networkInterfaces", getMacAddress);
+          return mac;
+        },
+        set(value) {
+          mac = value;
+        },
+      });
+    }
+    return interfaces;
+  },
+});
 require("node:module").syncBuiltinESMExports();
 
 process.on("worker", (worker) => {
