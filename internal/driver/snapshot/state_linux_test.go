@@ -33,7 +33,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"client_connection", "file_metadata", "guard_pages", "cpu_time",
 		"named_semaphore", "kernel_settings", "library_identity", "exited_leaders", "next_pid", "shared_port",
 		"fifo_without_writer", "unnamed_file", "disarmed_watch", "mapping_lock", "scratch_mode", "advice_after_mremap",
-		"task_files", "execution_seal", "many_descriptors",
+		"task_files", "execution_seal", "many_descriptors", "mremap_near_limits",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"cmp"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -42,15 +43,18 @@ func selectRegions(areas []procfs.Area, addresses image.Range, imageFile procfs.
 	return slices.DeleteFunc(regions, func(r region) bool { return len(r.mapped) == 0 && len(r.anonymous) == 1 })
 }
 
-const anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+const (
+	anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
+	readWrite      = unix.PROT_READ | unix.PROT_WRITE
+)
 
 func replaceWithZeros(thread *tracee.Thread, r region) error {
 	_, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
 	return err
 }
 
-// copyToAnonymous fills a new anonymous area with the content of r, and moves it
-// over r. The new pages are charged to the app's cgroup.
+// copyToAnonymous converts r in place, since a second copy would count against RLIMIT_AS,
+// RLIMIT_DATA and the memory limit. The new pages are charged to the app's cgroup.
 func copyToAnonymous(thread *tracee.Thread, r region) error {
 	var memory *procfs.Memory
 	var areas []procfs.Area
@@ -71,42 +75,50 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 		}
 		sources = append(sources, pages.Private...)
 	}
-	const readWrite = unix.PROT_READ | unix.PROT_WRITE
-	destination, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, 0, r.Size(), readWrite, anonymousFlags)
-	if err != nil {
+	slices.SortFunc(sources, func(left, right image.Range) int { return cmp.Compare(left.Start, right.Start) })
+	if err := replacePages(thread, memory, r.Range, sources); err != nil {
 		return err
-	}
-	for _, source := range sources {
-		if err := movePages(thread, memory, source, destination+source.Start-r.Start); err != nil {
-			return err
-		}
 	}
 	if r.protection != readWrite {
-		if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MPROTECT, destination, r.Size(), uint64(r.protection)); err != nil {
+		if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MPROTECT, r.Start, r.Size(), uint64(r.protection)); err != nil {
 			return err
 		}
-	}
-	if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MREMAP, destination, r.Size(), r.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, r.Start); err != nil {
-		return err
 	}
 	return repeatAdvice(thread, areas, r.Range)
 }
 
-// movePages frees source while it copies it, so that the app's memory use does not double.
-func movePages(thread *tracee.Thread, memory *procfs.Memory, source image.Range, destination uint64) error {
+// replacePages maps writable anonymous memory over addresses, and keeps the content of the sorted ranges
+// sources. It maps chunks in ascending order, so that the kernel merges each into its predecessor.
+func replacePages(thread *tracee.Thread, memory *procfs.Memory, addresses image.Range, sources []image.Range) error {
 	const chunkSize = 2 << 20
-	for start := source.Start; start < source.End; start += chunkSize {
-		chunk := image.Range{Start: start, End: min(start+chunkSize, source.End)}
-		if err := memory.VisitNonzeroPages(chunk, func(address uint64, page []byte) error {
-			_, err := memory.WriteAt(page, int64(destination+address-source.Start))
-			return err
-		}); err != nil {
-			return err
+	content := make([]byte, 0, min(chunkSize, addresses.Size()))
+	var pageAddresses []uint64 // of the pages in content
+	remaining := addresses
+	for _, source := range sources {
+		for start := source.Start; start < source.End; start += chunkSize {
+			chunk := image.Range{Start: start, End: min(start+chunkSize, source.End)}
+			content, pageAddresses = content[:0], pageAddresses[:0]
+			if err := memory.VisitNonzeroPages(chunk, func(address uint64, page []byte) error {
+				content, pageAddresses = append(content, page...), append(pageAddresses, address)
+				return nil
+			}); err != nil {
+				return err
+			}
+			if err := replaceWithZeros(thread, region{Range: image.Range{Start: remaining.Start, End: chunk.End}, protection: readWrite}); err != nil {
+				return err
+			}
+			remaining.Start = chunk.End
+			for index, address := range pageAddresses {
+				if _, err := memory.WriteAt(content[index*image.PageSize:][:image.PageSize], int64(address)); err != nil {
+					return err
+				}
+			}
 		}
-		// It fails for locked pages, which the final mremap frees.
-		_, _ = thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MADVISE, chunk.Start, chunk.Size(), unix.MADV_DONTNEED)
 	}
-	return nil
+	if remaining.Size() == 0 {
+		return nil
+	}
+	return replaceWithZeros(thread, region{Range: remaining, protection: readWrite})
 }
 
 // repeatAdvice gives each part of addresses the advice of the area that it has replaced.

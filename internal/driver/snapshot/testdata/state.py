@@ -636,6 +636,20 @@ def check_advice_after_mremap():
     assert (memory[0], wait_for_exit(start_child(lambda: memory[0]))) == (42, 0)
 
 
+def check_mremap_near_limits():
+    size = 32 << 20
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    content = os.urandom(size // mmap.PAGESIZE)
+    memory[::mmap.PAGESIZE] = content
+    yield
+    status = Path("/proc/self/status").read_text().split()
+    for limit, field in (resource.RLIMIT_AS, "VmSize:"), (resource.RLIMIT_DATA, "VmData:"):
+        limit_bytes = int(status[status.index(field) + 1]) * 1024 + size // 2
+        resource.setrlimit(limit, (limit_bytes, limit_bytes))
+    memory.resize(size + (1 << 20))
+    assert memory[:size:mmap.PAGESIZE] == content
+
+
 def check_remaining_time():
     """Each thread repeats its call with the remaining time, as sleep(1) does."""
     def wait(seconds, number, build_arguments):
