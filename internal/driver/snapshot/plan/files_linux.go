@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 
 	"golang.org/x/sys/unix"
 
@@ -109,9 +110,18 @@ func (c *compiler) openFile(file *image.File, target int) {
 
 func (c *compiler) fillPipe(writer syscallvm.Value, file *image.File) {
 	const defaultCapacity = 16 * image.PageSize
-	// A user with many pipes gets smaller ones, into which the data may not fit.
-	if file.Capacity != defaultCapacity || len(file.Queue) > 0 {
-		c.Call("set the pipe capacity", unix.SYS_FCNTL, writer, unix.F_SETPIPE_SZ, file.Capacity)
+	// Above fs.pipe-user-pages-soft, a user's new pipes have minPageCount pages and cannot grow.
+	const minPageCount = 2
+	pageCount := 0
+	for _, content := range file.Queue {
+		pageCount += (len(content) + image.PageSize - 1) / image.PageSize
+	}
+	if file.Capacity != defaultCapacity || pageCount > minPageCount {
+		resized := c.NewLabel()
+		c.JumpIfEqual(c.Try("set the pipe capacity", unix.SYS_FCNTL, writer, unix.F_SETPIPE_SZ, file.Capacity), file.Capacity, resized)
+		// ENFILE, the error of pipe2 at the hard limit, tells the host that a later restore may succeed.
+		c.Fail(fmt.Sprintf("set a pipe's capacity to %d bytes within fs.pipe-user-pages-soft and fs.pipe-max-size", file.Capacity), unix.ENFILE)
+		c.Bind(resized)
 	}
 	for _, content := range file.Queue {
 		c.CallExpect("refill a pipe", uint64(len(content)), unix.SYS_WRITE, writer, content, len(content))
