@@ -129,6 +129,15 @@ func TestSuspendedInstanceStopsGracefully(t *testing.T) {
 	s.waitUntilNothingRemains()
 }
 
+func TestDrainOfTheOnlyHostStopsItsSuspendedInstance(t *testing.T) {
+	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	if s == nil {
+		return
+	}
+	s.requireGracefulStop(1, func() { s.cluster.RunCommand(t, "node", "drain", "host-0") })
+	s.waitUntilNothingRemains()
+}
+
 func TestLockOfASuspendedInstanceBlocksNoFailover(t *testing.T) {
 	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 3, Arguments: []string{"--restart=false"}})
 	if s == nil {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -67,12 +68,15 @@ type Manager struct {
 	writtenBytes         prometheus.Counter
 	// retrySignal ends the delay of one stop that waits for memory.
 	retrySignal chan struct{}
+	// isDrainedWithoutSuccessor follows hosts. Unlike isDraining, it can become false again.
+	isDrainedWithoutSuccessor atomic.Bool
 
 	mutex             sync.Mutex
-	services          map[string]*service    // has no row for which isEmpty is true
-	probedHosts       map[string]bool        // those for which probeHost runs
-	noticeSequence    uint64                 // that of the latest notice to a home
-	startQueries      map[uint64]*startQuery // by ID
+	services          map[string]*service              // has no row for which isEmpty is true
+	probedHosts       map[string]bool                  // those for which probeHost runs
+	noticeSequence    uint64                           // that of the latest notice to a home
+	startQueries      map[uint64]*startQuery           // by ID
+	hosts             map[string]*clusterv1.NodeRecord // the active ones, by name
 	isDraining        bool
 	admissionDeadline time.Duration
 	admissionTimer    *time.Timer
@@ -130,6 +134,7 @@ func New(config Config) *Manager {
 		services:     map[string]*service{},
 		startQueries: map[uint64]*startQuery{},
 		probedHosts:  map[string]bool{},
+		hosts:        map[string]*clusterv1.NodeRecord{},
 		retrySignal:  make(chan struct{}, 1),
 		saveSlots:    semaphore.NewWeighted(int64(max(2, runtime.NumCPU()/2))),
 		stopSlots:    semaphore.NewWeighted(int64(max(8, 2*runtime.NumCPU()))),

@@ -266,6 +266,28 @@ func TestEachCauseStopsASuspendedInstanceGracefully(t *testing.T) {
 	}
 }
 
+func TestDrainedHomeKeepsNoSuspendedInstance(t *testing.T) {
+	runTest(t, "until the drain is canceled", func(f *fixture) {
+		setDraining := func(hostName string, isDraining bool) {
+			f.applyToCatalog(&clusterclient.Update{Nodes: []*clusterv1.NodeRecord{{
+				Name: hostName, Role: clusterv1.NodeRole_NODE_ROLE_HOST, State: clusterv1.NodeState_NODE_STATE_ACTIVE, Draining: isDraining,
+			}}})
+		}
+		require.True(f, endIdleInstance(f.startInstance()))
+		setDraining("other", false)
+		setDraining("host", true)
+		f.requireCalls("start", "suspend") // The home is about to move.
+
+		setDraining("other", true)
+		f.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s")
+		require.False(f, endIdleInstance(f.startInstance()))
+		require.Equal(f, errDrained.Error(), f.getReason())
+
+		setDraining("host", false)
+		require.True(f, endIdleInstance(f.startInstance()))
+	})
+}
+
 func TestRefusedInstanceIsLeftToItsOwner(t *testing.T) {
 	for expectedReason, prepare := range map[string]func(*fixture){
 		"share of the host's disk":   func(f *fixture) { f.app.cost.DiskBytes = 90 },

@@ -33,6 +33,7 @@ const (
 
 var (
 	errDraining   = errors.New("the host is shutting down")
+	errDrained    = errors.New("the host is drained")
 	errFenced     = errors.New("the host has lost its admission lease")
 	errBooting    = errors.New("a deploy or a rebuild boots the app")
 	errNotHome    = errors.New("the host is not the service's home")
@@ -48,6 +49,8 @@ func (m *Manager) checkRevision(key string, number naming.Revision) error {
 	switch {
 	case !m.config.Catalog.IsHome(shard):
 		return errNotHome
+	case m.isDrainedWithoutSuccessor.Load():
+		return errDrained
 	case index < 0 || !revisions[index].HasTraffic():
 		return errNoTraffic
 	case revisions[index].GetSettings().SuspendMode == clusterv1.SuspendMode_SUSPEND_MODE_NEVER:

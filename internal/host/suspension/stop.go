@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/driver"
 )
@@ -31,6 +32,7 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	for _, record := range update.Services {
 		keys = append(keys, record.Key)
 	}
+	m.applyNodeRecords(update.Nodes)
 	if len(update.Nodes)+len(update.Shards)+len(update.DroppedShards) > 0 {
 		m.mutex.Lock()
 		for key := range m.services {
@@ -55,6 +57,25 @@ func (m *Manager) ApplyUpdate(update *clusterclient.Update) {
 	}
 }
 
+// applyNodeRecords detects a drain that moves no home. In any other drain, the
+// move must precede the stops, so that their shutdown reports reach the new home.
+func (m *Manager) applyNodeRecords(records []*clusterv1.NodeRecord) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, record := range records {
+		if record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && record.State == clusterv1.NodeState_NODE_STATE_ACTIVE {
+			m.hosts[record.Name] = record
+		} else {
+			delete(m.hosts, record.Name)
+		}
+	}
+	hasSuccessor := false
+	for _, record := range m.hosts {
+		hasSuccessor = hasSuccessor || !record.Draining && record.Problem == ""
+	}
+	m.isDrainedWithoutSuccessor.Store(m.hosts[m.config.HostName].GetDraining() && !hasSuccessor)
+}
+
 func (m *Manager) stopIfDisallowedLocked(row *service) {
 	e := row.entry
 	if e.commitTimer != nil {
@@ -63,7 +84,7 @@ func (m *Manager) stopIfDisallowedLocked(row *service) {
 			e.commitTimer = nil
 		}
 	}
-	if err := m.checkRevision(e.ServiceKey, e.Revision); err != nil && (e.commitTimer == nil || errors.Is(err, errNotHome)) {
+	if err := m.checkRevision(e.ServiceKey, e.Revision); err != nil && (e.commitTimer == nil || errors.Is(err, errNotHome) || errors.Is(err, errDrained)) {
 		m.stopEntryLocked(row, err)
 	}
 }
