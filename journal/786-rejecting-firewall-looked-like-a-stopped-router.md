@@ -8,4 +8,8 @@
 
 **Test.** `TestRouterWithOpenClientPortIsNotStopped`.
 
-**Cost.** A firewall that rejects both ports still looks like a stopped router. Backups of earlier releases have no client address, so their routers get the earlier test.
+**Second fix.** A firewall that rejected both ports still looked like a stopped router, and backups of earlier releases have no client address. Now no refusal from another machine proves that a router has stopped (`TestRemoteRouterThatRefusesConnectionsBlocksChanges`, which declares a loopback address remote).
+
+**Cost.** After a restore or recovery, a stopped router on another machine is treated like one whose machine is off. It blocks changes until it starts or is removed. If a host is missing too, the hosts that have moved wait.
+
+**Open.** Refusals from the controller's own machine still count, so that a restore on a single machine needs no removals. A firewall that rejects local connections defeats that: `TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped`. Reading the kernel's list of listeners was not tried.

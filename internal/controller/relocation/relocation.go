@@ -44,6 +44,9 @@ type Announcer struct {
 	// ListControllers returns the controllers' cluster addresses.
 	ListControllers func() []string
 
+	// isLocalIP replaces the function of that name in tests. It may be nil.
+	isLocalIP func(net.IP) bool
+
 	// answers maps the name of each node that is being called to its last answer.
 	answers sync.Map
 	// hasAnyMoved is set once a former node has followed this cluster.
@@ -68,7 +71,8 @@ const (
 type answer struct {
 	state nodeState
 	err   error
-	// isFiltered means that a router's cluster port refuses connections, but its port for clients does not.
+	// isFiltered means that a router's cluster port refuses connections, and a firewall may be the
+	// cause: the router is on another machine, or its port for clients does not refuse them.
 	isFiltered bool
 }
 
@@ -112,7 +116,10 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 			last.state = stateRefused
 		}
 		isRefused := errors.Is(err, syscall.ECONNREFUSED)
-		if address := record.Node.ClientAddress; isRefused && address != "" && !isRefusingConnections(ctx, address) {
+		if isRefused && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && !a.hasDialedLocalAddress(err) {
+			isRefused, last.isFiltered = false, true
+			last.err = fmt.Errorf("%w, so the router is stopped or a firewall rejects this controller; start it, allow this controller, or run cirrus node remove", err)
+		} else if address := record.Node.ClientAddress; isRefused && address != "" && !isRefusingConnections(ctx, address) {
 			isRefused, last.isFiltered = false, true
 			last.err = fmt.Errorf("%w, but %s does not refuse connections, so a firewall may reject this controller", err, address)
 		}
@@ -134,6 +141,28 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		}
 		sleepFor(ctx, interval)
 	}
+}
+
+// hasDialedLocalAddress reports whether dialErr is the failure of a connection to this machine.
+func (a *Announcer) hasDialedLocalAddress(dialErr error) bool {
+	var opErr *net.OpError
+	if !errors.As(dialErr, &opErr) {
+		return false
+	}
+	isLocal := a.isLocalIP
+	if isLocal == nil {
+		isLocal = isLocalIP
+	}
+	address, isTCP := opErr.Addr.(*net.TCPAddr)
+	return isTCP && isLocal(address.IP)
+}
+
+func isLocalIP(ip net.IP) bool {
+	addresses, _ := net.InterfaceAddrs() // After an error, only loopback addresses count as local.
+	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		network, isIP := address.(*net.IPNet)
+		return isIP && network.IP.Equal(ip)
+	})
 }
 
 func isRefusingConnections(ctx context.Context, address string) bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,46 @@ func TestRouterWithOpenClientPortIsNotStopped(t *testing.T) {
 	require.Equal(t, []string{"filtered"}, announcer.surveyFormerCluster().pendingRouters)
 }
 
+func TestRemoteRouterThatRefusesConnectionsBlocksChanges(t *testing.T) {
+	t.Parallel()
+	s, localIP, remoteIP := storetest.Open(t), controllertest.NewLoopbackIP(), controllertest.NewLoopbackIP()
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	for _, router := range []*clusterv1.NodeEndpoint{
+		{Name: "local", ClusterAddress: localIP + ":1", ClientAddress: localIP + ":2"},
+		{Name: "remote", ClusterAddress: remoteIP + ":1", ClientAddress: remoteIP + ":2"},
+		{Name: "remote-of-earlier-release", ClusterAddress: remoteIP + ":1"},
+	} {
+		router.Role = clusterv1.NodeRole_NODE_ROLE_ROUTER
+		storetest.Put(t, s, s.FormerNodes, router.Name, &clusterv1.FormerNodeRecord{Node: router})
+	}
+	announcer := &Announcer{
+		Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil },
+		isLocalIP: func(ip net.IP) bool { return ip.String() == localIP },
+	}
+	go func() { _ = announcer.Run(t.Context()) }()
+	harness.WaitUntil(t, "the local router counts as stopped", func() bool { return s.FormerNodes.Get("local").IsStopped })
+	remoteNames := []string{"remote", "remote-of-earlier-release"}
+	require.Equal(t, remoteNames, announcer.surveyFormerCluster().pendingRouters)
+	for _, name := range remoteNames {
+		harness.WaitUntil(t, "the problem names the firewall", func() bool {
+			return strings.Contains(announcer.DescribeProblem(name), "a firewall rejects this controller")
+		})
+		_, err := announcer.RemoveNode(t.Context(), name)
+		require.NoError(t, err)
+	}
+	require.NoError(t, announcer.WaitForRouters(t.Context()))
+}
+
+func TestIsLocalIP(t *testing.T) {
+	addresses, err := net.InterfaceAddrs()
+	require.NoError(t, err)
+	for _, address := range addresses {
+		require.True(t, isLocalIP(address.(*net.IPNet).IP), address)
+	}
+	require.True(t, isLocalIP(net.ParseIP("127.1.2.3")))
+	require.False(t, isLocalIP(net.ParseIP("203.0.113.77")))
+}
+
 func TestRegisteredRouterIsCalledUntilItIsRemoved(t *testing.T) {
 	t.Parallel()
 	s, role := storetest.Open(t), clusterv1.NodeRole_NODE_ROLE_ROUTER
@@ -63,7 +104,7 @@ func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
 	}})
 	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
 	go func() { _ = announcer.Run(t.Context()) }()
-	knownbug.ExpectInAnyAttempt(t, "a router whose firewall rejects both ports counts as stopped", func() error {
+	knownbug.ExpectInAnyAttempt(t, "a local router whose firewall rejects both ports counts as stopped", func() error {
 		for deadline := time.Now().Add(3 * membership.DefaultTiming().FenceDelay()); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 			if s.FormerNodes.Get("filtered").IsStopped {
 				return errors.New("IsStopped is set without any evidence but ECONNREFUSED")
