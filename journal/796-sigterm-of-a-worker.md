@@ -12,6 +12,16 @@ More than 250 ms after the head, by the kernel's time stamp, they count for any 
 
 The second is open. A pool that is terminated just before the response gives the same events, and the host cannot order a signal against a write. Counting both would reset every such response.
 
+Two stricter rules were built and dropped. The table counts resets in runs of 300 requests, at a load average of about 230.
+
+| SIGTERM counts | Truncated body | Complete, after `terminate` and `join` | Complete, after `terminate` alone |
+| --- | --- | --- | --- |
+| From 250 ms after the head (kept) | 12 | Not run | 3 |
+| From the head | 222 and 267 | 0 | 74 |
+| Always | 300 | 228 | Not run |
+
+Exact time stamps would not help. A helper that the app does not wait for can die after the head, with the inherited connection open, as a writer does.
+
 Test: `TestSIGTERMAfterTheHeadNeedsNoNewInspection`, and the known bug `TestWriterOfACloseDelimitedBodyIsToldFromAHelper`.
 
 ## Cost
