@@ -14,9 +14,7 @@ RFC 9110, section 13.2.1, tells an intermediary to forward conditional fields. S
 
 ## Still open
 
-Nothing is compared with a deleted service or a domain's previous service, or through a symbolic link. A request with only `If-None-Match` names no date.
-
-The `validators` tester found six more cases. [1174](1174-remaining-stale-validators.md) fixes two. Four are open: a file that the start command writes, a command that selects another directory of the same artifact, an older file at a path that the replaced revision lacked, and a copy from a pruned revision. `TestCachedPageOfAnUncomparedSourceIsReplaced` expects these and the deleted service to fail.
+[1174](1174-remaining-stale-validators.md) fixes further cases, and lists those that remain.
 
 ## Tests
 

@@ -95,49 +95,86 @@ func TestRunningRevisionConfirmsNoPageOfItsCanary(t *testing.T) {
 	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, canaryDate))
 }
 
-func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
-	t.Parallel()
-	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
-	expectStalePage := func(source, lastModified string) {
-		t.Helper()
-		var violation error
-		if revalidatePage(t, cluster, lastModified) == http.StatusNotModified {
-			violation = errors.New("the conditional request got 304")
-		}
-		knownbug.Expect(t, "a static file server confirms a cached page from "+source, violation)
-	}
-	date := deployDatedPage(t, cluster, "1", 0)
-	cluster.RunCommand(t, "delete", "site")
-	deployDatedPage(t, cluster, "2", 0)
-	expectStalePage("a deleted service with the same name", date)
+// deployWithSetup runs setupCommand before the file server, and returns the Last-Modified of the page.
+func deployWithSetup(t *testing.T, cluster *harness.Cluster, directory, setupCommand string, flags ...string) string {
+	t.Helper()
+	cluster.Deploy(t, "site", directory, flags, []string{"sh", "-c", setupCommand + " && " + fileServerCommand[2]})
+	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
+}
 
-	directory := t.TempDir()
+func writeAlternativePages(t *testing.T) (directory string) {
+	t.Helper()
+	directory = t.TempDir()
 	writeDatedPage(t, filepath.Join(directory, "public"), "public", 100)
 	writeDatedPage(t, filepath.Join(directory, "maintenance"), "maintenance", 110)
-	deployWithSetup := func(setupCommand string) (lastModified string) {
-		cluster.Deploy(t, "site", directory, nil, []string{"sh", "-c", setupCommand + " && " + fileServerCommand[2]})
-		return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
-	}
-	date = deployDatedPage(t, cluster, "3", 10)
-	deployWithSetup("cd public")
-	for source, setupCommand := range map[string]string{
-		"another directory of the same artifact": "cd maintenance",
-		"a file that the start command wrote":    "cp maintenance/page.txt /tmp && cd /tmp",
-	} {
-		lastModified := deployWithSetup(setupCommand)
-		cluster.RunCommand(t, "rollback", "site")
-		require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
-		expectStalePage(source, lastModified)
-	}
-	writeDatedPage(t, directory, "2", 0)
-	deployWithSetup("true")
-	expectStalePage("a path that the replaced revision lacked", date)
+	return directory
+}
 
-	date = deployDatedPage(t, cluster, "4", 200)
-	deployDatedPage(t, cluster, "5", 210)
+func TestCachedPageOfADeletedServiceIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, date))
+	cluster.RunCommand(t, "delete", "site")
+	deployDatedPage(t, cluster, "2", 0)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+}
+
+func TestCachedPageOfAnotherCommandIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
+	date := deployWithSetup(t, cluster, directory, "cd maintenance")
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, date))
+	deployWithSetup(t, cluster, directory, "cd public")
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+}
+
+func TestCachedPageThatTheCommandWroteIsReplacedAfterRollback(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
+	const setupCommand = "cp $SOURCE/page.txt /tmp && cd /tmp"
+	deployWithSetup(t, cluster, directory, setupCommand, "--env=SOURCE=public")
+	deployTime := time.Now()
+	harness.WaitUntil(t, "a new file gets a later date", func() bool { return time.Since(deployTime) > 1100*time.Millisecond })
+	date := deployWithSetup(t, cluster, directory, setupCommand, "--env=SOURCE=maintenance")
+	cluster.RunCommand(t, "rollback", "site")
+	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+}
+
+func TestCachedPageOfARestoredPathIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
+	date := deployDatedPage(t, cluster, "2", 10)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
+	writeDatedPage(t, directory, "1", 0)
+	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")))
+}
+
+func TestCachedPageOfAPrunedRevisionIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	prunedDate, retainedDate := deployDatedPage(t, cluster, "4", 200), deployDatedPage(t, cluster, "5", 210)
 	for index := range 12 {
 		cluster.RunCommand(t, "update", "site", fmt.Sprintf("--idle-timeout=%dm", index+2))
 	}
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, retainedDate))
 	deployDatedPage(t, cluster, "2", 0)
-	expectStalePage("a pruned revision", date)
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, prunedDate))
+}
+
+func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployWithSetup(t, cluster, writeAlternativePages(t), "cd $SOURCE", "--env=SOURCE=maintenance")
+	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public")
+	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+	var violation error
+	if revalidatePage(t, cluster, date) == http.StatusNotModified {
+		violation = errors.New("the conditional request got 304")
+	}
+	knownbug.Expect(t, "a static file server confirms a cached page from a directory that a variable had selected", violation)
 }

@@ -68,7 +68,7 @@ type Repository struct {
 	bucketArtifactCount atomic.Int64
 	// manifestBytes bounds the total size of the manifests that are being parsed.
 	manifestBytes *semaphore.Weighted
-	// comparedManifestBytes is the same bound for ListAmbiguousDates, which holds it while it reads blobs.
+	// comparedManifestBytes is the same bound for CompareDates, which holds it while it reads blobs.
 	comparedManifestBytes *semaphore.Weighted
 
 	mutex sync.Mutex

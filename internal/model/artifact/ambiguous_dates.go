@@ -10,11 +10,28 @@ import (
 	"time"
 )
 
+// FindOldestAddedDate returns the earliest modification time, in Unix seconds, of the files
+// of serving whose paths are no files of cached. It returns math.MaxInt64 if there is none.
+func FindOldestAddedDate(cached, serving *Manifest) int64 {
+	isCachedFile := map[string]bool{}
+	for _, entry := range cached.Entries {
+		isCachedFile[entry.Path] = entry.isRegular()
+	}
+	oldestDate := int64(math.MaxInt64)
+	for _, entry := range serving.Entries {
+		if entry.isRegular() && !isCachedFile[entry.Path] {
+			oldestDate = min(oldestDate, entry.getDate())
+		}
+	}
+	return oldestDate
+}
+
 // ListAmbiguousDates returns the modification times, in Unix seconds and ascending order, for which a file
 // server in serving could wrongly confirm a copy of a file of cached. That is so if serving has an older
 // file at the path, or one with the same time and other content. If it has none, a server may
 // fall back to another file, and the time counts if no file of serving is newer. It also counts if
-// serving adds a file with that time, for whose path a client may have a fallback.
+// serving adds a file with that time, for whose path a client may have a fallback. A changed
+// symbolic link can map a path to any other file, so every time of cached then counts.
 func ListAmbiguousDates(ctx context.Context, fetch FetchFunc, cached, serving *Manifest) ([]int64, error) {
 	servingEntries, newestDate := map[string]*Entry{}, int64(math.MinInt64)
 	for index := range serving.Entries {
@@ -29,6 +46,9 @@ func ListAmbiguousDates(ctx context.Context, fetch FetchFunc, cached, serving *M
 			cachedDates[entry.getDate()] = true
 			delete(addedEntries, entry.Path)
 		}
+	}
+	if hasChangedSymlink(cached, serving) {
+		return slices.Sorted(maps.Keys(cachedDates)), nil
 	}
 	for _, entry := range addedEntries {
 		if cachedDates[entry.getDate()] {
@@ -61,6 +81,18 @@ func ListAmbiguousDates(ctx context.Context, fetch FetchFunc, cached, serving *M
 		}
 	}
 	return slices.Sorted(maps.Keys(dates)), nil
+}
+
+// hasChangedSymlink reports whether a path of both manifests has different targets, or is a symbolic link in only one.
+func hasChangedSymlink(cached, serving *Manifest) bool {
+	cachedTargets := make(map[string]string, len(cached.Entries))
+	for _, entry := range cached.Entries {
+		cachedTargets[entry.Path] = entry.Target
+	}
+	return slices.ContainsFunc(serving.Entries, func(entry Entry) bool {
+		target, isCached := cachedTargets[entry.Path]
+		return isCached && target != entry.Target
+	})
 }
 
 // getDate returns ModTime at the resolution of an HTTP date.

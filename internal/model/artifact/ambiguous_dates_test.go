@@ -50,3 +50,20 @@ func TestListAmbiguousDates(t *testing.T) {
 		})
 	}
 }
+
+func TestChangedSymlinkMakesEveryCachedDateAmbiguous(t *testing.T) {
+	buildManifest := func(last Entry) *Manifest {
+		return &Manifest{Entries: []Entry{{Path: "a", Type: TypeFile, ModTime: 10e9}, {Path: "b", Type: TypeFile, ModTime: 20e9}, last}}
+	}
+	link := Entry{Path: "page", Type: TypeSymlink, Target: "b"}
+	for replacement, expected := range map[Entry][]int64{
+		link: nil,
+		{Path: "other", Type: TypeSymlink, Target: "a"}: nil,
+		{Path: "page", Type: TypeSymlink, Target: "a"}:  {10, 20},
+		{Path: "page", Type: TypeFile, ModTime: 15e9}:   {10, 20},
+	} {
+		dates, err := ListAmbiguousDates(t.Context(), nil, buildManifest(link), buildManifest(replacement))
+		require.NoError(t, err)
+		require.Equal(t, expected, dates, "%+v", replacement)
+	}
+}
