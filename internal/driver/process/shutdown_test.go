@@ -214,18 +214,19 @@ func TestPermanentHandlerGetsOneSIGTERMAfterAMessage(t *testing.T) {
 		"wrapper.js": `const child = require("child_process").fork("server.js").on("message", () => process.exit());
 process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })`,
 	})
-	var output outputTail
-	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"node", "wrapper.js"}, ReadinessPath: "/"})
-	spec.Log = output.writeChunk
-	restored := restoreSnapshot(t, d, spec)
-	require.Equal(t, "served", callApp(t, restored, "/", ""))
-	restored.Stop(2 * testTimeout)
-	require.NoError(t, waitForExit(t, restored))
-	var violation error
-	if !strings.Contains(output.String(), "flushed") {
-		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
-	}
-	knownbug.ExpectIntermittent(t, "second SIGTERM after a message", violation)
+	knownbug.ExpectInAnyAttempt(t, "second SIGTERM after a message", func() error {
+		var output outputTail
+		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"node", "wrapper.js"}, ReadinessPath: "/"})
+		spec.Log = output.writeChunk
+		restored := restoreSnapshot(t, d, spec)
+		require.Equal(t, "served", callApp(t, restored, "/", ""))
+		restored.Stop(2 * testTimeout)
+		require.NoError(t, waitForExit(t, restored))
+		if !strings.Contains(output.String(), "flushed") {
+			return fmt.Errorf("output = %q, expected the server's flush", output.String())
+		}
+		return nil
+	})
 }
 
 func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) {
@@ -234,18 +235,19 @@ func TestWorkerThatItsWrapperDoesNotSignalGetsTheRemainingTimeout(t *testing.T) 
 		"server.js": slowShutdownServer, "worker.js": slowWorker,
 		"start.sh": "trap 'kill $!; wait' TERM; node worker.js on & until [ -e started ]; do sleep 0.01; done; node server.js & wait",
 	})
-	var output outputTail
-	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
-	spec.Log = output.writeChunk
-	restored := restoreSnapshot(t, d, spec)
-	require.Equal(t, "served", callApp(t, restored, "/", ""))
-	restored.Stop(3 * time.Second) // The server needs 0.3 s, and the worker 2 s.
-	_ = waitForExit(t, restored)   // The status depends on whether the worker was killed.
-	var violation error
-	if !strings.Contains(output.String(), "worker 1\n") {
-		violation = fmt.Errorf("output = %q, expected the worker's shutdown", output.String())
-	}
-	knownbug.ExpectIntermittent(t, "worker gets half of the timeout", violation)
+	knownbug.ExpectInAnyAttempt(t, "worker gets half of the timeout", func() error {
+		var output outputTail
+		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+		spec.Log = output.writeChunk
+		restored := restoreSnapshot(t, d, spec)
+		require.Equal(t, "served", callApp(t, restored, "/", ""))
+		restored.Stop(3 * time.Second) // The server needs 0.3 s, and the worker 2 s.
+		_ = waitForExit(t, restored)   // The status depends on whether the worker was killed.
+		if !strings.Contains(output.String(), "worker 1\n") {
+			return fmt.Errorf("output = %q, expected the worker's shutdown", output.String())
+		}
+		return nil
+	})
 }
 
 func TestWorkerFinishesItsShutdown(t *testing.T) {
@@ -341,16 +343,17 @@ func TestForegroundServerThatClosesItsPipeGetsTheWholeTimeout(t *testing.T) {
 process.once("SIGTERM", () => setTimeout(() => { console.error("flushed"); process.exit(); }, 2500));`,
 		"start.sh": "trap : TERM; node server.js > /dev/null | sleep 600; true",
 	})
-	var output outputTail
-	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"bash", "start.sh"}, ReadinessPath: "/", ShutdownTimeout: time.Second})
-	spec.Log = output.writeChunk
-	restored := restoreSnapshot(t, d, spec)
-	require.Equal(t, "served", callApp(t, restored, "/", ""))
-	restored.Stop(4 * time.Second) // The server needs 2.5 s.
-	_ = waitForExit(t, restored)   // The status depends on whether the server was killed.
-	var violation error
-	if !strings.Contains(output.String(), "flushed") {
-		violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
-	}
-	knownbug.ExpectIntermittent(t, "a server that has closed its end of a pipe gets half of the timeout", violation)
+	knownbug.ExpectInAnyAttempt(t, "a server that has closed its end of a pipe gets half of the timeout", func() error {
+		var output outputTail
+		spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"bash", "start.sh"}, ReadinessPath: "/", ShutdownTimeout: time.Second})
+		spec.Log = output.writeChunk
+		restored := restoreSnapshot(t, d, spec)
+		require.Equal(t, "served", callApp(t, restored, "/", ""))
+		restored.Stop(4 * time.Second) // The server needs 2.5 s.
+		_ = waitForExit(t, restored)   // The status depends on whether the server was killed.
+		if !strings.Contains(output.String(), "flushed") {
+			return fmt.Errorf("output = %q, expected the server's flush", output.String())
+		}
+		return nil
+	})
 }
