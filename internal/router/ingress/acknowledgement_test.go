@@ -31,8 +31,8 @@ func TestStreamWithOutputReleasesTheLeaseOfALostClient(t *testing.T) {
 			require.NoError(t, err)
 			time.Sleep(200 * time.Millisecond) // large events fill the client's window
 			controlSocket(t, client, func(fd int) error {
-				dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-				return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+				// The socket drops each packet with a lower TTL. A socket filter would need CAP_NET_ADMIN.
+				return unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_MINTTL, 255)
 			})
 			f.WaitForCount(&f.Hosts[0].LeaseCount, 0)
 		})

@@ -3,7 +3,6 @@ package session
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -253,12 +252,8 @@ func TestLivenessSeparatesDeadMachineFromPausedProcess(t *testing.T) {
 			_, serverStream := pair.openStream(t)
 			pauseLoop(t, pair.client.loop)
 			if test.dropsPackets {
-				dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-				err := unix.SetsockoptSockFprog(pair.client.conn.FD(), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-				if errors.Is(err, unix.EPERM) {
-					t.Skip("a socket filter needs CAP_NET_ADMIN on this kernel")
-				}
-				require.NoError(t, err)
+				// The socket drops each packet with a lower TTL. A socket filter would need CAP_NET_ADMIN.
+				require.NoError(t, unix.SetsockoptInt(pair.client.conn.FD(), unix.SOL_IP, unix.IP_MINTTL, 255))
 			}
 			pair.server.loop.Call(func() { serverStream.Write(make([]byte, test.backlogBytes)) })
 			pair.serverEvents.expect(t, failure.HostLost, test.expected)
