@@ -2,7 +2,6 @@ package usage
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -59,15 +58,25 @@ func (m *Meter) saveBacklogLocked() error {
 	return checkedfile.Write(m.backlogPath, content.Bytes())
 }
 
-func (m *Meter) removeBacklogLocked() error {
-	// On a read-only file system, Remove fails with EROFS even if the file is absent.
-	if _, err := os.Stat(m.backlogPath); err == nil {
-		if err := errors.Join(os.Remove(m.backlogPath), atomicfile.SyncDirectory(filepath.Dir(m.backlogPath))); err != nil {
+// replaceOutdatedBacklogLocked removes a file that it cannot rewrite, so that a full disk blocks no report.
+func (m *Meter) replaceOutdatedBacklogLocked() error {
+	if m.isBacklogOutdated && m.saveBacklogLocked() != nil {
+		if err := m.removeBacklogLocked(); err != nil {
 			return err
 		}
 	}
-	if m.isResumed { // After a rollback of the disk, the next sequence numbers of that ID have already been used.
-		m.reporterID, m.sequence, m.isResumed = rand.Text(), 0, false
-	}
+	m.isBacklogOutdated = false
 	return nil
+}
+
+func (m *Meter) hasBacklog() bool {
+	_, err := os.Stat(m.backlogPath)
+	return err == nil
+}
+
+func (m *Meter) removeBacklogLocked() error {
+	if !m.hasBacklog() { // On a read-only file system, Remove fails with EROFS even if the file is absent.
+		return nil
+	}
+	return errors.Join(os.Remove(m.backlogPath), atomicfile.SyncDirectory(filepath.Dir(m.backlogPath)))
 }

@@ -93,3 +93,30 @@ func TestOutdatedOrCorruptBacklogHidesNoLaterUsage(t *testing.T) {
 		require.EqualValues(t, 4, ledger.requestCount)
 	}
 }
+
+func TestCrashDuringAReportKeepsSavedUsage(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error { return context.DeadlineExceeded })
+		require.NoError(t, meter.LoadBacklog(path))
+		for range 3 {
+			meter.AddConsumption("web", time.Second, 1)
+			require.Error(t, meter.Report(t.Context()))
+		}
+
+		// successor loads the file as a crash during the second report leaves it.
+		successor := NewMeter(ledger.addReport)
+		meter.send = func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
+			if report.Sequence == 2 {
+				require.NoError(t, successor.LoadBacklog(path))
+				if !isDelivered {
+					return context.Canceled
+				}
+			}
+			return ledger.addReport(ctx, report)
+		}
+		require.Equal(t, isDelivered, meter.Report(t.Context()) == nil)
+		require.NoError(t, successor.Report(t.Context()))
+		require.EqualValues(t, 3, ledger.requestCount)
+	}
+}

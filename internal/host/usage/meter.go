@@ -36,6 +36,8 @@ type Meter struct {
 	unconfirmed []*clusterv1.ReportUsageRequest
 	// isResumed means that reporterID is that of an earlier process.
 	isResumed bool
+	// isBacklogOutdated means that the file may have the usage of unconfirmed under another ID or sequence number.
+	isBacklogOutdated bool
 
 	mutex      sync.Mutex
 	increments map[naming.ServiceIdentity]*clusterv1.ServiceUsage
@@ -82,23 +84,27 @@ func (m *Meter) Report(ctx context.Context) error {
 	defer m.reportMutex.Unlock()
 	err := m.sendUnconfirmedLocked(ctx)
 	if err == nil {
-		err = m.removeBacklogLocked() // The next reports reuse its sequence numbers.
-	}
-	if err == nil {
+		if m.isResumed { // After a rollback of the disk, the next sequence numbers of that ID have already been used.
+			m.reporterID, m.sequence, m.isResumed = rand.Text(), 0, false
+		}
 		m.mutex.Lock()
 		m.unconfirmed = m.buildReportsLocked()
 		clear(m.increments)
 		m.mutex.Unlock()
 		m.sequence += uint64(len(m.unconfirmed))
+		m.isBacklogOutdated = m.hasBacklog()
 		err = m.sendUnconfirmedLocked(ctx)
 	}
 	if err != nil {
 		return errors.Join(err, m.saveBacklogLocked())
 	}
-	return nil
+	return m.removeBacklogLocked()
 }
 
 func (m *Meter) sendUnconfirmedLocked(ctx context.Context) error {
+	if err := m.replaceOutdatedBacklogLocked(); err != nil {
+		return err
+	}
 	for len(m.unconfirmed) > 0 {
 		if err := m.send(ctx, m.unconfirmed[0]); err != nil {
 			return err
