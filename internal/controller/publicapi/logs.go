@@ -36,6 +36,8 @@ type logReader struct {
 	// tailTime is when readTail began, and unusedTailLength is the part of tailLength that has not been sent.
 	tailTime         time.Time
 	unusedTailLength int
+	// oldestTailTime is the time of the first entry that readTail returned, or tailTime.
+	oldestTailTime time.Time
 	// hasMissedTail marks the hosts that did not answer readTail and have not answered since.
 	hasMissedTail map[string]bool
 	// isUnreachable marks the hosts that a response has named since they last answered.
@@ -109,7 +111,11 @@ func (r *logReader) readTail(ctx context.Context) *cirrusv1.GetLogsResponse {
 	for _, host := range unreachable {
 		r.hasMissedTail[host], r.isUnreachable[host] = true, true
 	}
-	return &cirrusv1.GetLogsResponse{Entries: merged[max(0, len(merged)-r.tailLength):], UnreachableHosts: unreachable}
+	tail := merged[max(0, len(merged)-r.tailLength):]
+	if r.oldestTailTime = r.tailTime; len(tail) > 0 {
+		r.oldestTailTime = tail[0].Time.AsTime()
+	}
+	return &cirrusv1.GetLogsResponse{Entries: tail, UnreachableHosts: unreachable}
 }
 
 // recordProgress takes consecutive entries of one host.
@@ -120,7 +126,8 @@ func (r *logReader) recordProgress(entries []*cirrusv1.LogEntry) {
 	}
 }
 
-// applyBatch returns the response for batch. A host's entries from before tailTime count toward tailLength.
+// applyBatch returns the response for batch. Of the entries from before tailTime, a host that missed the tail
+// sends up to tailLength that follow oldestTailTime, and older ones only within unusedTailLength.
 func (r *logReader) applyBatch(batch logBatch) *cirrusv1.GetLogsResponse {
 	response := &cirrusv1.GetLogsResponse{Entries: batch.entries}
 	if batch.isEnd && !r.isUnreachable[batch.host] {
@@ -130,15 +137,20 @@ func (r *logReader) applyBatch(batch logBatch) *cirrusv1.GetLogsResponse {
 	r.recordProgress(batch.entries)
 	if !batch.isEnd && r.hasMissedTail[batch.host] {
 		delete(r.hasMissedTail, batch.host)
-		earlierCount := slices.IndexFunc(batch.entries, func(entry *cirrusv1.LogEntry) bool { return !entry.Time.AsTime().Before(r.tailTime) })
-		if earlierCount < 0 {
-			earlierCount = len(batch.entries)
-		}
-		sentCount := min(earlierCount, r.unusedTailLength)
-		r.unusedTailLength -= sentCount
+		earlierCount := countEntriesBefore(batch.entries, r.tailTime)
+		recentCount := earlierCount - countEntriesBefore(batch.entries, r.oldestTailTime)
+		sentCount := min(earlierCount, r.tailLength, max(recentCount, r.unusedTailLength))
+		r.unusedTailLength = max(0, r.unusedTailLength-sentCount)
 		response.Entries = batch.entries[earlierCount-sentCount:]
 	}
 	return response
+}
+
+func countEntriesBefore(entries []*cirrusv1.LogEntry, limit time.Time) int {
+	if index := slices.IndexFunc(entries, func(entry *cirrusv1.LogEntry) bool { return !entry.Time.AsTime().Before(limit) }); index >= 0 {
+		return index
+	}
+	return len(entries)
 }
 
 // followHosts keeps one stream open to each host of the service, as hosts restart and the service spills or moves.
