@@ -11,3 +11,5 @@ Requiring `--force` for every silent router was rejected: the previous release r
 **Tests.** `TestRemovalOfBrieflySilentRouterKeepsTheCapAndTheStream`, `TestRemovalOfCrashedRouterEndsAndKeepsTheCap`, `TestSilentRouterIsRemovedOnlyAfterTheDeathDelay`.
 
 **Cost.** Without `--force`, a crashed router is removed no earlier than 35 s after its crash or the last change of leader, instead of 2.5 s.
+A router that is killed during its SIGTERM drain now needs `--force`, as the `downloads` tester found: the unforced command failed after 51 s, where the previous release removed it at once.
+That stays, because silence does not distinguish it from a router that drains behind a partition, whose streams a removal would cut.
