@@ -8,6 +8,7 @@
 **Fix.** After a response of known length, the host releases the lease and delays its close by 250 ms, for at most 64 connections of an instance.
 It does so only if the build has found Node, or CPython with its listener in an epoll set, so a single-threaded blocking server does not wait.
 uvicorn's `--limit-concurrency` turns the delay off. So does a 503 or an unanswered close beside such connections, for that instance.
+[1420](1420-delayed-close-throttled-apps.md) narrows the delay to Node and uvicorn.
 
 **Failed attempts.** The trials with limits used a script in place of the host, one run each.
 
@@ -23,7 +24,7 @@ uvicorn's `--limit-concurrency` turns the delay off. So does a 503 or an unanswe
 An h2c exchange is unchanged, since it ends at the app's own END_STREAM.
 
 **Tests.** `TestCompleteResponseIsNoDisconnect`, `TestConnectionLingersAfterAResponseOfKnownLength`, `TestLingeringIsBoundedAndEndsWithTheInstance`
-and `TestPythonAppHasAnEventLoopOnlyIfItPollsItsListener`.
+and `TestOnlyKnownServersWithoutALimitHaveAnEventLoop`.
 
 **Cost.** An app whose connection limit leaves no room for the delayed closes refuses requests once in each instance: `TestLingeringStaysWithinTheAppsConnectionLimit`. Speed was not measured.
 FastAPI finished all of 8,000 generators with 20 ms of work each. At a load average of 1,400, two runs counted only 89 to 99 of 100 Node handlers, without an error in the app. The cause was not traced.

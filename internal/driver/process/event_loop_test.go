@@ -10,17 +10,33 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 )
 
-func TestPythonAppHasAnEventLoopOnlyIfItPollsItsListener(t *testing.T) {
+func TestOnlyKnownServersWithoutALimitHaveAnEventLoop(t *testing.T) {
 	t.Parallel()
-	const source = `
-import http.server, os, select, sys
+	const (
+		nodeServer    = `const server = require("node:http").createServer((_, response) => response.end()).listen(process.env.PORT);`
+		limitedServer = nodeServer + "server.maxConnections = 10;"
+		pythonServer  = `
+import http.server, os, select
 server, poller = http.server.HTTPServer(("", int(os.environ["PORT"])), http.server.SimpleHTTPRequestHandler), select.epoll()
-poller.register(server if "listener" in sys.argv else os.pipe()[0])
+poller.register(server)
 server.serve_forever()`
-	d := startDriver(t, Config{})
-	directory := writeArtifact(t, "python3", map[string]string{"server.py": source})
-	for arguments, expected := range map[[2]string]bool{{"listener", "-"}: true, {"pipe", "-"}: false, {"listener", "--limit-concurrency=2"}: false} {
-		spec := driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"python3", "server.py", arguments[0], arguments[1]}, StartMode: driver.StartBoot}
-		require.Equal(t, expected, restoreSnapshot(t, d, buildSnapshot(t, d, spec)).HasEventLoop(), arguments)
+	)
+	d, uvicornFiles := startDriver(t, Config{}), map[string]string{"uvicorn.py": pythonServer}
+	for name, test := range map[string]struct {
+		files    map[string]string
+		command  []string
+		expected bool
+	}{
+		"Node":             {map[string]string{"server.js": nodeServer, "net.d.ts": "maxConnections"}, []string{"node", "server.js"}, true},
+		"limit in script":  {map[string]string{"server.js": limitedServer}, []string{"node", "server.js"}, false},
+		"limit in command": {nil, []string{"node", "-e", limitedServer}, false},
+		"Python":           {nil, []string{"python3", "-c", pythonServer}, false},
+		"uvicorn":          {uvicornFiles, []string{"python3", "-B", "-m", "uvicorn"}, true},
+		"uvicorn flag":     {uvicornFiles, []string{"python3", "-m", "uvicorn", "--limit-concurrency=2"}, false},
+		"uvicorn variable": {uvicornFiles, []string{"env", "UVICORN_LIMIT_CONCURRENCY=2", "python3", "-m", "uvicorn"}, false},
+		"Python child":     {map[string]string{"server.py": pythonServer}, []string{"node", "-e", `require("node:child_process").spawn("python3", ["server.py"])`}, false},
+	} {
+		spec := driver.BuildSpec{ArtifactDirectory: writeArtifact(t, test.command[0], test.files), Command: test.command, StartMode: driver.StartBoot}
+		require.Equal(t, test.expected, restoreSnapshot(t, d, buildSnapshot(t, d, spec)).HasEventLoop(), name)
 	}
 }

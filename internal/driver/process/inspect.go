@@ -5,10 +5,8 @@ package process
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -76,46 +74,6 @@ func (i *instance) DetectServerModel() (model driver.ServerModel) {
 	})
 	return model
 }
-
-var (
-	nodeExecutablePath   = regexp.MustCompile(`/node(js)?$`)
-	pythonExecutablePath = regexp.MustCompile(`/python[0-9.]*t?$`)
-)
-
-// detectEventLoop reports whether each process with a socket runs Node or CPython, and one runs Node or has the listener in an epoll set.
-// It misses a renamed executable, and every limit on connections other than uvicorn's flag, which counts idle ones too.
-func (i *instance) detectEventLoop() (isFound bool) {
-	sockets, _ := i.listPortSockets() // fails if the instance has exited
-	visitProcesses(i.sandbox, func(process appProcess) bool {
-		if !process.hasSocket() {
-			return true
-		}
-		executablePath, _ := os.Readlink(procfs.FormatPath(process.pid, "exe")) // Both fail if the process has ended.
-		command, _ := procfs.ReadText(process.pid, "cmdline")
-		isNode := nodeExecutablePath.MatchString(executablePath)
-		isEligible := isNode || pythonExecutablePath.MatchString(executablePath) && !strings.Contains(command, "--limit-concurrency")
-		isFound = isEligible && (isFound || isNode || process.pollsListener(sockets))
-		return isEligible
-	})
-	return isFound
-}
-
-// pollsListener reports whether an epoll set of p has a listener of sockets.
-func (p appProcess) pollsListener(sockets prometheusprocfs.NetTCP) bool {
-	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended
-	for _, descriptor := range descriptors {
-		info, _ := procfs.ReadText(p.pid, "fdinfo/"+strconv.Itoa(descriptor)) // fails if it has been closed
-		for _, socket := range sockets {
-			if socket.St == unix.BPF_TCP_LISTEN && strings.Contains(info, "tfd:") && strings.Contains(info, fmt.Sprintf(" ino:%x ", socket.Inode)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// HasEventLoop implements driver.Inspector.
-func (i *instance) HasEventLoop() bool { return i.snapshot.manifest.HasEventLoop }
 
 func (p appProcess) hasSocket() bool {
 	descriptors, _ := procfs.ListNumbers(p.pid, "fd") // fails if the process has ended

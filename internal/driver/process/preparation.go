@@ -45,10 +45,10 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 		return err
 	}
 	b.hasBootTraffic = app.sandbox.ReadEgressActivity().EventCount > 0 // The first boot has a new network namespace.
+	b.plan.HasEventLoop = app.detectEventLoop(ctx, b.spec.ArtifactDirectory)
 	ctx, cancel := b.plan.applyBootTimeout(ctx)
 	defer cancel()
 	b.plan.IsForkingServer = app.detectForkingServer(ctx)
-	b.plan.HasEventLoop = app.detectEventLoop()
 	if err := b.warmUpApp(ctx, app); err != nil {
 		return err
 	}

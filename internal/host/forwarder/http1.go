@@ -190,9 +190,6 @@ func (c *http1Conn) beginBody(response *http1.Response) {
 		endpoint.recordResponseTime(c.pool.worker.loop.Now() - c.exchange.startTime)
 	}
 	c.phase, c.body = phaseBody, response.NewBodyDecoder(c.isHeadMethod)
-	if response.Status == http.StatusServiceUnavailable {
-		c.pool.endpoint.stopLingeringForHandlers()
-	}
 	c.isSuccessful = response.Status < http.StatusMultipleChoices
 	// A response body where none is allowed would corrupt the next response,
 	// and a request body that the app has left unread would corrupt the next request.

@@ -10,7 +10,7 @@ import (
 const (
 	// handlerLingerTimeout is how long an HTTP/1 handler can continue after the last byte of its response.
 	handlerLingerTimeout = 250 * time.Millisecond
-	// maxLingeringHandlers bounds the idle connections that this leaves in one instance.
+	// maxLingeringHandlers bounds the idle connections that one event loop leaves in one instance.
 	maxLingeringHandlers = 64
 	// stoppingLingerTimeout bounds the timeout of a lingeringConn once its instance stops, because a
 	// server's shutdown may wait for the connection. It leaves half of the default shutdown timeout to the app.
@@ -38,10 +38,7 @@ func (c *appConn) lingerForHandler() {
 	if !endpoint.instance.HasEventLoop() || endpoint.rejectsLingering.Load() || c.pool.isClosed {
 		return
 	}
-	if endpoint.lingeringCount.Load() >= maxLingeringHandlers {
-		if len(c.pool.lingering) == 0 {
-			return
-		}
+	if len(c.pool.lingering) >= maxLingeringHandlers {
 		c.pool.findOldestLingering().OnEOF()
 	}
 	c.startLingering(c.pool.worker.handlerLingerTimeout)

@@ -98,27 +98,40 @@ func TestHostAddsNoConnectionField(t *testing.T) {
 }
 
 func TestLingeringStaysWithinTheAppsConnectionLimit(t *testing.T) {
-	for name, refusal := range map[string]string{"close": "", "503": "HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n"} {
-		t.Run(name, func(t *testing.T) {
-			f := newEventLoopFixture(t)
-			f.serveRaw(func(conn net.Conn, _ int) bool {
-				if f.countIdleConnections() > 0 {
-					return respondWith(refusal, false)(conn, 0)
-				}
-				return respondWith(okResponse, true)(conn, 0)
-			})
-			f.performCall(getHead).requireComplete(t, "ok")
-			var violation error
-			if string(f.performCall(getHead).body) != "ok" {
-				violation = errors.New("the app refused the second request")
-			}
-			f.waitForNoIdleConnections()
-			for range 2 {
-				f.performCall(getHead).requireComplete(t, "ok")
-			}
-			knownbug.Expect(t, "a lingering connection exceeds the app's limit", violation)
-		})
+	f := newEventLoopFixture(t)
+	f.serveRaw(func(conn net.Conn, _ int) bool {
+		if f.countIdleConnections() > 0 {
+			return respondWith("", false)(conn, 0)
+		}
+		return respondWith(okResponse, true)(conn, 0)
+	})
+	f.performCall(getHead).requireComplete(t, "ok")
+	var violation error
+	if string(f.performCall(getHead).body) != "ok" {
+		violation = errors.New("the app refused the second request")
 	}
+	f.waitForNoIdleConnections()
+	for range 2 {
+		f.performCall(getHead).requireComplete(t, "ok")
+	}
+	knownbug.Expect(t, "a lingering connection exceeds the app's limit", violation)
+}
+
+func TestLingeringContinuesAfterA503(t *testing.T) {
+	f := newEventLoopFixture(t)
+	f.serveRaw(respondWith("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 0\r\n\r\n", true))
+	for range 2 {
+		f.performCall(getHead)
+	}
+	require.Equal(t, 2, f.countIdleConnections())
+}
+
+func TestLingeringIsIndependentOfOtherLoops(t *testing.T) {
+	f := newEventLoopFixture(t)
+	f.serveRaw(respondWith(okResponse, true))
+	f.grant.Endpoint.lingeringCount.Add(maxLingeringHandlers)
+	f.performCall(getHead).requireComplete(t, "ok")
+	require.Equal(t, 1, f.countIdleConnections())
 }
 
 func TestEveryHandlerKeepsItsConnectionAfterItsLastByte(t *testing.T) {
