@@ -22,3 +22,5 @@ Each pause ends after a sixteenth of the remaining time, because a trap or a lau
 **Test.** `TestWorkerFinishesItsShutdown`, whose case `signal after a sleep` is expected to fail.
 
 **Cost.** A wrapper that waits for a process that it never stops, as in `sleep 600 | node server.js` below a trap, now delays the stop by half of the remaining time. The case `input from a running command` of `TestServerGetsOneSIGTERMUnderAnyWrapper` therefore uses `yes`, which ends with its reader. A worker whose launcher does not forward the signal loses up to 0.6 s of the default 10 s.
+
+**Later.** [1400](1400-wait-for-a-passive-helper.md) undid the change for a pipe or a file, and [1401](1401-tsx-kills-a-paused-worker.md) that for a launcher.

@@ -109,7 +109,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"bash above a pipeline":            {`exec bash -c 'trap "echo cleaned" TERM; node server.js | ` + cat + ` | ` + cat + `; true'`, flushed + "cleaned\n"},
 		"message before the signal":        {`exec node -e 'const child = require("child_process").fork("once.js", {execArgv: []}); child.on("message", () => process.exit()); process.on("SIGTERM", () => { child.send("drain"); setTimeout(() => child.kill(), 150); })'`, flushed},
 		"input from a pipe":                {"sleep 600 & trap 'kill $! 2> /dev/null' TERM; echo config | node server.js; true", flushed},
-		"input from a running command":     {"trap : TERM; yes | node server.js > access.log; cat access.log; rm access.log", flushed},
+		"input from a running command":     {"trap : TERM; sleep 600 | node server.js > access.log; cat access.log; rm access.log", flushed},
 		"input from a here-document":       {"sleep 600 & trap : TERM; node server.js <<END\nconfig\nEND\ntrue", flushed},
 		"pipeline without input":           {"trap : TERM; node server.js < /dev/null | " + cat + "; true", flushed},
 		"bash with input from a pipe":      {`exec bash -c 'sleep 600 & disown; trap : TERM; echo config | node server.js; true'`, flushed},
@@ -120,6 +120,7 @@ func TestServerGetsOneSIGTERMUnderAnyWrapper(t *testing.T) {
 		"shell that signals a worker last": {`trap 'kill $!; wait $!; sleep 0.2; kill $worker; wait' TERM; node worker.js on & worker=$!; ` + waitForWorker + `node server.js & wait`, flushed + "worker 1\n"},
 		"Python handler that writes":       {`exec python3 -c 'import os, signal, subprocess as s; p = s.Popen(["node", "messages.js"], stdin=-1); signal.signal(15, lambda *_: os.write(p.stdin.fileno(), b"x")); p.wait()'`, flushed},
 		"worker that flushes at EOF":       {`trap : TERM; { ` + waitForWorker + `exec node server.js; } | node -e 'process.stdin.resume().on("end", () => setTimeout(console.log, 500, "shipped")); fs.writeFileSync("started", "")'; true`, "shipped\n"},
+		"trap that waits for a helper":     {`trap 'kill $!; wait; echo cleaned' TERM; sleep 600 & node server.js & wait`, "cleaned\n"},
 		"restart loop":                     {"while true; do node server.js; done", flushed},
 		"pipeline":                         {"node server.js | cat", flushed},
 		"worker beside the server":         {`(trap 'echo worker; exit' TERM; sleep 600 & wait; sleep 600) & exec sh -c "node server.js; true"`, flushed + "worker\n"},
@@ -256,6 +257,11 @@ func TestWorkerFinishesItsShutdown(t *testing.T) {
 	const launcher = `const child = require("child_process").spawn("node", ["worker.js", "on"], {stdio: "inherit"});
 process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));`
 	const waitForWorker = " & until [ -e started ]; do sleep 0.01; done; "
+	bugByCase := map[string]string{
+		"own launcher":         "a worker gets SIGTERM from both the host and its launcher",
+		"stop file":            "the host's SIGTERM interrupts the shutdown of a worker without a handler",
+		"signal after a sleep": "a worker gets a second SIGTERM after its wrapper's late one",
+	}
 	for name, script := range map[string]string{
 		"own launcher":         "node launcher.js 'child.kill()'" + waitForWorker + "exec node server.js",
 		"launcher that exits":  "node launcher.js 'process.exit()'" + waitForWorker + "exec node server.js",
@@ -281,12 +287,93 @@ process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));`
 			if !strings.Contains(output.String(), "worker 1\n") {
 				violation = fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
 			}
-			if name == "signal after a sleep" {
-				knownbug.ExpectIntermittent(t, "a worker gets a second SIGTERM after its wrapper's late one", violation)
+			if bug, isKnown := bugByCase[name]; isKnown {
+				knownbug.ExpectIntermittent(t, bug, violation)
 			} else {
 				require.NoError(t, violation)
 			}
 		})
+	}
+}
+
+// tsx kills a child that is paused for 30 ms. A pause shows as a context switch of a thread that never wakes.
+func TestWorkerBelowALauncherIsNotPaused(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "python3", map[string]string{"worker.py": `
+import os, pathlib, re, signal, threading, time
+signal.signal(signal.SIGTERM, lambda *_: os._exit(0))
+if child := os.fork():
+    signal.signal(signal.SIGTERM, lambda *_: os.kill(child, signal.SIGTERM))
+    while not os.waitpid(child, os.WNOHANG)[0]:
+        time.sleep(0.1)
+    os._exit(0)
+while not os.path.exists("requested"):
+    time.sleep(0.1)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+thread = threading.Thread(target=signal.pause, daemon=True)
+thread.start()
+task = pathlib.Path(f"/proc/self/task/{thread.native_id}")
+SYS_PAUSE = "34"
+while (task / "syscall").read_text().split()[0] != SYS_PAUSE:
+    time.sleep(0.01)
+count_switches = lambda: int(re.search(r"\nvoluntary_ctxt_switches:(.*)", (task / "status").read_text())[1])
+initial_count = count_switches()
+os.write(1, b"counting\n")
+signal.sigwait([signal.SIGTERM])
+os.write(1, b"switches: %d\n" % (count_switches() - initial_count))`, "server.py": `
+import http.server
+class Handler(http.server.SimpleHTTPRequestHandler):
+    def translate_path(self, path):
+        if path.startswith("/requested"):
+            open("requested", "w").close()
+        return "server.py"
+http.server.HTTPServer(("", 8080), Handler).serve_forever()`})
+	for name, script := range map[string]string{
+		"signal from a trap":   "python3 worker.py & worker=$!; trap 'kill $worker $!; wait' TERM; python3 server.py & wait; true",
+		"signal from the host": "python3 worker.py & exec python3 server.py",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var output outputTail
+			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", script}, ReadinessPath: "/"})
+			spec.Log = output.writeChunk
+			restored := restoreSnapshot(t, d, spec)
+			callApp(t, restored, "/requested", "")
+			require.Eventually(t, func() bool { return strings.Contains(output.String(), "counting") }, testTimeout, pollInterval)
+			restored.Stop(2 * testTimeout)
+			require.NoError(t, waitForExit(t, restored))
+			require.Contains(t, output.String(), "switches: 0\n")
+		})
+	}
+}
+
+func TestGuardStopsTheThreadsOfAServerThatWasJustResumed(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "python3", map[string]string{"server.py": `
+import http.server, mmap, os, signal, threading
+MADV_WIPEONFORK = 18
+records = mmap.mmap(-1, 1 << 20, flags=mmap.MAP_PRIVATE)
+records.write(b"x" * len(records))
+signal.signal(signal.SIGTERM, lambda *_: (records.madvise(MADV_WIPEONFORK), os.write(1, b"flushed\n"), os._exit(0)))
+for _ in range(200):
+    threading.Thread(target=threading.Event().wait).start()
+http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever()`})
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "python3 server.py; true"}, StartMode: driver.StartClone})
+	requireFlushAtEachStop(t, d, spec)
+}
+
+func requireFlushAtEachStop(t *testing.T, d *Driver, spec driver.RestoreSpec) {
+	t.Helper()
+	for range 5 {
+		var output outputTail
+		spec.Log = output.writeChunk
+		restored := restoreSnapshot(t, d, spec)
+		callApp(t, restored, "/", "")
+		restored.Stop(2 * testTimeout)
+		require.NoError(t, waitForExit(t, restored))
+		require.Contains(t, output.String(), "flushed")
 	}
 }
 
@@ -301,15 +388,7 @@ for _ in range(20):
 threading.Thread(target=http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_forever).start()
 signal.pause()`})
 	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "-c", "python3 server.py; true"}})
-	for range 5 {
-		var output outputTail
-		spec.Log = output.writeChunk
-		restored := restoreSnapshot(t, d, spec)
-		callApp(t, restored, "/", "")
-		restored.Stop(2 * testTimeout)
-		require.NoError(t, waitForExit(t, restored))
-		require.Contains(t, output.String(), "flushed")
-	}
+	requireFlushAtEachStop(t, d, spec)
 }
 
 func TestKillEndsPausedProcesses(t *testing.T) {

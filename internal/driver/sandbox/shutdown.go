@@ -70,17 +70,13 @@ func (s *Sandbox) Terminate(port int, gracePeriod time.Duration, exited <-chan s
 	}
 	delivery := &signalDelivery{initDirectory: initDirectory, port: port, killTime: time.Now().Add(gracePeriod)}
 	delivery.processPauser = processPauser{tree: tree, hostPIDs: map[int]int{}, pauseGuard: s.PauseGuard, resumers: map[int]func(){}}
-	if initPID, err := s.ReadInitPID(); err == nil && len(tree) > 1 {
+	if initPID, err := s.ReadInitPID(); err == nil && len(wrappers) > 0 {
 		mapHostPIDs(initPID, delivery.hostPIDs)
 	}
 	others := maps.Clone(tree)
 	maps.DeleteFunc(others, func(pid int, _ appProcess) bool { return servers.hasProcess(pid) || wrappers.hasProcess(pid) })
 	handlers := others.selectHandlers()
-	workers := maps.Clone(handlers)
-	maps.DeleteFunc(workers, func(pid int, _ appProcess) bool {
-		return slices.ContainsFunc(tree.listAncestors(pid), servers.hasProcess)
-	})
-	delivery.terminateServers(servers, wrappers, workers)
+	delivery.terminateServers(servers, wrappers, tree.selectPausableWorkers(handlers, servers))
 
 	for len(others) > 0 && servers.hasThreadOutside("Z", "X") {
 		select {

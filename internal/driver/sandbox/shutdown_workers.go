@@ -5,13 +5,12 @@ package sandbox
 import (
 	"maps"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// workerPauseDivisor bounds each pause of a worker to a share of the remaining time, since another process may need that worker.
+// workerPauseDivisor bounds the pause of a worker to a share of the remaining time, since another process may need that worker.
 const workerPauseDivisor = 16
 
 // workerObservation finds the workers that a wrapper signals in its first reaction to SIGTERM, as an EXIT trap does.
@@ -24,13 +23,24 @@ type workerObservation struct {
 	deadline       time.Time
 }
 
-func (d *signalDelivery) computeWorkerDeadline() time.Time {
-	return time.Now().Add(time.Until(d.killTime) / workerPauseDivisor)
+// selectPausableWorkers returns the handlers that are neither below a server nor above or below another handler.
+// A launcher may time its child: tsx kills one that does not confirm a signal within 30 ms.
+func (t processTree) selectPausableWorkers(handlers, servers processTree) processTree {
+	workers := maps.Clone(handlers)
+	for pid := range handlers {
+		for _, ancestor := range t.listAncestors(pid) {
+			if servers.hasProcess(ancestor) || handlers.hasProcess(ancestor) {
+				delete(workers, pid)
+				delete(workers, ancestor)
+			}
+		}
+	}
+	return workers
 }
 
 func (d *signalDelivery) startWorkerObservation(workers, wrappers processTree) {
 	d.pauseProcesses(workers)
-	d.workers = workerObservation{paused: workers, wrappers: wrappers, deadline: d.computeWorkerDeadline()}
+	d.workers = workerObservation{paused: workers, wrappers: wrappers, deadline: time.Now().Add(time.Until(d.killTime) / workerPauseDivisor)}
 }
 
 // observeWorkers resumes each worker that has a shutdown signal, and all of them once the wrappers are idle or gone.
@@ -80,43 +90,18 @@ func (d *signalDelivery) finishWorkerObservation() {
 	}
 }
 
-// terminateOthers takes the handlers among others, which caught SIGTERM before the shutdown. A wrapper that outlives
-// the servers may be waiting for a shutdown of others that it has started with a signal, a message, a file or EOF.
+// terminateOthers takes the handlers among others, which caught SIGTERM before the shutdown. A wrapper that outlives the servers
+// may be waiting for their shutdown. A process without a handler causes no wait: the wrapper's own cleanup may follow its exit, as with tee.
 func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree) {
 	for _, pid := range d.workers.signaledPIDs {
 		delete(others, pid)
 	}
 	d.renewDeadline()
-	d.pollUntil(shutdownPollInterval, func() bool { return !others.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
+	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
 	for pid, process := range handlers {
-		if !others.hasProcess(pid) || !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
+		if !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
 			delete(others, pid)
-			delete(handlers, pid)
 		}
 	}
-	launched := maps.Clone(handlers)
-	maps.DeleteFunc(launched, func(pid int, _ appProcess) bool {
-		return !slices.ContainsFunc(d.tree.listAncestors(pid), handlers.hasProcess)
-	})
-	maps.DeleteFunc(others, func(pid int, _ appProcess) bool { return launched.hasProcess(pid) })
-	d.pauseProcesses(launched)
 	others.sendSignal(unix.SIGTERM)
-	d.terminateLaunchedWorkers(launched, handlers)
-}
-
-// terminateLaunchedWorkers resumes each of the paused workers with one signal, once its launchers have forwarded theirs or exited.
-func (d *signalDelivery) terminateLaunchedWorkers(workers, launchers processTree) {
-	isRunningLauncher := func(pid int) bool { return launchers.hasProcess(pid) && !launchers[pid].hasExited() }
-	for deadline := d.computeWorkerDeadline(); len(workers) > 0; time.Sleep(time.Millisecond) {
-		for pid, worker := range workers {
-			if !worker.hasPendingSignal(shutdownSignals...) {
-				if time.Now().Before(deadline) && !worker.hasExited() && slices.ContainsFunc(d.tree.listAncestors(pid), isRunningLauncher) {
-					continue
-				}
-				processTree{pid: worker}.sendSignal(unix.SIGTERM)
-			}
-			delete(workers, pid)
-			d.resumeProcess(pid)
-		}
-	}
 }

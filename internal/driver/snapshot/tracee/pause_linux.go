@@ -31,6 +31,7 @@ func PauseProcess(pid int, pauseOtherTracer func() (resume func())) (resume func
 	}
 	resume = func() {
 		defer runtime.UnlockOSThread()
+		defer pauseOtherTracer()() // A call of the first thread that runs may make it attach to all of them.
 		if len(threads) > 1 && threads[0].ID == pid && unix.PtraceDetach(pid) == nil {
 			waitForSignalReceipt(pid)
 			threads = threads[1:]
