@@ -31,6 +31,9 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 
 	const loadNative = `import ctypes; native = ctypes.CDLL("./native.so"); `
 	runPython := func(boot, value string) string { return "BOOT='" + boot + "' VALUE='" + value + "' python3 server.py" }
+	// Debian's Hypercorn predates --max-requests, so this writes a module with the same draw.
+	const drawHypercornJitter = `import pathlib, random, sys; os.makedirs("/tmp/hypercorn/asyncio"); sys.path.insert(0, "/tmp"); open("/tmp/hypercorn/__init__.py", "w").close(); ` +
+		`pathlib.Path("/tmp/hypercorn/asyncio/run.py").write_text("from random import randint"); import hypercorn.asyncio.run; hypercorn.asyncio.run.randint(0, 9)`
 	runNode := func(boot, value string) string {
 		return "node -e '" + boot + "; http.createServer(async (_, response) => response.end(String(" + value + "))).listen(8080)'"
 	}
@@ -56,6 +59,7 @@ func TestOnlyKnownSafeAppsAreCloned(t *testing.T) {
 		"Python ordinary prefix":        {runPython("import random; prefix = random.getrandbits(64)", "prefix"), "used Python's random module", ""},
 		"Python prefix in a worker":     {runPython("import gunicorn.arbiter, random; gunicorn.util.seed(); prefix = random.random()", "prefix"), "used Python's random module", ""},
 		"Python exempt modules":         {runPython("import asgiref.sync, gunicorn.arbiter, random; gunicorn.arbiter.random.random()", "random.random()"), "", ""},
+		"Python jitter of Hypercorn":    {runPython(drawHypercornJitter, "random.random()"), "", ""},
 		"Python subclass":               {runPython(`import random; own = type("Own", (random.Random,), {})()`, "own.random()"), "", ""},
 		"Python indirect subclass":      {runPython(`import random; own = type("C", (type("B", (type("A", (random.Random,), {}),), {}),), {})()`, "own.random()"), "", ""},
 		"Python base class":             {runPython("import random, _random; own = _random.Random()", "own.random()"), "", ""},

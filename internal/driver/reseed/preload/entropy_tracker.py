@@ -70,12 +70,14 @@ def assign_private_generator(module: "ModuleType") -> None:
         setattr(module, "randint", random.Random().randint)
 
 
-# asgiref names private attributes, and gunicorn varies its workers' start times and request limits.
+# asgiref names private attributes, gunicorn varies its workers' start times and request limits, and Hypercorn its request limits.
 PATCH_BY_MODULE_NAME = {
     "_ssl": track_ssl_functions,
     "asgiref.local": assign_private_generator,
     "gunicorn.arbiter": assign_private_generator,
     "gunicorn.workers.base": assign_private_generator,
+    "hypercorn.asyncio.run": assign_private_generator,
+    "hypercorn.trio.run": assign_private_generator,
 }
 
 
