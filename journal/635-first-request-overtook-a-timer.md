@@ -12,7 +12,7 @@ The checkpoint now records how long each sleeping thread still had to sleep, whi
 
 **Open:** longer sleeps; a thread that was saved less than two such sleeps before its next run; and the timers of event loops, Go and Java, whose system calls also serve unrelated timers.
 
-**Test.** `TestFirstRequestFollowsTheWorkOfOverdueTimers`, whose `long-sleep` cases are expected to fail, `TestPlainAppsDoNotWaitForTimers`, `TestWakeDoesNotWaitForAThreadThatPolls` and `TestEndlessStepsShortenLaterWaits`.
+**Test.** `TestFirstRequestFollowsTheWorkOfOverdueTimers`, whose `long-sleep` cases are expected to fail, `TestPlainAppsDoNotWaitForTimers`, `TestWakeDoesNotWaitForAThreadThatPolls` and those of [1403](1403-poller-shortened-the-wait-for-a-renewal.md).
 
 **Cost.** Apps with such timers wait for that work at each wake, and at least 6 ms. One that sends data and expects no reply waits the full 3 s.
 A wake of an app with timer threads reads one more procfs file for each thread. By the code, a thread whose sleeps vary, as when it aligns them to the clock, can delay a wake by up to 1 s.

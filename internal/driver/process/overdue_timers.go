@@ -4,7 +4,6 @@ package process
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -118,8 +117,8 @@ func (i *instance) waitForOverdueTimers(ctx context.Context) {
 	}
 }
 
-// observeOverdueWork waits for quiescence, and records whether a server has left the app without a reply, as in a
-// protocol that has none, or a task keeps sleeping. It outlasts a shortened wait, so that a server that replies again restores the full one.
+// observeOverdueWork waits for quiescence and steps, and records whether a server has left the app without a reply, as in a
+// protocol that has none. It outlasts a shortened wait, so that a server that replies again restores the full one.
 func (i *instance) observeOverdueWork(steps *stepObserver) {
 	timeout := overdueWorkTimeout
 	if i.snapshot.manifest.IsNeverQuiescent {
@@ -128,12 +127,14 @@ func (i *instance) observeOverdueWork(steps *stepObserver) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	initialCount := i.sandbox.ReadEgressActivity().EventCount
-	hadStep, work := steps.waitUntilFinished(ctx) // Longer work is background work.
+	wasSleeping := steps.scanThreads()
+	work := waitUntilQuiescent(ctx, i.sandbox, shortIdleSampleCount) // Longer work is background work.
 	activity := i.sandbox.ReadEgressActivity()
 	switch {
-	case work != nil && len(activity.AwaitedDestinations) > 0, errors.Is(work, errSleepingBetweenSteps):
+	case work != nil && len(activity.AwaitedDestinations) > 0:
 		i.snapshot.hasUnansweredTimer.Store(true)
-	case work == nil && (hadStep || activity.EventCount != initialCount) && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
+	case work == nil && activity.EventCount != initialCount && len(i.sandbox.ListProcesses()) > 0 && !isClosed(i.exited):
 		i.snapshot.hasUnansweredTimer.Store(false)
 	}
+	steps.waitForSteps(ctx, wasSleeping) // Steps that do not end shorten no later wait, which another task may need.
 }

@@ -23,7 +23,7 @@ func TestFirstRequestFollowsTheWorkOfOverdueTimers(t *testing.T) {
 	}
 	startRemoteDatabase(t, "", "the database received an empty query")
 	d, directory := startDriver(t, Config{}), copyTestApp(t, "renewal", "true")
-	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "python3 app.py event", "python3 app.py long-sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
+	for _, command := range []string{"python3 app.py network", "python3 app.py compute", "python3 app.py sleep", "python3 app.py event", "python3 app.py one-second", "python3 app.py long-sleep", "node server.js network", "node server.js file", "node server.js pool", "node server.js child"} {
 		for _, mode := range []driver.StartMode{driver.StartClone, driver.StartBoot} {
 			t.Run(command+" "+string(mode), func(t *testing.T) {
 				app := &statefulApp{T: t, driver: d, spec: buildSnapshot(t, d, driver.BuildSpec{
@@ -114,7 +114,7 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 	}
 }
 
-func TestEndlessStepsShortenLaterWaits(t *testing.T) {
+func TestEndlessStepsShortenNoLaterWait(t *testing.T) {
 	t.Parallel()
 	d := startDriver(t, Config{})
 	spec := buildSnapshot(t, d, driver.BuildSpec{
@@ -122,10 +122,31 @@ func TestEndlessStepsShortenLaterWaits(t *testing.T) {
 	})
 	source := spec.Snapshot.(*snapshot)
 	source.metadata.Realtime -= int64(2 * time.Hour)
-	for deadline := time.Now().Add(testTimeout); !source.hasUnansweredTimer.Load(); {
-		require.True(t, time.Now().Before(deadline), "later wakes must wait only briefly")
-		restoreSnapshot(t, d, spec).Stop(0)
+	clone := restoreSnapshot(t, d, spec).(*instance)
+	require.False(t, source.hasUnansweredTimer.Load(), "later wakes must wait for the app's other tasks")
+	var violation error
+	for deadline := time.Now().Add(testTimeout); violation == nil && time.Now().Before(deadline); time.Sleep(pollInterval) {
+		if clone.newStepObserver().scanThreads() {
+			violation = errors.New("a sleep of the poller counts as a step")
+		}
 	}
+	knownbug.Expect(t, "a wake waits for a poller with an initial delay", violation)
+}
+
+func TestWakeWaitsForAShortStepOfAThreadThatWasSavedJustBeforeItsRun(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{
+		ArtifactDirectory: copyTestApp(t, "renewal", "true"), Command: []string{"python3", "app.py", "short-sleep"}, StartMode: driver.StartClone,
+	})
+	source := spec.Snapshot.(*snapshot)
+	source.metadata.Realtime -= int64(2 * time.Hour)
+	sleeps := source.metadata.Summary().Sleeps
+	require.NotEmpty(t, sleeps)
+	for index := range sleeps {
+		sleeps[index].Remaining = time.Millisecond
+	}
+	require.NotEqual(t, "0", callApp(t, restoreSnapshot(t, d, spec), "/", ""), "the first request saw the expired token")
 }
 
 func TestSleepThatAResumeOmitsCountsAfterTheNextOne(t *testing.T) {

@@ -81,7 +81,7 @@ type snapshot struct {
 	sources   *sourceWatch
 	// trialResult is nil until the sleep trial of a suspended instance has ended.
 	trialResult atomic.Pointer[wakeObservation]
-	// hasUnansweredTimer means that the latest wait for overdue timers ended with a reply outstanding, or a task between its steps.
+	// hasUnansweredTimer means that the latest wait for overdue timers ended with a reply outstanding.
 	hasUnansweredTimer atomic.Bool
 	// lastLoadBytes is what the pager loaded for the latest wake.
 	lastLoadBytes atomic.Int64

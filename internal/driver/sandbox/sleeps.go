@@ -12,8 +12,9 @@ import (
 )
 
 // ListSleeps returns the timeout of each thread of pids that is in a procfs.SleepCall, by its ID
-// inside the sandbox, and their threads that are in no wait. monotonicTime is the app's clock.
+// inside the sandbox, and their threads that are in no wait. monotonicTime is the app's clock at the call.
 func (s *Sandbox) ListSleeps(pids []int, monotonicTime time.Duration) (timeouts map[int]time.Duration, runningThreadIDs []int) {
+	startTime := time.Now()
 	timeouts = map[int]time.Duration{}
 	var directories []string
 	for _, pid := range pids {
@@ -30,7 +31,7 @@ func (s *Sandbox) ListSleeps(pids []int, monotonicTime time.Duration) (timeouts 
 			continue
 		}
 		if memory, err := os.Open(directory + "/mem"); err == nil {
-			if timeout, err := call.ReadTimeout(memory, monotonicTime); err == nil {
+			if timeout, err := call.ReadTimeout(memory, monotonicTime+time.Since(startTime)); err == nil {
 				timeouts[threadID] = timeout
 			}
 			memory.Close()

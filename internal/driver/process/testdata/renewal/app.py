@@ -18,6 +18,10 @@ def renew_forever():
                 connection.recv(100)
         elif sys.argv[1] == "long-sleep":
             time.sleep(10)
+        elif sys.argv[1] == "one-second":
+            time.sleep(1)
+        elif sys.argv[1] == "short-sleep":
+            time.sleep(0.04)
         elif sys.argv[1] in ("sleep", "event"):
             time.sleep(0.2)
             time.sleep(0.02)
