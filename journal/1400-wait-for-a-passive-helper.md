@@ -5,6 +5,7 @@
 **Cause.** The host waited for every process, also one without a handler, in case the wrapper had stopped it with a file or a pipe. An existing test case showed the delay, and had been changed to fit.
 
 **Fix.** That change is undone: only a process that handles SIGTERM causes the wait.
+Under load, `cat` in `node server.js | cat` then got SIGTERM before it had read EOF. So the host also waits while the reader of a pipe is runnable, for at most 1/64 of the remaining time.
 
 **Rejected.** Exempting utilities by name, or processes that have not run, misses a helper that polls. It looks exactly like a worker that polls for a stop file.
 

@@ -4,7 +4,9 @@ package sandbox
 
 import (
 	"maps"
+	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +14,9 @@ import (
 
 // workerPauseDivisor bounds the pause of a worker to a share of the remaining time, since another process may need that worker.
 const workerPauseDivisor = 16
+
+// pipeReaderWaitDivisor bounds waitForPipeReaders to a share of the remaining time.
+const pipeReaderWaitDivisor = 64
 
 // workerObservation finds the workers that a wrapper signals in its first reaction to SIGTERM, as an EXIT trap does.
 type workerObservation struct {
@@ -98,10 +103,22 @@ func (d *signalDelivery) terminateOthers(others, handlers, wrappers processTree)
 	}
 	d.renewDeadline()
 	d.pollUntil(shutdownPollInterval, func() bool { return !handlers.hasThreadOutside("Z", "X") || !wrappers.hasThreadOutside("Z", "X") })
+	d.waitForPipeReaders(others)
 	for pid, process := range handlers {
 		if !process.catchesSIGTERM() { // A one-shot handler has run, and a further signal would kill it.
 			delete(others, pid)
 		}
 	}
 	others.sendSignal(unix.SIGTERM)
+}
+
+// waitForPipeReaders lets a filter without a handler, such as tee, copy the server's last output. It ends once none is runnable.
+func (d *signalDelivery) waitForPipeReaders(others processTree) {
+	readers := maps.Clone(others)
+	maps.DeleteFunc(readers, func(_ int, process appProcess) bool {
+		input, _ := os.Readlink(process.directory + "/fd/0") // fails after the exit
+		return !strings.HasPrefix(input, "pipe:") || process.catchesSIGTERM()
+	})
+	d.deadline = time.Now().Add(time.Until(d.killTime) / pipeReaderWaitDivisor)
+	d.pollUntil(time.Millisecond, readers.isIdle)
 }
