@@ -74,4 +74,26 @@ func TestPipeLimitOfAnUnprivilegedHostLosesNoInstance(t *testing.T) {
 	require.ErrorIs(t, err, driver.ErrNoCapacity)
 	closePipes()
 	require.Equal(t, "8193", resumeAndRead(oversized))
+
+	// The app's own small pipes are above the limit, and have lower descriptors than its large ones.
+	const exceedOwnLimit = `
+import fcntl, resource
+resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+large_pipes = []
+try:
+    while True:
+        reader, writer = os.pipe()
+        large_pipes.append(fcntl.fcntl(reader, fcntl.F_DUPFD, 2000))
+        os.close(reader), os.close(writer)
+        fcntl.fcntl(large_pipes[-1], fcntl.F_SETPIPE_SZ, 1 << 20)
+except PermissionError:
+    pass
+for _ in range(1800):
+    reader, writer = os.pipe()
+    os.write(writer, b"x"), os.close(writer)
+for descriptor in large_pipes[-9:]:  # a margin for the driver's pipes
+    os.close(descriptor)`
+	app := restoreSnapshot(t, d, spec)
+	require.Empty(t, callApp(t, app, "/", exceedOwnLimit))
+	require.Equal(t, "1", resumeAndRead(suspendInterpreter(t, app)))
 }

@@ -34,6 +34,7 @@ func TestStateSurvivesRestore(t *testing.T) {
 		"named_semaphore", "kernel_settings", "library_identity", "exited_leaders", "next_pid", "shared_port",
 		"fifo_without_writer", "unnamed_file", "disarmed_watch", "mapping_lock", "scratch_mode", "advice_after_mremap",
 		"task_files", "execution_seal", "many_descriptors", "mremap_near_limits",
+		"mremap_of_read_only_memory", "reader_during_mremap_in_place",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -27,6 +27,8 @@ type blockedCall struct {
 	// What must happen before the call executes.
 	regions []region      // to convert, in a restored process
 	gaps    []image.Range // to reserve, in any other process
+	// canGrowInPlace is set for an mremap that the kernel will not move although it may.
+	canGrowInPlace bool
 
 	// cpuTimeOffsets are added to the call's output. Only times has a second one, for the children.
 	cpuTimeOffsets [2]image.CPUTime
@@ -93,7 +95,7 @@ func (c *blockedCall) discardsContent() bool {
 // the range during the call, because its content stays at the same address.
 func (c *blockedCall) allowsConcurrentAccess() bool {
 	if c.number == unix.SYS_MREMAP {
-		return c.arguments[3]&unix.MREMAP_MAYMOVE == 0
+		return c.arguments[3]&unix.MREMAP_MAYMOVE == 0 || c.canGrowInPlace
 	}
 	return c.number == unix.SYS_MADVISE && !c.discardsContent()
 }
@@ -127,6 +129,10 @@ func (c *blockedCall) inspectAddressSpace() error {
 	}
 	areas, err := finder.FindAreas(addresses)
 	c.regions = selectRegions(areas, addresses, markers[0].File, c.number == unix.SYS_MREMAP)
+	if err == nil && len(c.regions) > 0 && c.number == unix.SYS_MREMAP && c.arguments[3] == unix.MREMAP_MAYMOVE {
+		areas, err = finder.FindAreas(image.Range{Start: addresses.End, End: addresses.Start + c.arguments[2]})
+		c.canGrowInPlace = len(areas) == 0
+	}
 	return err
 }
 

@@ -43,10 +43,7 @@ func selectRegions(areas []procfs.Area, addresses image.Range, imageFile procfs.
 	return slices.DeleteFunc(regions, func(r region) bool { return len(r.mapped) == 0 && len(r.anonymous) == 1 })
 }
 
-const (
-	anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
-	readWrite      = unix.PROT_READ | unix.PROT_WRITE
-)
+const anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 
 func replaceWithZeros(thread *tracee.Thread, r region) error {
 	_, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
@@ -76,24 +73,20 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 		sources = append(sources, pages.Private...)
 	}
 	slices.SortFunc(sources, func(left, right image.Range) int { return cmp.Compare(left.Start, right.Start) })
-	if err := replacePages(thread, memory, r.Range, sources); err != nil {
+	if err := replacePages(thread, memory, r, sources); err != nil {
 		return err
-	}
-	if r.protection != readWrite {
-		if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MPROTECT, r.Start, r.Size(), uint64(r.protection)); err != nil {
-			return err
-		}
 	}
 	return repeatAdvice(thread, areas, r.Range)
 }
 
-// replacePages maps writable anonymous memory over addresses, and keeps the content of the sorted ranges
+// replacePages maps anonymous memory over r, and keeps the content of the sorted ranges
 // sources. It maps chunks in ascending order, so that the kernel merges each into its predecessor.
-func replacePages(thread *tracee.Thread, memory *procfs.Memory, addresses image.Range, sources []image.Range) error {
+// Writes through memory ignore r.protection, so a read-only region never counts against RLIMIT_DATA.
+func replacePages(thread *tracee.Thread, memory *procfs.Memory, r region, sources []image.Range) error {
 	const chunkSize = 2 << 20
-	content := make([]byte, 0, min(chunkSize, addresses.Size()))
+	content := make([]byte, 0, min(chunkSize, r.Size()))
 	var pageAddresses []uint64 // of the pages in content
-	remaining := addresses
+	remaining := r.Range
 	for _, source := range sources {
 		for start := source.Start; start < source.End; start += chunkSize {
 			chunk := image.Range{Start: start, End: min(start+chunkSize, source.End)}
@@ -104,7 +97,7 @@ func replacePages(thread *tracee.Thread, memory *procfs.Memory, addresses image.
 			}); err != nil {
 				return err
 			}
-			if err := replaceWithZeros(thread, region{Range: image.Range{Start: remaining.Start, End: chunk.End}, protection: readWrite}); err != nil {
+			if err := replaceWithZeros(thread, region{Range: image.Range{Start: remaining.Start, End: chunk.End}, protection: r.protection}); err != nil {
 				return err
 			}
 			remaining.Start = chunk.End
@@ -118,7 +111,7 @@ func replacePages(thread *tracee.Thread, memory *procfs.Memory, addresses image.
 	if remaining.Size() == 0 {
 		return nil
 	}
-	return replaceWithZeros(thread, region{Range: remaining, protection: readWrite})
+	return replaceWithZeros(thread, region{Range: remaining, protection: r.protection})
 }
 
 // repeatAdvice gives each part of addresses the advice of the area that it has replaced.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -33,10 +34,18 @@ func (c *compiler) createFiles() {
 			c.createLoopbackConnection(index)
 		}
 	}
+	var indexes []int
 	for index := range c.state.Files {
 		if file := &c.state.Files[index]; !file.BelongsToTask() && file.Kind != image.FileKeptConnection {
-			c.createFile(index)
+			indexes = append(indexes, index)
 		}
+	}
+	// Only small pipes can be created above fs.pipe-user-pages-soft, so the large ones come first.
+	slices.SortStableFunc(indexes, func(left, right int) int {
+		return cmp.Compare(c.state.Files[right].Capacity, c.state.Files[left].Capacity)
+	})
+	for _, index := range indexes {
+		c.createFile(index)
 	}
 	// These steps follow every bind and every open of a FIFO. A datagram socket may be connected
 	// to a later one, and a listener excludes the sockets that share its port through SO_REUSEADDR.

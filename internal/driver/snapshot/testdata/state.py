@@ -650,6 +650,46 @@ def check_mremap_near_limits():
     assert memory[:size:mmap.PAGESIZE] == content
 
 
+def check_mremap_of_read_only_memory():
+    size = 32 << 20
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
+    content = os.urandom(size // mmap.PAGESIZE)
+    memory[::mmap.PAGESIZE] = content
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    assert libc.mprotect(ctypes.c_void_p(address), ctypes.c_size_t(size), mmap.PROT_READ) == 0
+    yield
+    status = Path("/proc/self/status").read_text().split()
+    limit_bytes = int(status[status.index("VmData:") + 1]) * 1024 + size // 2
+    resource.setrlimit(resource.RLIMIT_DATA, (limit_bytes, limit_bytes))
+    memory.resize(size + (1 << 20))
+    assert memory[:size:mmap.PAGESIZE] == content
+
+
+def check_reader_during_mremap_in_place():
+    size, growth = 16 << 20, mmap.PAGESIZE
+    memory, expected = mmap.mmap(-1, size + growth, mmap.MAP_PRIVATE), b"x" * size
+    memory[:size] = expected
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory))
+    yield
+    results, has_started, is_done = set(), threading.Event(), threading.Event()
+
+    def compare_memory():
+        while not is_done.is_set():
+            results.add(libc.memcmp(ctypes.c_void_p(address), expected, ctypes.c_size_t(size)))
+            has_started.set()
+
+    reader = threading.Thread(target=compare_memory, daemon=True)
+    reader.start()
+    has_started.wait()
+    remap, may_move = libc["mremap"], 1
+    remap.restype = ctypes.c_void_p
+    assert libc.munmap(ctypes.c_void_p(address + size), ctypes.c_size_t(growth)) == 0
+    assert remap(ctypes.c_void_p(address), ctypes.c_size_t(size), ctypes.c_size_t(size + growth), may_move) == address
+    is_done.set()
+    reader.join()
+    assert results == {0}, results
+
+
 def check_remaining_time():
     """Each thread repeats its call with the remaining time, as sleep(1) does."""
     def wait(seconds, number, build_arguments):
