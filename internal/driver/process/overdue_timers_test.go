@@ -195,10 +195,10 @@ func TestPlainAppsDoNotWaitForTimers(t *testing.T) {
 func TestTrialWithAnUnchangedWallClockRulesOutNoTimerIO(t *testing.T) {
 	t.Parallel()
 	const script = `let expiry = Date.now() + 3600e3;
-		const heartbeat = fs.openSync("/tmp/heartbeat", "w");
+		const heartbeat = fs.openSync("/tmp/heartbeat", "w+", 0);
 		fs.unlinkSync("/tmp/heartbeat");
 		setInterval(() => {
-			fs.fchmodSync(heartbeat, 0o600);
+			fs.fchmodSync(heartbeat, 0);
 			if (Date.now() - fs.fstatSync(heartbeat).ctimeMs > 3600e3) process.exit(1);
 			if (Date.now() > expiry) fs.readFile("data/file", () => expiry = Date.now() + 3600e3);
 		}, 60e3);

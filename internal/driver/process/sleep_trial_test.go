@@ -3,7 +3,6 @@
 package process
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -14,7 +13,6 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
@@ -95,17 +93,20 @@ func TestUnrelatedUnlinkedFileExcusesNoLostWorker(t *testing.T) {
 	t.Parallel()
 	const script = `import os; os.open("/tmp/scratch", os.O_CREAT); os.unlink("/tmp/scratch")` + wallClockSupervisor
 	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"python3", "-c", script}})
-	var violation error
-	if !built.Snapshot.GetStartDecision().FailsAfterSleep {
-		violation = errors.New("FailsAfterSleep is false")
-	}
-	knownbug.Expect(t, "an empty, unlinked file is taken for gunicorn's heartbeat file", violation)
+	requireBootReason(t, built, errExitsAfterSleep.Error())
+	require.True(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
 }
 
 func TestDistributionsGunicornSurvivesTheTrial(t *testing.T) {
 	t.Parallel()
-	built := buildSnapshot(t, startDriver(t, Config{}), driver.BuildSpec{Command: []string{"gunicorn", "--workers", "2", "wsgiref.simple_server:demo_app"}})
-	require.False(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+	d := startDriver(t, Config{})
+	for workerClass, app := range map[string]string{"sync": "wsgiref.simple_server:demo_app", "uvicorn.workers.UvicornWorker": "starlette.applications:Starlette()"} {
+		t.Run(workerClass, func(t *testing.T) {
+			t.Parallel()
+			built := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"gunicorn", "--workers", "2", "--worker-class", workerClass, app}})
+			require.False(t, built.Snapshot.GetStartDecision().FailsAfterSleep)
+		})
+	}
 }
 
 // The app is like nginx above gunicorn 20, whose workers die only because file times do not follow the trial's wall clock.
@@ -113,10 +114,10 @@ func TestStaleHeartbeatOfATrialIsNotTakenForOverload(t *testing.T) {
 	t.Parallel()
 	const script = `
 import http.server, os, time
-heartbeat = os.open("/tmp/heartbeat", os.O_CREAT)
+heartbeat = os.open("/tmp/heartbeat", os.O_CREAT, 0)
 os.unlink("/tmp/heartbeat")
 def is_stale():
-    os.fchmod(heartbeat, 0o600)
+    os.fchmod(heartbeat, 0)
     return time.time() - os.fstat(heartbeat).st_ctime > 3600
 if os.fork() == 0:
     while not is_stale():

@@ -11,8 +11,9 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
-// HasHeartbeatFile reports whether a process of the app has an empty, unlinked file open, whose
-// only use is usually its change time. It misses a heartbeat in a file that has a name.
+// HasHeartbeatFile reports whether a process of the app has an empty, unlinked file open that its owner
+// may neither read nor write. gunicorn 20 updates the change time by setting the mode to 0 or 1.
+// It misses a heartbeat that sets another mode, or is in a file that has a name.
 func (s *Sandbox) HasHeartbeatFile() bool {
 	initPID, err := s.ReadInitPID()
 	if err != nil {
@@ -26,7 +27,7 @@ func (s *Sandbox) HasHeartbeatFile() bool {
 			}
 			var status unix.Stat_t
 			err := unix.Stat(procfs.FormatPath(pids[0], "fd/"+strconv.Itoa(number)), &status)
-			if err == nil && status.Mode&unix.S_IFMT == unix.S_IFREG && status.Size == 0 {
+			if err == nil && status.Mode&unix.S_IFMT == unix.S_IFREG && status.Size == 0 && status.Mode&0o600 == 0 {
 				return true
 			}
 		}

@@ -90,7 +90,7 @@ func (c *compiler) createDeletedExecutable(description string, index int) {
 // restoreInodeAttributes follows createFiles, which binds sockets and fills FIFOs.
 // A directory may deny access to its entries, so it follows them.
 func (c *compiler) restoreInodeAttributes() {
-	for _, inode := range slices.Backward(c.state.Inodes) {
+	for index, inode := range slices.Backward(c.state.Inodes) {
 		description := fmt.Sprintf("set the attributes of %q", inode.Path)
 		switch inode.Kind {
 		case image.InodeScratchRoot, image.InodeDirectory, image.InodeRegular, image.InodeFIFO, image.InodeSocket:
@@ -98,8 +98,21 @@ func (c *compiler) restoreInodeAttributes() {
 			fallthrough
 		case image.InodeSymlink:
 			c.Call(description, unix.SYS_UTIMENSAT, unix.AT_FDCWD, inode.Path, c.encodeFileTimes(&inode), unix.AT_SYMLINK_NOFOLLOW)
+		case image.InodeUnlinked:
+			// A mapped file keeps the access that createInodes added, because each process reopens it later.
+			if inode.Mode&0o600 == 0 && !c.isInodeMapped(index) {
+				c.Call(description, unix.SYS_FCHMOD, c.unlinkedInodes[index], inode.Mode)
+			}
 		}
 	}
+}
+
+func (c *compiler) isInodeMapped(index int) bool {
+	return slices.ContainsFunc(c.state.Processes, func(process image.Process) bool {
+		return slices.ContainsFunc(process.Mappings, func(mapping image.Mapping) bool {
+			return mapping.Kind == image.MappingFile && mapping.Inode == index
+		})
+	})
 }
 
 func (c *compiler) encodeFileTimes(inode *image.Inode) syscallvm.Value {
