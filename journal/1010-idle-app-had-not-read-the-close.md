@@ -10,4 +10,6 @@
 
 **Cost.** 900 is open again for blocking clients and after a reset: `TestShutdownAfterAnUnreadCloseSeesTheTimeAsleep`. The service's log says that the clocks lag.
 
-**Open.** On ports 80 and 443 such an app is suspended again with the closed connection, and its timer writes to it at the next wake: `TestWakeResumesNoInstanceWithAnUnreadClose`. This is from the code. [893](893-wake-during-a-delivery.md) is not the cause, since the timer would use that connection with lagging clocks too. Stopping the instance instead would also end each sleep of clients that check a connection before use, and shut them down with lagging clocks.
+**Open.** On ports 80 and 443 such an app is suspended again with the closed connection, and its timer writes to it at the next wake: `TestWakeResumesNoInstanceWithAnUnreadClose`. This is from the code. [893](893-wake-during-a-delivery.md) is not the cause, since the timer would use that connection with lagging clocks too.
+
+**Failed attempt.** A prototype stopped the instance in `deliverEvent` if `MayHoldClosedConnection` was true, which fixed that test. With real processes, that condition also held for two correct clients: one that polls its socket before use, and one that had read a reset and closed its socket. Both would be stopped, with lagging clocks, at each such close, although the manual says that they are suspended again. Until its next use, the socket of a client that checks looks like that of one that does not.

@@ -22,3 +22,5 @@ Each suspension of a JVM reads its list of classes once more. A JVM with a loade
 ## Still open
 
 A class that loads after the restore gets an empty `info`, which `TestClassLoadedAfterARestoreReadsProcessInfo` shows. The new start time exists only after the restore, and patches are constants. A JVM with ZGC or Shenandoah gets no patch.
+
+A prototype reported a hazard for every JVM that has the handle. That closed the gap, but `TestRestoredJVMRecognizesItsOwnProcess` failed: an app that never calls `info` could no longer be saved. Writing the start time after the restore was not built, since it needs a new kind of patch that the restore computes.

@@ -9,3 +9,11 @@
 **Test.** `TestRepairOfExtractedFilesReachesARunningInstance`.
 
 **Cost.** The scrub reads those files.
+
+**Open.** An instance reads corrupt bytecode until the scrub. Two prototypes were measured with 1,000 files of 16 KiB, from the restore to the first response, 15 times each in turn. The machine's load average was about 300, so only the ratios matter.
+
+| Variant | Minimum | Median | Why it was dropped |
+| --- | --- | --- | --- |
+| Mount the shared files, as now | 13 ms | 37 ms | |
+| Checksum every file before each start | 137 ms | 235 ms | A running instance still reads a file that becomes corrupt later |
+| Extract the image's copy into each instance | 379 ms | 684 ms | Every wake of such an app pays that, and each instance holds its own copy |
