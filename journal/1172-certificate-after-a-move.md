@@ -10,14 +10,12 @@ A host reported a removal whenever the old service lacked the domain, and the ro
 
 `ServiceRecord.moved_domains` lists the last 32 domains that left the service for another of its project, and a tombstone keeps them. A host reports no removal for these. After a reported removal, the handshake waits for the feed and selects again, because the domain may have been added since.
 
-## Still open
-
-A later removal of the domain does not update the first service's list, which would need transactions over every former service. A router that missed both changes and reaches no controller presents the stored certificate, as before 521.
+At first, a later removal of the domain did not update that list, so a router that missed both changes presented the stored certificate. The registry now indexes the lists. The transaction that removes a domain, or deletes its service, also removes it from the lists of up to 64 former services. `domain remove` waits for their hosts.
 
 ## Tests
 
-`TestStaleRouterPresentsNoCertificateOfAPreviousOwner`, whose subtest expects the open case to fail, and `TestWaitForReplacementReturnsTheNextEntry`.
+`TestStaleRouterPresentsNoCertificateOfAPreviousOwner`, `TestRemovalUpdatesEveryFormerService` and `TestWaitForReplacementReturnsTheNextEntry`.
 
 ## Cost
 
-Up to 32 names in a service's record. Without a controller, a handshake for a removed domain takes 3 s longer.
+Up to 32 names in a service's record. Without a controller, a handshake for a removed domain takes 3 s longer. The index decodes each service record at the start and at each change, which was not measured.

@@ -12,12 +12,16 @@ The `validators` tester found six cases that [778](778-stale-validators.md) miss
 | The copy came from a pruned revision | Its manifest is gone | Every past date counts if a newer revision's times do not increase | `TestCachedPageOfAPrunedRevisionIsReplaced` |
 | The copy came from a deleted service | Likewise | Every past date counts | `TestCachedPageOfADeletedServiceIsReplaced` |
 | A symbolic link selected another file | Links were not compared | Every date of the replaced revision counts | `TestChangedSymlinkMakesEveryCachedDateAmbiguous` |
+| A newer revision wrote the file during a split | The dates ended at the change | All later dates count for the older revision until the next change | `TestOlderRevisionConfirmsNoPageWrittenDuringASplit` |
+| The copy came from a domain's previous service | Services were not compared | Every past date counts for the service that gains the domain | `TestCachedPageOfADomainsPreviousServiceIsReplaced` |
 
 ## Still open
 
 A variable or the app's code can select another file, as `TestCachedPageOfAnUncomparedSourceIsReplaced` shows. Any deploy can do that, so a rule on dates would have to end 304 for all uploaded files. A request with only `If-None-Match` names no date, and rewriting `ETag` breaks apps that compare it with a value from a body.
 
-No fix was tried for a domain's previous service, a file that a newer revision writes during a split, or a path that only pruned revisions had.
+For a path that only pruned revisions had, a prototype counted every past date whenever a deploy added an old file to a service with a pruned revision. Adding two unrelated files then turned the 304 of an unchanged page into 200, which later revisions inherit, so it was dropped.
+
+A domain's previous service is unknown once the domain's tombstone has expired.
 
 ## Cost
 

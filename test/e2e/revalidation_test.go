@@ -166,6 +166,35 @@ func TestCachedPageOfAPrunedRevisionIsReplaced(t *testing.T) {
 	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, prunedDate))
 }
 
+func TestCachedPageOfADomainsPreviousServiceIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
+	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
+	cluster.RunCommand(t, "domain", "remove", "shop.test")
+	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
+	cluster.DeployTestApp(t, "other")
+	cluster.RunCommand(t, "domain", "add", "other", "shop.test")
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, date))
+	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
+}
+
+func TestOlderRevisionConfirmsNoPageWrittenDuringASplit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	uploadedDate, laterDate := deployDatedPage(t, cluster, "1", 0), time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	cluster.RunCommand(t, "traffic", "site", "r1=99", "r2=1")
+	harness.WaitUntil(t, "r1 answers 200", func() bool { return revalidatePage(t, cluster, laterDate) == http.StatusOK })
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, uploadedDate))
+	cluster.RunCommand(t, "traffic", "site", "r1=100")
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, laterDate))
+}
+
 func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})

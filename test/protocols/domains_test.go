@@ -2,7 +2,6 @@ package protocols
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -15,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/test/harness"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // waitForStatus waits until curl prints expectedStatus, since routers learn of domains asynchronously.
@@ -89,21 +87,13 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 		defer connection.Close()
 		return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
 	}
-	for _, domain := range []string{"moved.test", "deleted.test", "replaced.test"} {
+	for _, domain := range []string{"moved.test", "deleted.test", "replaced.test", "released.test"} {
 		// On a loaded machine, a check can time out.
 		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool { return isSelfSigned(domain) })
 	}
 	for _, domain := range []string{"sibling.test", "retired.test"} {
 		require.False(t, isSelfSigned(domain), "%s moved within its project", domain)
 	}
-	isReleasedSelfSigned := isSelfSigned("released.test")
-	t.Run("removal after a move", func(t *testing.T) {
-		var violation error
-		if !isReleasedSelfSigned {
-			violation = errors.New("the router presented the stored certificate")
-		}
-		knownbug.Expect(t, "a stale router presents the certificate of a domain that moved within its project and was then removed", violation)
-	})
 }
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {

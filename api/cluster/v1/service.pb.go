@@ -338,7 +338,7 @@ type TrafficTarget struct {
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Percent  uint32                 `protobuf:"varint,2,opt,name=percent,proto3" json:"percent,omitempty"`
 	// Values of If-Modified-Since for which this revision could confirm a different file of another revision.
-	// Hosts remove a cache validation with such a date. The ranges are disjoint and in ascending order.
+	// Hosts remove a cache validation with such a date. The ranges may overlap.
 	AmbiguousDates []*DateRange `protobuf:"bytes,3,rep,name=ambiguous_dates,json=ambiguousDates,proto3" json:"ambiguous_dates,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

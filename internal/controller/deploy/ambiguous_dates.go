@@ -3,6 +3,7 @@ package deploy
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // comparisonTimeout bounds the delay that addAmbiguousDates adds to a change.
 const comparisonTimeout = 5 * time.Second
+
+// openRangeEnd is the LastUnixSeconds of a range that applies until the next change of traffic, which does not inherit it.
+const openRangeEnd = math.MaxInt64
 
 // addAmbiguousDates returns a copy of traffic, which is about to replace record.Traffic, with AmbiguousDates set.
 // An unreadable artifact must not prevent its own replacement, so it makes every past date ambiguous.
@@ -37,7 +41,8 @@ func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.Serv
 		}
 		// A file that a newer revision wrote at run time is in no artifact, and is newer than target.
 		firstDate := time.UnixMilli(FindRevision(record, target.Revision).GetCreateTimeUnixMillis()).Unix() + 1
-		if firstDate <= now && slices.ContainsFunc(sources, func(source *clusterv1.TrafficTarget) bool { return source.Revision > target.Revision }) {
+		isNewer := func(source *clusterv1.TrafficTarget) bool { return source.Revision > target.Revision }
+		if firstDate <= now && slices.ContainsFunc(sources, isNewer) {
 			ranges = append(ranges, &clusterv1.DateRange{FirstUnixSeconds: firstDate, LastUnixSeconds: now})
 		}
 		// Clients can keep a copy for longer than record retains its revision.
@@ -50,7 +55,11 @@ func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.Serv
 				ranges = append(ranges, previous.AmbiguousDates...)
 			}
 		}
-		result = append(result, &clusterv1.TrafficTarget{Revision: target.Revision, Percent: target.Percent, AmbiguousDates: dateset.MergeRanges(ranges)})
+		ranges = dateset.MergeRanges(slices.DeleteFunc(ranges, func(dates *clusterv1.DateRange) bool { return dates.LastUnixSeconds == openRangeEnd }))
+		if slices.ContainsFunc(traffic, isNewer) { // The newer revision can write files for as long as the split lasts.
+			ranges = append(ranges, &clusterv1.DateRange{FirstUnixSeconds: now + 1, LastUnixSeconds: openRangeEnd})
+		}
+		result = append(result, &clusterv1.TrafficTarget{Revision: target.Revision, Percent: target.Percent, AmbiguousDates: ranges})
 	}
 	return result
 }

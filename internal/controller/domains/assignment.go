@@ -20,6 +20,8 @@ const (
 	migrationRetryDelay  = time.Second
 	// maxMovedDomainCount bounds ServiceRecord.moved_domains.
 	maxMovedDomainCount = 32
+	// maxFormerServiceCount keeps the deletion of a service with its domains below store.MaxOperationCount.
+	maxFormerServiceCount = 64
 )
 
 // checkFunc decides, inside store.View, whether previous may be replaced. previous may be nil.
@@ -55,14 +57,68 @@ func (r *Registry) planReplacement(txn *store.Transaction, previous, record *clu
 		if !record.Deleted {
 			movedNames = []string{record.Name}
 		}
-		r.putDomainList(txn, key, slices.DeleteFunc(r.listNames(key), func(name string) bool { return name == record.Name }), movedNames...)
+		r.putDomainList(txn, r.store.Services.Get(key), slices.DeleteFunc(r.listNames(key), func(name string) bool { return name == record.Name }), movedNames...)
 	}
-	if !record.Deleted {
-		r.putDomainList(txn, record.ServiceKey, append(r.listNames(record.ServiceKey), record.Name))
+	if record.Deleted {
+		record.PreviousServiceKeys = append(record.PreviousServiceKeys, r.removeMovedDomains(txn, record.Name)...)
+	} else {
+		service := r.store.Services.Get(record.ServiceKey)
+		if previous != nil && getLastServiceKey(previous) != record.ServiceKey {
+			markPastDatesAmbiguous(service)
+		}
+		r.putDomainList(txn, service, append(r.listNames(record.ServiceKey), record.Name))
 	}
 	r.store.Domains.Expect(txn, record.Name, previous.GetStoreRevision())
 	r.store.Domains.Put(txn, record.Name, record)
 	return nil
+}
+
+// getLastServiceKey returns the service of record, or the one that a tombstone had. It returns "" if that is unknown.
+func getLastServiceKey(record *clusterv1.DomainRecord) string {
+	if record.Deleted && len(record.PreviousServiceKeys) > 0 {
+		return record.PreviousServiceKeys[0]
+	}
+	return record.ServiceKey
+}
+
+// markPastDatesAmbiguous keeps service from answering 304 for a file that a client got from another service.
+func markPastDatesAmbiguous(service *clusterv1.ServiceRecord) {
+	for _, target := range service.Traffic {
+		// Merging would absorb the range into that of a split, which the next change of traffic drops.
+		now := time.Now().Unix()
+		laterDates := slices.DeleteFunc(target.AmbiguousDates, func(dates *clusterv1.DateRange) bool { return dates.LastUnixSeconds <= now })
+		target.AmbiguousDates = slices.Insert(laterDates, 0, &clusterv1.DateRange{LastUnixSeconds: now})
+	}
+}
+
+// removeMovedDomains removes names from the MovedDomains of at most maxFormerServiceCount
+// services, and returns their keys. It must be called inside store.View.
+func (r *Registry) removeMovedDomains(txn *store.Transaction, names ...string) (serviceKeys []string) {
+	for _, name := range names {
+		serviceKeys = append(serviceKeys, r.formerServiceKeys[name]...)
+	}
+	slices.Sort(serviceKeys)
+	serviceKeys = slices.Compact(serviceKeys)
+	serviceKeys = serviceKeys[:min(len(serviceKeys), maxFormerServiceCount)]
+	for _, key := range serviceKeys {
+		service := r.store.Services.Get(key)
+		service.MovedDomains = slices.DeleteFunc(service.MovedDomains, func(name string) bool { return slices.Contains(names, name) })
+		r.putDomainList(txn, service, r.listNames(key))
+	}
+	return serviceKeys
+}
+
+// observeService maintains formerServiceKeys.
+func (r *Registry) observeService(key string, previous, current store.EncodedRecord[*clusterv1.ServiceRecord]) {
+	for _, name := range previous.Decode().GetMovedDomains() {
+		r.formerServiceKeys[name] = slices.DeleteFunc(r.formerServiceKeys[name], func(other string) bool { return other == key })
+		if len(r.formerServiceKeys[name]) == 0 {
+			delete(r.formerServiceKeys, name)
+		}
+	}
+	for _, name := range current.Decode().GetMovedDomains() {
+		r.formerServiceKeys[name] = append(r.formerServiceKeys[name], key)
+	}
 }
 
 // listNames returns the sorted domains of a service. It must be called inside store.View.
@@ -71,14 +127,13 @@ func (r *Registry) listNames(serviceKey string) []string {
 }
 
 // putDomainList also makes txn conflict with a concurrent change or deletion of the service.
-func (r *Registry) putDomainList(txn *store.Transaction, serviceKey string, names []string, movedNames ...string) {
+func (r *Registry) putDomainList(txn *store.Transaction, service *clusterv1.ServiceRecord, names []string, movedNames ...string) {
 	slices.Sort(names)
-	service := r.store.Services.Get(serviceKey)
 	service.Domains, service.Generation = slices.Compact(names), 0
 	movedNames = slices.DeleteFunc(slices.Concat(service.MovedDomains, movedNames), func(name string) bool { return slices.Contains(service.Domains, name) })
 	service.MovedDomains = movedNames[max(0, len(movedNames)-maxMovedDomainCount):]
-	r.store.Services.Expect(txn, serviceKey, service.StoreRevision)
-	r.store.Services.Put(txn, serviceKey, service)
+	r.store.Services.Expect(txn, service.Key, service.StoreRevision)
+	r.store.Services.Put(txn, service.Key, service)
 }
 
 // pushServices skips empty keys.
@@ -115,7 +170,7 @@ func (r *Registry) putMissingLists(ctx context.Context) error {
 	for _, key := range serviceKeys {
 		group.Go(func() error {
 			_, err := r.store.Update(ctx, func(txn *store.Transaction) error {
-				r.store.View(func(int64) { r.putDomainList(txn, key, r.listNames(key)) })
+				r.store.View(func(int64) { r.putDomainList(txn, r.store.Services.Get(key), r.listNames(key)) })
 				return nil
 			})
 			return err

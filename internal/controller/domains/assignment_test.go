@@ -79,3 +79,28 @@ func TestTombstoneOutlivesAnInterruptedPush(t *testing.T) {
 	require.NoError(t, registry.DeleteTombstones(t.Context(), tombstones))
 	require.Equal(t, "b", s.Domains.Get(domainName).GetServiceKey())
 }
+
+func TestRemovalUpdatesEveryFormerService(t *testing.T) {
+	t.Parallel()
+	s := openFirstReleaseStore(t)
+	registry := NewRegistry(s, nil, func(context.Context, string) error { return nil })
+	for _, deletesService := range []bool{false, true} {
+		for _, key := range []string{"a", "c", "b", "c"} {
+			_, err := registry.SetDomain(t.Context(), key, &cirrusv1.SetDomainRequest{Name: domainName}, true)
+			require.NoError(t, err)
+		}
+		require.Equal(t, []string{domainName}, s.Services.Get("a").MovedDomains)
+		if deletesService {
+			txn := s.Begin()
+			registry.DeleteServiceDomains(txn, "c")
+			s.Services.Put(txn, "c", &clusterv1.ServiceRecord{Key: "c", Deleted: true})
+			_, err := txn.Commit(t.Context())
+			require.NoError(t, err)
+		} else {
+			require.NoError(t, registry.DeleteDomain(t.Context(), "default", domainName))
+		}
+		for _, key := range []string{"a", "b", "c"} {
+			require.Empty(t, s.Services.Get(key).MovedDomains, "service %s, deletesService %t", key, deletesService)
+		}
+	}
+}

@@ -44,6 +44,8 @@ type Registry struct {
 
 	// These indexes of the live domains are accessed only by an observer and inside store.View.
 	byService, byProject domainIndex
+	// formerServiceKeys maps a domain to the services whose MovedDomains list it.
+	formerServiceKeys map[string][]string
 }
 
 // PushFunc returns nil once no host admits requests under an older record of the service.
@@ -61,7 +63,8 @@ func (i domainIndex) addRecord(key string, record *clusterv1.DomainRecord) {
 
 // NewRegistry returns the registry of the domains in s.
 func NewRegistry(s *store.Store, dataKey *seal.Key, pushRecord PushFunc) *Registry {
-	r := &Registry{store: s, dataKey: dataKey, pushRecord: pushRecord, byService: domainIndex{}, byProject: domainIndex{}}
+	r := &Registry{store: s, dataKey: dataKey, pushRecord: pushRecord, byService: domainIndex{}, byProject: domainIndex{}, formerServiceKeys: map[string][]string{}}
+	s.Services.Observe(r.observeService)
 	s.Domains.Observe(func(name string, previous, current *clusterv1.DomainRecord) {
 		delete(r.byService[previous.GetServiceKey()], name)
 		delete(r.byProject[getOwner(previous)], name)
@@ -230,7 +233,12 @@ func (r *Registry) DeleteDomain(ctx context.Context, project, text string) error
 
 // DeleteServiceDomains adds the deletion of a service's domains to txn.
 func (r *Registry) DeleteServiceDomains(txn *store.Transaction, serviceKey string) {
-	for _, record := range r.listRecords(r.byService, serviceKey) {
+	var records []*clusterv1.DomainRecord
+	r.store.View(func(int64) { // In one view, serviceKey is no former service of its own domains, so txn writes it once.
+		records = slices.Collect(maps.Values(r.byService[serviceKey]))
+		r.removeMovedDomains(txn, r.listNames(serviceKey)...)
+	})
+	for _, record := range records {
 		r.store.Domains.Expect(txn, record.Name, record.StoreRevision)
 		r.store.Domains.Put(txn, record.Name, &clusterv1.DomainRecord{Name: record.Name, Deleted: true, PreviousServiceKeys: append([]string{serviceKey}, record.PreviousServiceKeys...)})
 	}
