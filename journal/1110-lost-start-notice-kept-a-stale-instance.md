@@ -24,4 +24,14 @@
 
 **Cost.** One round trip for each resume: on an overloaded machine, the median of 40 resumes rose from 31 to 36 ms (one run each). After a replica fails, the next wake of each suspended service takes 1 s, a shutdown and a new instance, and so does each wake until the replica is fenced. A failover waits for nothing.
 
-**Open.** A host's exit loses its unacknowledged notices: `TestWakeDoesNotMissAStartOnAHostThatHasCrashed`, marked as a known bug. A fix would sync each failover to disk, or stop suspended instances at every restart of a replica. Hosts of another release are not queried, since the last one cannot answer.
+**Open.** Hosts of another release are not queried, since the last one cannot answer: `TestWakeDoesNotMissAStartOnAHostOfAnotherRelease`, marked as a known bug.
+
+## A host's exit lost its notices
+
+**Cause.** Unacknowledged notices exist only in memory. After a restart, a replica answered that it had not run the service. One that had shut down or been removed was not queried.
+
+**Fix.** The home records the process ID of each host that it must query, and each answer carries one. A process that has ended prevents the resume, unless it has sent an exit report. A graceful shutdown sends that report, with the services whose notices are unacknowledged. A file would not have covered a host that never returns.
+
+**Tests.** `TestWakeDoesNotMissAStartOnAHostThatHasCrashed`, `TestExitReportDecidesAResume`, `TestOnlyAGracefulRestartOfAReplicaAllowsAResume`.
+
+**Cost.** A replica's crash or SIGINT costs each of its suspended services one new instance, also if it restarts before the next wake. A graceful shutdown waits 50 ms for the acknowledgements, or up to 1 s if a host does not answer.

@@ -29,6 +29,7 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	suspendedStops.Wait()
 	h.logs.Flush()
 	if isGraceful {
+		h.suspensions.ReportHostExit(h.listSuspendingHosts())
 		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)
 		defer cancel()
 		if err := errors.Join(h.reportUsage(ctx), h.agent.Deregister(ctx)); err != nil {

@@ -153,28 +153,60 @@ func TestLockOfASuspendedInstanceBlocksNoFailover(t *testing.T) {
 	s.requireCount(1)
 }
 
+// suspendResumedInstance leaves a suspended instance that has counted a request.
+func (s *lockingService) suspendResumedInstance() {
+	// A stall can cause a failover, after which only a further request leaves a suspended instance.
+	suspendInstance := func() {
+		harness.WaitUntil(s, "web is suspended", func() bool {
+			hasProcess := len(s.listProcesses()) > 0
+			suspension := s.cluster.GetStatus(s, "web").GetSuspension()
+			if !hasProcess && !suspension.GetIsSuspended() {
+				s.cluster.Get(s, "web", "/count")
+			}
+			return suspension.GetIsSuspended()
+		})
+	}
+	harness.WaitUntil(s, "an instance has resumed", func() bool {
+		suspendInstance()
+		response := s.cluster.Get(s, "web", "/count")
+		return response.Status == http.StatusOK && response.Body != "1"
+	})
+	suspendInstance()
+}
+
+func TestOnlyAGracefulRestartOfAReplicaAllowsAResume(t *testing.T) {
+	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 2})
+	if s == nil {
+		return
+	}
+	restartReplica := func(signal syscall.Signal) {
+		s.suspendResumedInstance()
+		home := findHome(t, s.cluster, "web")
+		hosts := s.cluster.ListNodes(pki.RoleHost)
+		replica := hosts[0]
+		if replica.Name == home.Name {
+			replica = hosts[1]
+		}
+		s.cluster.SignalNode(replica.Name, signal)
+		harness.WaitUntil(t, "the replica has restarted", func() bool { return s.cluster.GetNode(replica.Name).PID != replica.PID })
+		harness.WaitUntilReady(t, replica)
+	}
+	// A stall can stop the instance for another reason.
+	harness.WaitUntil(t, "an instance has resumed after a graceful restart", func() bool {
+		restartReplica(syscall.SIGTERM)
+		response := s.cluster.Get(t, "web", "/count")
+		return response.Status == http.StatusOK && response.Body != "1"
+	})
+	restartReplica(syscall.SIGKILL)
+	s.requireCount(1)
+}
+
 func TestResumeNeedsTheAnswerOfEachReplica(t *testing.T) {
 	s := startLockingService(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 2, Arguments: []string{"--restart=false"}})
 	if s == nil {
 		return
 	}
-	// A stall can cause a failover, after which only a further request leaves a suspended instance.
-	suspendInstance := func() {
-		harness.WaitUntil(t, "web is suspended", func() bool {
-			hasProcess := len(s.listProcesses()) > 0
-			suspension := s.cluster.GetStatus(t, "web").GetSuspension()
-			if !hasProcess && !suspension.GetIsSuspended() {
-				s.cluster.Get(t, "web", "/count")
-			}
-			return suspension.GetIsSuspended()
-		})
-	}
-	harness.WaitUntil(t, "an instance has resumed", func() bool {
-		suspendInstance()
-		response := s.cluster.Get(t, "web", "/count")
-		return response.Status == http.StatusOK && response.Body != "1"
-	})
-	suspendInstance()
+	s.suspendResumedInstance()
 	home := findHome(t, s.cluster, "web")
 	for _, host := range s.cluster.ListNodes(pki.RoleHost) {
 		if host.Name != home.Name {

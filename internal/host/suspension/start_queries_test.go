@@ -73,8 +73,15 @@ func TestStartQueryAllowsAResume(t *testing.T) {
 		require.True(p, endIdleInstance(p.startInstance()))
 		require.True(p, p.startInstance().IsResumed())
 	})
+	runPairTest(t, "of the first instance that starts after a host has crashed and restarted", func(p *hostPair) {
+		require.True(p, endIdleInstance(p.startInstance()))
+		p.restartOtherHost()
+		require.True(p, endIdleInstance(p.startInstance()))
+		require.True(p, p.startInstance().IsResumed())
+	})
 	runPairTest(t, "beside a host of another release", func(p *hostPair) {
 		p.config.AnswersStartQueries = func(string) bool { return false }
+		p.registeredProcessID.Store(0)
 		require.True(p, endIdleInstance(p.startInstance()))
 		p.dropsMessages.Store(true)
 		require.Zero(p, p.measureStartDelay())
@@ -94,17 +101,85 @@ func TestStartAfterAnUnansweredQueryWaitsForTheWholeShutdown(t *testing.T) {
 	})
 }
 
+// replaceOtherProcess discards the state of the other host, as a restart does. The home's node record stays the same.
+func (p *hostPair) replaceOtherProcess() {
+	p.other.Close()
+	synctest.Wait()
+	p.other.updateService(serviceKey, func(row *service) {
+		*row = service{}
+		clear(p.other.exitAcknowledgements)
+	})
+	p.otherProcessID.Add(1)
+}
+
+func (p *hostPair) restartOtherHost() {
+	p.replaceOtherProcess()
+	p.registeredProcessID.Store(p.otherProcessID.Load())
+	p.setOtherHostFenced(false)
+}
+
+func (p *hostPair) deregisterOtherHost() {
+	p.other.Close()
+	p.config.AnswersStartQueries = func(string) bool { return false }
+	p.setOtherHostFenced(true)
+}
+
+func (p *hostPair) reportOtherHostExit() { p.other.ReportHostExit([]string{"host"}) }
+
 func TestWakeDoesNotMissAStartOnAHostThatHasCrashed(t *testing.T) {
-	runPairTest(t, "and restarted", func(p *hostPair) {
+	for name, endProcess := range map[string]func(*hostPair){
+		"and restarted": (*hostPair).restartOtherHost,
+		"and restarted before its record changes": (*hostPair).replaceOtherProcess,
+		"and has been removed":                    (*hostPair).deregisterOtherHost,
+		"and whose next process reports its exit": func(p *hostPair) {
+			p.restartOtherHost()
+			p.dropsMessages.Store(false)
+			p.reportOtherHostExit()
+			p.restartOtherHost()
+		},
+	} {
+		runPairTest(t, name, func(p *hostPair) {
+			p.serveBehindPartition()
+			endProcess(p)
+			p.dropsMessages.Store(false)
+			p.startInstance()
+			p.requireCalls("start", "suspend", "resume", "deliver", "stop within 1s", "start")
+		})
+	}
+}
+
+func TestExitReportDecidesAResume(t *testing.T) {
+	for name, endProcess := range map[string]func(*hostPair){"restart": (*hostPair).restartOtherHost, "shutdown": (*hostPair).deregisterOtherHost} {
+		runPairTest(t, name+" without a start", func(p *hostPair) {
+			require.True(p, endIdleInstance(p.startInstance()))
+			p.reportOtherHostExit()
+			p.setOtherHostFenced(false) // The record still has the process that has exited.
+			endProcess(p)
+			require.True(p, p.startInstance().IsResumed())
+		})
+		for condition, dropsReport := range map[string]bool{" with an unacknowledged notice": false, " with a lost report": true} {
+			runPairTest(t, name+condition, func(p *hostPair) {
+				p.serveBehindPartition()
+				p.other.Close()
+				p.dropsMessages.Store(dropsReport)
+				p.reportOtherHostExit()
+				endProcess(p)
+				p.dropsMessages.Store(false)
+				require.False(p, p.startInstance().IsResumed())
+			})
+		}
+	}
+}
+
+func TestWakeDoesNotMissAStartOnAHostOfAnotherRelease(t *testing.T) {
+	runPairTest(t, "behind a partition", func(p *hostPair) {
+		p.config.AnswersStartQueries = func(string) bool { return false }
+		p.registeredProcessID.Store(0)
 		p.serveBehindPartition()
-		p.other.Close()
-		synctest.Wait()
-		p.other.updateService(serviceKey, func(row *service) { *row = service{} })
-		p.dropsMessages.Store(false)
 		var violation error
 		if p.startInstance().IsResumed() {
 			violation = errors.New("the home resumed its instance after another host had run one")
 		}
-		knownbug.Expect(p.T, "a host's exit loses its unacknowledged start notices", violation)
+		knownbug.Expect(p.T, "a host of another release gets no start query", violation)
 	})
 }
