@@ -96,7 +96,7 @@ type service struct {
 	hasRunDuringBoot bool
 	// remoteStartCount counts the calls of RecordRemoteStart.
 	remoteStartCount int
-	// admittingHosts has the other hosts that could have started the service since its instance here started or resumed.
+	// admittingHosts has the other hosts that could have run the service since its instance here started or resumed.
 	admittingHosts []string
 	// admittingProcessIDs has, by name, the process of each of admittingHosts, unless it has reported its exit. Zero stands for several processes.
 	admittingProcessIDs map[string]uint64

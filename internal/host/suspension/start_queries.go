@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 )
 
 // A failover cannot wait until its start notice reaches the home. So before each resume, the home queries every host that could have
@@ -51,12 +53,14 @@ func (m *Manager) RecordStartAnswer(hostName, key string, queryID, processID uin
 }
 
 // addAdmittingHostsLocked adds the hosts that may start the service now to row.admittingHosts.
+// It includes fenced hosts, whose instances may still run and store their data.
 func (m *Manager) addAdmittingHostsLocked(row *service, key string) {
 	for _, hostName := range m.listStartingHosts(key) {
 		if hostName == m.config.HostName {
 			continue
 		}
-		if _, mayAdmit := maxProbeFailureCounts[m.config.GetHostState(hostName)]; !mayAdmit {
+		state := m.config.GetHostState(hostName)
+		if _, mayAdmit := maxProbeFailureCounts[state]; !mayAdmit && state != clusterv1.NodeState_NODE_STATE_FENCED {
 			continue
 		}
 		if !slices.Contains(row.admittingHosts, hostName) {

@@ -39,10 +39,18 @@ func TestWakeDoesNotOvertakeADelayedStartNotice(t *testing.T) {
 			time.Sleep(time.Minute)
 		},
 		"from a host that was active only during the sleep": func(p *hostPair) {
-			p.setOtherHostFenced(true)
+			p.isOtherDead.Store(true)
 			p.serveBehindPartition()
+			p.isOtherDead.Store(false)
 			p.setOtherHostFenced(false)
-			p.setOtherHostFenced(true)
+			p.isOtherDead.Store(true)
+		},
+		"from a host that was fenced before the instance started": func(p *hostPair) {
+			p.dropsMessages.Store(true)
+			p.serveOnOtherHost(func() {
+				p.setOtherHostFenced(true)
+				require.True(p, endIdleInstance(p.startInstance()))
+			})
 		},
 	} {
 		runPairTest(t, name, func(p *hostPair) {
@@ -67,9 +75,9 @@ func TestStartQueryAllowsAResume(t *testing.T) {
 		require.True(p, p.startInstance().IsResumed())
 		require.Equal(p, maxStartQueryCount*startQueryInterval, p.app.reportedStartDelay)
 	})
-	runPairTest(t, "of the first instance that starts after a host was fenced", func(p *hostPair) {
+	runPairTest(t, "of the first instance that starts after a host was declared dead", func(p *hostPair) {
 		p.serveBehindPartition()
-		p.setOtherHostFenced(true)
+		p.isOtherDead.Store(true)
 		require.True(p, endIdleInstance(p.startInstance()))
 		require.True(p, p.startInstance().IsResumed())
 	})
