@@ -30,8 +30,18 @@
 
 **Cause.** Unacknowledged notices exist only in memory. After a restart, a replica answered that it had not run the service. One that had shut down or been removed was not queried.
 
-**Fix.** The home records the process ID of each host that it must query, and each answer carries one. A process that has ended prevents the resume, unless it has sent an exit report. A graceful shutdown sends that report, with the services whose notices are unacknowledged. A file would not have covered a host that never returns.
+**Fix.** The home records the process ID of each host that it must query, and each answer carries one. A process that has ended prevents the resume, unless it has sent an exit report. Each shutdown sends that report, with the services whose notices are unacknowledged, and that process is not queried again. The first version sent none after SIGINT, which the `resumes` tester showed to stop instances needlessly. A file would not have covered a host that never returns.
 
 **Tests.** `TestWakeDoesNotMissAStartOnAHostThatHasCrashed`, `TestExitReportDecidesAResume`, `TestOnlyAGracefulRestartOfAReplicaAllowsAResume`.
 
-**Cost.** A replica's crash or SIGINT costs each of its suspended services one new instance, also if it restarts before the next wake. A graceful shutdown waits 50 ms for the acknowledgements, or up to 1 s if a host does not answer.
+**Cost.** A replica's crash costs each of its suspended services one new instance, also if it restarts before the next wake. A shutdown waits 50 ms for the acknowledgements, or up to 1 s if a host does not answer.
+
+## Two gaps in the query
+
+**Found by** the `resumes` tester. Each lost an acknowledged increment.
+
+**A fenced replica** was not queried for an instance that started after the fencing, although its own instance still ran and later stored its data. The home now queries a host until it is dead. So after a replica fails, wakes take 1 s and a new instance for about 38 s, instead of until the fencing.
+
+**A replica that had left the shard** knew no home, and discarded its notice after seven retries that sent nothing. It now keeps the previous home while that is active or suspect.
+
+**Test.** Two further cases of `TestWakeDoesNotOvertakeADelayedStartNotice`.

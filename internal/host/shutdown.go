@@ -28,8 +28,8 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	h.shell.Close()
 	suspendedStops.Wait()
 	h.logs.Flush()
+	h.suspensions.ReportHostExit(h.listSuspendingHosts())
 	if isGraceful {
-		h.suspensions.ReportHostExit(h.listSuspendingHosts())
 		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)
 		defer cancel()
 		if err := errors.Join(h.reportUsage(ctx), h.agent.Deregister(ctx)); err != nil {

@@ -28,11 +28,19 @@ func (m *Manager) sendExitReports(hostNames []string) (isSent bool) {
 			unacknowledgedKeys = append(unacknowledgedKeys, key)
 		}
 	}
-	pendingHosts := slices.DeleteFunc(slices.Clone(hostNames), func(hostName string) bool { return m.exitAcknowledgements[hostName] })
+	pendingHosts := slices.DeleteFunc(slices.Clone(hostNames), func(hostName string) bool {
+		return m.exitAcknowledgements[hostName] || m.hasReportedExitLocked(hostName)
+	})
 	for _, hostName := range pendingHosts {
 		m.config.SendExitReport(hostName, unacknowledgedKeys)
 	}
 	return len(pendingHosts) > 0
+}
+
+// hasReportedExitLocked reports whether RecordHostExit has been called for the registered process of the host hostName.
+func (m *Manager) hasReportedExitLocked(hostName string) bool {
+	processID, exists := m.exitedProcessIDs[hostName]
+	return exists && processID == m.config.GetProcessID(hostName)
 }
 
 // RecordExitAcknowledgement reports that the host hostName has called RecordHostExit for this process. It does not block.

@@ -110,6 +110,7 @@ type service struct {
 	bootCount          int             // calls of BeginBoot without their end
 	notices            *noticeState    // set while repeatNotices runs
 	lastNoticeTime     time.Time       // that of the latest notice to the home
+	notifiedHomeName   string          // the receiver of that notice
 	remoteStops        remoteStopTable // see RecordRemoteStop
 	remoteShutdowns    remoteStopTable // see RecordRemoteShutdown
 	refusal            refusal

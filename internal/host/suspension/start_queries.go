@@ -120,7 +120,7 @@ func (m *Manager) stopEntryIfOutdated(key string, onDelay func(time.Duration)) {
 func (m *Manager) continueStartQuery(key string, queryID uint64, query *startQuery, sentCount int) (isSent bool) {
 	m.updateService(key, func(row *service) {
 		query.pendingHosts = slices.DeleteFunc(query.pendingHosts, func(hostName string) bool {
-			isSkipped := !m.config.AnswersStartQueries(hostName)
+			isSkipped := !m.config.AnswersStartQueries(hostName) || m.hasReportedExitLocked(hostName)
 			if _, isExpected := row.admittingProcessIDs[hostName]; isExpected && isSkipped {
 				m.stopUnconfirmedEntryLocked(row, hostName, "has left without a report")
 			}

@@ -1,6 +1,7 @@
 package suspension
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,13 @@ func TestWakeDoesNotOvertakeADelayedStartNotice(t *testing.T) {
 			p.setOtherHostFenced(true)
 			p.applyRecords("host", 1)
 			time.Sleep(time.Minute)
+		},
+		"from a host that has dropped the shard before the partition ends": func(p *hostPair) {
+			p.other.config.IsHostReachable = func(context.Context, string) bool { return !p.dropsMessages.Load() }
+			p.serveBehindPartition()
+			p.other.applyToCatalog(&clusterclient.Update{DroppedShards: []uint32{0}})
+			time.Sleep(time.Minute)
+			p.dropsMessages.Store(false)
 		},
 		"from a host that was active only during the sleep": func(p *hostPair) {
 			p.isOtherDead.Store(true)
@@ -86,6 +94,13 @@ func TestStartQueryAllowsAResume(t *testing.T) {
 		p.restartOtherHost()
 		require.True(p, endIdleInstance(p.startInstance()))
 		require.True(p, p.startInstance().IsResumed())
+	})
+	runPairTest(t, "beside a host that has reported its exit but has not deregistered", func(p *hostPair) {
+		require.True(p, endIdleInstance(p.startInstance()))
+		p.reportOtherHostExit()
+		p.dropsMessages.Store(true)
+		require.Zero(p, p.measureStartDelay())
+		p.requireCalls("start", "suspend", "resume")
 	})
 	runPairTest(t, "beside a host of another release", func(p *hostPair) {
 		p.config.AnswersStartQueries = func(string) bool { return false }

@@ -123,7 +123,8 @@ func (m *Manager) sendFinalNoticeLocked(row *service, key string) {
 // It also runs on the home, which may lose that role.
 func (m *Manager) repeatNotices(key string, notices *noticeState) {
 	for isNotifying := true; isNotifying; {
-		homeName := m.findRemoteHome(key)
+		var homeName string
+		m.updateService(key, func(row *service) { homeName = m.findNoticeReceiverLocked(row, key) })
 		isUnreachable := homeName != "" && !m.isHomeReachable(homeName)
 		select {
 		case <-m.ctx.Done():
@@ -164,9 +165,20 @@ func (m *Manager) findRemoteHome(key string) string {
 	return shard.GetHome()
 }
 
+// findNoticeReceiverLocked is findRemoteHome, except that a host that has left the shard keeps the previous receiver while that may admit.
+func (m *Manager) findNoticeReceiverLocked(row *service, key string) string {
+	if _, shard := m.config.Catalog.FindService(key); shard == nil && row.notifiedHomeName != "" {
+		if _, mayAdmit := maxProbeFailureCounts[m.config.GetHostState(row.notifiedHomeName)]; mayAdmit {
+			return row.notifiedHomeName
+		}
+	}
+	return m.findRemoteHome(key)
+}
+
 // notifyHomeLocked returns the sequence of the notice that it has sent, or zero.
 func (m *Manager) notifyHomeLocked(row *service, key string) (sequence uint64) {
-	homeName := m.findRemoteHome(key)
+	homeName := m.findNoticeReceiverLocked(row, key)
+	row.notifiedHomeName = homeName
 	if homeName == "" {
 		return 0
 	}
