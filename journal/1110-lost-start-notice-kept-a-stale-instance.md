@@ -45,3 +45,9 @@
 **A replica that had left the shard** knew no home, and discarded its notice after seven retries that sent nothing. It now keeps the previous home while that is active or suspect.
 
 **Test.** Two further cases of `TestWakeDoesNotOvertakeADelayedStartNotice`.
+
+## Open: a replica's crash overloads healthy homes
+
+**Found by** the `resumes` tester, on three hosts with one CPU each and 54 suspended services. After one host's crash, each resume became a boot. The home's wake queue overflowed: about five wakes got 503, and eight booted on another replica before the home's instance had stored its data (2 of 2 runs). The query causes this, and the process IDs extend it to a replica that restarts at once.
+
+No fix was tried. Never shedding these wakes would remove the overload protection of apps that boot. Keeping the instances needs proof from the routers that no request failed over. `TestFailoverAfterAReplicaCrashWaitsForTheSuspendedInstance`, marked as a known bug, covers the early start but not the overload.

@@ -206,3 +206,20 @@ func TestWakeDoesNotMissAStartOnAHostOfAnotherRelease(t *testing.T) {
 		knownbug.Expect(p.T, "a host of another release gets no start query", violation)
 	})
 }
+
+func TestFailoverAfterAReplicaCrashWaitsForTheSuspendedInstance(t *testing.T) {
+	runPairTest(t, "when the home sheds the wake", func(p *hostPair) {
+		p.app.shutdownDuration = time.Second
+		require.True(p, endIdleInstance(p.startInstance()))
+		p.restartOtherHost()
+		config := p.other.config
+		config.SendStartNotice = func(_, key string, _ uint64) { go p.RecordRemoteStart(key) }
+		successor := &fixture{p.T, New(config), p.other.app}
+		defer successor.Close()
+		var violation error
+		if successor.measureStartDelay() < p.app.shutdownDuration {
+			violation = errors.New("an instance started on another host before the suspended one had exited")
+		}
+		knownbug.Expect(p.T, "a start on another host does not wait for the home's suspended instance", violation)
+	})
+}
