@@ -28,7 +28,6 @@ func (h *host) shutDown(ctx context.Context, isGraceful bool) {
 	h.shell.Close()
 	suspendedStops.Wait()
 	h.logs.Flush()
-	h.suspensions.ReportHostExit(h.listSuspendingHosts())
 	if isGraceful {
 		ctx, cancel := context.WithTimeout(ctx, deregisterTimeout)
 		defer cancel()

@@ -52,33 +52,11 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindStartQuery, StartingService: serviceKey, StartSequence: queryID}})
 		},
 		AnswersStartQueries: func(hostName string) bool { return answersStartQueries(h.follower.GetNode(hostName)) },
-		GetProcessID: func(hostName string) uint64 {
-			if record := h.follower.GetNode(hostName); record.GetVersion() == version.Get() {
-				return record.GetProcessId()
-			}
-			return 0
-		},
-		SendExitReport: func(hostName string, unacknowledgedKeys []string) {
-			h.network.Send(escrow.Envelope{To: hostName, Message: escrow.Message{Kind: escrow.KindExitReport, ProcessID: h.agent.GetProcessID(), UnacknowledgedServices: unacknowledgedKeys}})
-		},
 	}), nil
 }
 
-// listSuspendingHosts returns the other hosts that may have suspended instances. It ignores the shards, which a draining host leaves.
-func (h *host) listSuspendingHosts() (hostNames []string) {
-	for _, record := range h.follower.ListNodes() {
-		mayAdmit := record.State == clusterv1.NodeState_NODE_STATE_ACTIVE || record.State == clusterv1.NodeState_NODE_STATE_SUSPECT
-		isPeer := record.Role == clusterv1.NodeRole_NODE_ROLE_HOST && record.Name != h.config.Name && record.Version == version.Get()
-		if isPeer && mayAdmit && record.Phase == clusterv1.NodePhase_NODE_PHASE_RUNNING {
-			hostNames = append(hostNames, record.Name)
-		}
-	}
-	return hostNames
-}
-
-// answersStartQueries is true for a host that has failed, because it may have served requests behind a partition.
 func answersStartQueries(record *clusterv1.NodeRecord) bool {
-	hasLeft := record == nil || record.Phase == clusterv1.NodePhase_NODE_PHASE_STOPPED || record.State == clusterv1.NodeState_NODE_STATE_REMOVED
+	hasLeft := record == nil || record.State == clusterv1.NodeState_NODE_STATE_DEAD || record.State == clusterv1.NodeState_NODE_STATE_REMOVED
 	return !hasLeft && record.Version == version.Get()
 }
 
@@ -99,17 +77,9 @@ func (h *host) receiveSuspensionMessage(sender string, message escrow.Message) {
 		h.suspensions.RecordRemoteShutdown(sender, message.StartingService, message.IsRunning)
 	case escrow.KindStartQuery:
 		message.Kind, message.IsRunning = escrow.KindStartAnswer, h.suspensions.MayHaveRun(message.StartingService)
-		message.ProcessID = h.agent.GetProcessID()
 		h.network.Send(escrow.Envelope{To: sender, Message: message})
 	case escrow.KindStartAnswer:
-		h.suspensions.RecordStartAnswer(sender, message.StartingService, message.StartSequence, message.ProcessID, message.IsRunning)
-	case escrow.KindExitReport:
-		h.suspensions.RecordHostExit(sender, message.ProcessID, message.UnacknowledgedServices)
-		h.network.Send(escrow.Envelope{To: sender, Message: escrow.Message{Kind: escrow.KindExitAcknowledgement, ProcessID: message.ProcessID}})
-	case escrow.KindExitAcknowledgement:
-		if message.ProcessID == h.agent.GetProcessID() {
-			h.suspensions.RecordExitAcknowledgement(sender)
-		}
+		h.suspensions.RecordStartAnswer(sender, message.StartingService, message.StartSequence, message.IsRunning)
 	default:
 	}
 }

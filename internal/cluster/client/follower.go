@@ -310,13 +310,6 @@ func (f *Follower) GetNode(name string) *clusterv1.NodeRecord {
 	return f.records.nodes[name]
 }
 
-// ListNodes returns the records of all nodes in scope, in no particular order.
-func (f *Follower) ListNodes() []*clusterv1.NodeRecord {
-	f.mutex.RLock()
-	defer f.mutex.RUnlock()
-	return slices.Collect(maps.Values(f.records.nodes))
-}
-
 // GetShard returns nil for a shard that is not placed or not in scope.
 func (f *Follower) GetShard(index uint32) *clusterv1.ShardRecord {
 	f.mutex.RLock()

@@ -47,8 +47,6 @@ type entry struct {
 	// disconnected is closed if such an entry's connections are shut down while it waits for its resume.
 	disconnected chan struct{}
 	queue        queueState
-	// delaysSuccessor makes a start wait for the whole shutdown, since the instance probably has the latest data. Guarded by Manager.mutex.
-	delaysSuccessor bool
 	// startingHosts has the other hosts that may start the service. Guarded by Manager.mutex.
 	startingHosts []string
 

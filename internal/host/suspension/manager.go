@@ -44,12 +44,8 @@ type Config struct {
 	SendShutdownReport func(hostName, serviceKey string, isRunning bool)
 	// SendStartQuery makes one attempt to call MayHaveRun on the host hostName, and then RecordStartAnswer on this one. It must not block.
 	SendStartQuery func(hostName, serviceKey string, queryID uint64)
-	// AnswersStartQueries is false for a host that has shut down, has been removed or runs another release. It must not block.
+	// AnswersStartQueries is false for a host that is dead, has been removed or runs another release. It must not block.
 	AnswersStartQueries func(hostName string) bool
-	// GetProcessID returns the ID of the host's registered process, or zero if that runs another release. It must not block.
-	GetProcessID func(hostName string) uint64
-	// SendExitReport makes one attempt to call RecordHostExit on the host hostName, and then RecordExitAcknowledgement on this one. It must not block.
-	SendExitReport func(hostName string, unacknowledgedKeys []string)
 	// IsHostReachable reports whether the host accepts a connection before ctx ends.
 	IsHostReachable func(ctx context.Context, hostName string) bool
 	GetHostState    func(hostName string) clusterv1.NodeState
@@ -75,17 +71,15 @@ type Manager struct {
 	// isDrainedWithoutSuccessor follows hosts. Unlike isDraining, it can become false again.
 	isDrainedWithoutSuccessor atomic.Bool
 
-	mutex                sync.Mutex
-	services             map[string]*service              // has no row for which isEmpty is true
-	probedHosts          map[string]bool                  // those for which probeHost runs
-	noticeSequence       uint64                           // that of the latest notice to a home
-	startQueries         map[uint64]*startQuery           // by ID
-	exitedProcessIDs     map[string]uint64                // by host name; see RecordHostExit
-	exitAcknowledgements map[string]bool                  // by host name; see ReportHostExit
-	hosts                map[string]*clusterv1.NodeRecord // the active ones, by name
-	isDraining           bool
-	admissionDeadline    time.Duration
-	admissionTimer       *time.Timer
+	mutex             sync.Mutex
+	services          map[string]*service              // has no row for which isEmpty is true
+	probedHosts       map[string]bool                  // those for which probeHost runs
+	noticeSequence    uint64                           // that of the latest notice to a home
+	startQueries      map[uint64]*startQuery           // by ID
+	hosts             map[string]*clusterv1.NodeRecord // the active ones, by name
+	isDraining        bool
+	admissionDeadline time.Duration
+	admissionTimer    *time.Timer
 }
 
 type service struct {
@@ -96,10 +90,8 @@ type service struct {
 	hasRunDuringBoot bool
 	// remoteStartCount counts the calls of RecordRemoteStart.
 	remoteStartCount int
-	// admittingHosts has the other hosts that could have run the service since its instance here started or resumed.
+	// admittingHosts has the other hosts that could have started the service since its instance here started or resumed.
 	admittingHosts []string
-	// admittingProcessIDs has, by name, the process of each of admittingHosts, unless it has reported its exit. Zero stands for several processes.
-	admittingProcessIDs map[string]uint64
 	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
 	idleProcess driver.Suspender
 	// stopping has the entries whose processes or connections have not ended yet.
@@ -135,10 +127,6 @@ func (s *service) isExiting() bool { return s.exitingCount+len(s.stopping) > 0 }
 
 func (s *service) needsNotices() bool { return s.isRunning() || s.slowExitCount > 0 }
 
-func (s *service) mayHaveRun() bool {
-	return s.needsNotices() || s.isExiting() || s.notices != nil && s.notices.finalSequence != 0
-}
-
 // New returns a manager that suspends nothing until it has an admission deadline.
 func New(config Config) *Manager {
 	factory := promauto.With(config.Metrics)
@@ -160,7 +148,6 @@ func New(config Config) *Manager {
 			Help: "Size of the images of suspended instances.",
 		}),
 	}
-	m.exitedProcessIDs, m.exitAcknowledgements = map[string]uint64{}, map[string]bool{}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.admissionTimer = time.AfterFunc(time.Hour, func() {
 		m.mutex.Lock()

@@ -188,7 +188,6 @@ func runTest(t *testing.T, name string, test func(*fixture)) {
 				SendStartNotice:     func(homeName, _ string, _ uint64) { app.recordNotice(homeName) },
 				SendShutdownReport:  func(string, string, bool) {},
 				AnswersStartQueries: func(hostName string) bool { return hostName == "host" || hostName == "other" },
-				GetProcessID:        func(string) uint64 { return 0 },
 				IsHostReachable:     func(context.Context, string) bool { return true },
 				ReadDiskSpace:       func() (int64, int64, error) { return 0, 1, nil },
 			}), app}

@@ -19,9 +19,6 @@ type hostPair struct {
 	other         *fixture
 	dropsMessages atomic.Bool
 	isOtherFenced atomic.Bool
-	isOtherDead   atomic.Bool
-	// otherProcessID identifies the process of "other", and registeredProcessID the one that "host" finds in its node record.
-	otherProcessID, registeredProcessID atomic.Uint64
 }
 
 func runPairTest(t *testing.T, name string, test func(*hostPair)) {
@@ -31,17 +28,11 @@ func runPairTest(t *testing.T, name string, test func(*hostPair)) {
 		config.HostName, config.Driver, config.Catalog = "other", otherApp, catalog.New("other")
 		p := &hostPair{fixture: f, other: &fixture{f.T, New(config), otherApp}}
 		f.config.GetHostState = func(string) clusterv1.NodeState {
-			if p.isOtherDead.Load() {
-				return clusterv1.NodeState_NODE_STATE_DEAD
-			}
 			if p.isOtherFenced.Load() {
 				return clusterv1.NodeState_NODE_STATE_FENCED
 			}
 			return clusterv1.NodeState_NODE_STATE_ACTIVE
 		}
-		p.otherProcessID.Store(1)
-		p.registeredProcessID.Store(1)
-		f.config.GetProcessID = func(string) uint64 { return p.registeredProcessID.Load() }
 		p.connectManagers(f, p.other)
 		p.connectManagers(p.other, f)
 		p.other.SetAdmissionDeadline(maxSleep, true)
@@ -84,15 +75,7 @@ func (p *hostPair) connectManagers(sender, receiver *fixture) {
 		sendMessage(hostName, func() { receiver.RecordRemoteShutdown(sender.config.HostName, key, isRunning) })
 	}
 	sender.config.SendStartQuery = func(hostName, key string, queryID uint64) {
-		sendMessage(hostName, func() {
-			sender.RecordStartAnswer(hostName, key, queryID, p.otherProcessID.Load(), receiver.MayHaveRun(key))
-		})
-	}
-	sender.config.SendExitReport = func(hostName string, unacknowledgedKeys []string) {
-		sendMessage(hostName, func() {
-			receiver.RecordHostExit(sender.config.HostName, p.otherProcessID.Load(), unacknowledgedKeys)
-			sender.RecordExitAcknowledgement(hostName)
-		})
+		sendMessage(hostName, func() { sender.RecordStartAnswer(hostName, key, queryID, receiver.MayHaveRun(key)) })
 	}
 	sender.config.SendStopReport = func(hostName, key string, startDelay time.Duration) {
 		sendMessage(hostName, func() { receiver.RecordRemoteStop(sender.config.HostName, key, startDelay) })

@@ -81,15 +81,12 @@ func (m *Manager) isStopUrgent(e *entry, waitDuration time.Duration) bool {
 }
 
 // waitForDelayedStops delays a start by the time for which the service's stops were queued on any host, so that a
-// shutdown that would have ended before the start still does. See also entry.delaysSuccessor.
-// It first passes the longest wait to onDelay, which may be nil.
+// shutdown that would have ended before the start still does. It first passes the longest wait to onDelay, which may be nil.
 func (m *Manager) waitForDelayedStops(ctx context.Context, key string, onDelay func(time.Duration)) {
 	startTime, delays := time.Now(), map[chan struct{}]time.Duration{}
 	m.updateService(key, func(row *service) {
 		for _, e := range row.stopping {
-			if e.delaysSuccessor {
-				delays[e.stopped] = deliveryTimeout + e.ShutdownTimeout
-			} else if duration := e.queue.getDuration(); duration > 0 {
+			if duration := e.queue.getDuration(); duration > 0 {
 				delays[e.stopped] = min(duration, maxStartDelay)
 			}
 		}

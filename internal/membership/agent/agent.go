@@ -207,9 +207,6 @@ func (a *Agent) Deregister(ctx context.Context) error {
 	return fmt.Errorf("deregister node %q: %w", a.identity.Name, err)
 }
 
-// GetProcessID returns the ID under which this process registers.
-func (a *Agent) GetProcessID() uint64 { return a.identity.ProcessID }
-
 func (a *Agent) readClock() time.Time { return clockOrigin.Add(a.config.ReadClock()) }
 
 // updateLease calls update, and returns when the resulting status or a newer one is published.

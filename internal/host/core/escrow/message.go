@@ -56,10 +56,6 @@ const (
 	KindStartQuery
 	// KindStartAnswer has IsRunning if the sender runs StartingService, or its final KindStart has not been acknowledged.
 	KindStartAnswer
-	// KindExitReport announces the end of the process ProcessID, with its UnacknowledgedServices.
-	KindExitReport
-	// KindExitAcknowledgement returns the ProcessID of a KindExitReport.
-	KindExitAcknowledgement
 )
 
 // Message is exchanged between the home of a shard and one holder. All values
@@ -81,10 +77,6 @@ type Message struct {
 	StartSequence   uint64        `json:"start_sequence,omitempty"`
 	StartDelay      time.Duration `json:"start_delay,omitempty"`
 	IsRunning       bool          `json:"running,omitempty"`
-	// ProcessID identifies the sender's process in a KindStartAnswer or KindExitReport, as in its node record.
-	ProcessID uint64 `json:"process_id,omitempty"`
-	// UnacknowledgedServices has the services for which a KindStartAnswer would have IsRunning.
-	UnacknowledgedServices []string `json:"unacknowledged_services,omitempty"`
 }
 
 // Grant changes a holder's share of one service's cap. A holder applies each
