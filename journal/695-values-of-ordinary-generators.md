@@ -16,7 +16,7 @@ A remainder of [588](588-libraries-that-draw-entropy-at-load.md), which the `con
 
 **Rejected.** Wrapping Python's functions would name the caller. But `from random import random` would keep the slower wrapper for the life of the instance.
 
-**Test.** The cases with "prefix" in `TestOnlyKnownSafeAppsAreCloned`. Five older cases drew a value during boot and expected a clone: two now draw none, one expects `boot`, and the two that test a patch force a clone.
+**Test.** The cases with "prefix" in `TestOnlyKnownSafeAppsAreCloned`. Five older cases drew a value during boot and expected a clone: two now draw none, one expects `boot`, and the two that test a patch force a clone. The life cycle fixture drew one in its readiness and warm-up requests, which the full suite showed; it now draws only for its report.
 
 **Cost.** Such apps boot, also if they discard the value, as with jitter. So does every JVM with `-Xint`, which has no counters.
 

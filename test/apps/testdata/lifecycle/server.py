@@ -29,7 +29,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
             "requests": requests,
             "uptime_ns": time.monotonic_ns() - start_time,
             "wall_time_ns": time.time_ns(),
-            "random": random.random(),
+            "random": random.random() if self.path == "/report" else 0,  # A draw before the snapshot selects boot mode.
         }
         self.wfile.write(json.dumps(report).encode())
 
