@@ -93,7 +93,7 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 		closeParent(parent)
 		return nil, err
 	}
-	c.selectBases(&previous)
+	c.selectBases(&previous, reader.Level())
 	parent.Sharing = c.sharing
 	reader.AdviseSequential()
 	return parent, nil
@@ -101,13 +101,13 @@ func (c *imageChain) openParent(source *instance) (*checkpoint.Parent, error) {
 
 // selectBases chooses the kind of c.latest. previous is zero for a clone. By the ski-rental rule, a new
 // base is written once the unchanged pages that were copied for lack of it exceed the pages that it would add.
-func (c *imageChain) selectBases(previous *imageChain) {
+func (c *imageChain) selectBases(previous *imageChain, previousLevel int) {
 	sharing, coldPageCount, isIntermediate := previous.sharing, previous.rewrittenColdPageCount, false
 	switch {
 	case previous.isFirstGeneration: // It has the whole app in its Hot tier, whose large chunks would slow every miss.
 		return
-	case sharing == nil:
-		c.bases = []*imageFile{previous.latest}
+	case sharing == nil, previousLevel == 0: // An image that has stored no reference is a root too.
+		c.bases, coldPageCount = []*imageFile{previous.latest}, 0
 	case sharing.CopiesHotPages:
 		c.bases = []*imageFile{previous.bases[0], previous.latest}
 		coldPageCount += sharing.CopiedColdPageCount
