@@ -439,6 +439,12 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 691 [The figures of the second release](691-figures-of-the-second-release.md)
 - 692 [A paused node delayed the end of `cirrus dev`](692-paused-node-delayed-dev-shutdown.md)
 - 693 [The leak test counted a descriptor that was being closed](693-leak-test-counted-a-closing-descriptor.md)
+- 694 [Two platform errors lacked Retry-After](694-retry-after-on-every-error.md)
+- 695 [Clones shared a prefix that boot had drawn from an ordinary generator](695-values-of-ordinary-generators.md)
+- 696 [A restored parent missed a signal](696-held-parent-missed-a-signal.md)
+- 697 [An app with a 1 ms timer took 3 s for each wake](697-fast-timer-delayed-every-wake.md)
+- 698 [Another thread read zeros during an mremap in place](698-thread-read-zeros-during-mremap.md)
+- 699 [The conversion of a read-only range exceeded RLIMIT_DATA](699-read-only-mremap-exceeded-the-data-limit.md)
 
 ## Bugs: membership and recovery
 
@@ -673,13 +679,13 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1153 [A sample of quiescence could miss work that passes between threads](1153-sample-missed-a-handover.md)
 - 1172 [An untrusted certificate after a domain's move](1172-certificate-after-a-move.md)
 - 1173 [A stale router presented a deleted project's certificate](1173-certificate-of-a-deleted-project.md)
-- 1174 [304 on an existing connection, and for an added file](1174-remaining-stale-validators.md)
+- 1174 [304 in cases that the comparison of files missed](1174-remaining-stale-validators.md)
 - 1190 [The throttle on missing names failed a Bundler app's deploy](1190-lookup-throttle-failed-a-deploy.md)
 - 1191 [A burst overflowed a booted instance's accept queue](1191-backlog-of-a-booted-instance.md)
 - 1200 [A stalled copy gets a successor](1200-stalled-copy-gets-a-successor.md)
 - 1201 [A router gave its only controller 1 s to record its exit](1201-deregistration-timeout.md)
 - 1202 [A test required a rebuild within the wake timeout](1202-rebuild-outlasted-the-wake-timeout.md)
-- 1203 [A restore reuses revision numbers (open)](1203-restore-reuses-revision-numbers.md)
+- 1203 [A restore reused revision numbers](1203-restore-reuses-revision-numbers.md)
 - 1210 [After an aborted upload, a wake overtook its predecessor's flush](1210-wake-overtook-flush-of-unhealthy-instance.md)
 - 1211 [The home suspended an instance that started during another host's shutdown](1211-notices-ended-before-a-remote-shutdown.md)
 - 1212 [A wait for a predecessor that was not suspended counted as a slow restore](1212-wait-for-an-idle-predecessor-was-not-reported.md)
@@ -688,3 +694,37 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1220 [A crash during a removal drains the host with the only copy](1220-crash-during-removal-drains-the-only-copy.md)
 - 1221 [A paused download is reset after the app's close](1221-paused-download-is-reset.md)
 - 1222 [With four hosts, one full disk blocks the removal of another host](1222-one-full-disk-blocks-a-removal.md)
+- 1230 [An instance's end could hide its first 503](1230-stop-hid-a-first-503.md)
+- 1250 [The host's `Connection: close` hid a truncation](1250-connection-close-hid-a-truncation.md)
+- 1251 [A router reset a paused download at its keep-alive timeout](1251-router-reset-a-paused-download.md)
+- 1270 [A torn log line hid the next one](1270-torn-log-line-hid-the-next.md)
+- 1271 [One service's lost files kept an upgraded host unready](1271-lost-manifest-kept-a-host-unready.md)
+- 1272 [A controller's restart ended waiting commands](1272-controller-restart-ended-waiting-commands.md)
+- 1273 [A removal discarded the only snapshots](1273-removal-discarded-the-only-snapshots.md)
+- 1310 [The test of a rebuild accepted a refused request](1310-rebuild-test-retried.md)
+- 1311 [Tests of known bugs passed whether or not the bug occurred](1311-known-bug-tests-only-logged.md)
+- 1312 [A slow restore doubled a test's wake count](1312-slow-restore-doubled-a-wake-count.md)
+- 1313 [A test's socket filter needed root](1313-socket-filter-needed-root.md)
+- 1314 [The fault suite saturates two cores (open)](1314-fault-suite-on-two-cores.md)
+- 1330 [A lost controller could not be removed after `cirrus recover`](1330-lost-controller-could-not-be-removed.md)
+- 1331 [A removal cut the streams of a router that missed its next renewals](1331-removal-cut-streams-before-the-next-renewal.md)
+- 1332 [A host's restart discarded the usage of a whole outage](1332-restart-discarded-unreported-usage.md)
+- 1333 [A full disk dropped log lines without a report](1333-full-disk-dropped-log-lines-silently.md)
+- 1334 [`cirrus logs -f` replayed the old lines of a host that returned](1334-followed-logs-replayed-old-lines.md)
+- 1350 [Instances had no MAC address](1350-instances-had-no-mac-address.md)
+- 1351 [The memory guard exceeded the app's own limits](1351-guard-exceeded-the-apps-rlimits.md)
+- 1352 [Another service's pipes failed restores on a host without root](1352-pipe-limit-failed-restores.md)
+- 1353 [A pause of the host blocks restored workers (open)](1353-host-pause-blocks-restored-workers.md)
+- 1354 [A drained home kept its suspended instances](1354-drained-home-kept-suspended-instances.md)
+- 1355 [An app's own pipes lost its suspended instance](1355-own-pipes-lost-a-suspended-instance.md)
+- 1356 [A save failed after an image without references](1356-save-failed-after-an-image-without-references.md)
+- 1370 [Running the early tests without their fixes](1370-tests-without-their-fixes.md)
+- 1400 [A passive helper cost a trap half of the shutdown timeout](1400-wait-for-a-passive-helper.md)
+- 1401 [tsx killed a worker that the host had paused](1401-tsx-kills-a-paused-worker.md)
+- 1402 [The memory guard killed a partly resumed server](1402-guard-killed-a-partly-resumed-server.md)
+- 1403 [A poller shortened the wait for another thread's renewal](1403-poller-shortened-the-wait-for-a-renewal.md)
+- 1404 [Netty and Hypercorn were no longer cloned](1404-netty-and-hypercorn-booted.md)
+- 1420 [The delayed close throttled apps with a connection limit](1420-delayed-close-throttled-apps.md)
+- 1421 [One event loop took all delayed closes](1421-one-event-loop-took-all-delayed-closes.md)
+- 1422 [A resumed `cirrus logs -f` skipped new lines](1422-resumed-follow-skipped-lines.md)
+- 1423 [Saved usage was deleted before its report](1423-saved-usage-was-deleted-before-its-report.md)
