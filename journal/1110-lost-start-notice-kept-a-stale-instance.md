@@ -22,11 +22,11 @@
 
 **Tests.** `TestWakeDoesNotOvertakeADelayedStartNotice`, `TestStartQueryAllowsAResume`.
 
-**Cost.** One round trip for each resume: on an overloaded machine, the median of 40 resumes rose from 31 to 36 ms (one run each). After a replica fails, resumes can take 1 s longer until it is dead. So do those beside an earlier release, if both builds report the version `(devel)`. A failover waits for nothing.
+**Cost.** One round trip for each resume: on an overloaded machine, the median of 40 resumes rose from 31 to 36 ms (one run each). [Entry 1460](1460-replica-crash-overloaded-healthy-homes.md) bounds the wait for a host that does not answer. A failover waits for nothing.
 
 **Failed attempt.** At first an unanswered query stopped the instance, and both runs returned the right count. But the `resumes` tester showed that one replica's crash or SIGINT then turned each resume into a boot. After a crash, with 54 services on three hosts of one CPU, about five wakes got 503, and eight booted on another replica and lost an update (2 of 2 runs). An extension with process IDs and exit reports, which also covered restarted and fenced replicas, widened that fault. Both were removed, since a crash is more common than such a partition.
 
-**Open.** The two runs above, in which the partition lasts through the wake. A host's exit also loses its unacknowledged notices: `TestWakeDoesNotMissAStartOnAHostThatHasCrashed`, marked as a known bug. A fix needs proof from the routers that no request failed over.
+**Open.** The two runs above, in which the partition lasts through the wake. A host's exit also loses its unacknowledged notices: `TestWakeDoesNotMissAStartOnAHostThatHasExited`, marked as a known bug. A fix needs proof from the routers that no request failed over.
 
 ## A replica that had left the shard forgot its start
 

@@ -55,8 +55,9 @@ func (h *host) newSuspensionManager() (*suspension.Manager, error) {
 	}), nil
 }
 
+// answersStartQueries is also true for a host without start queries if both hosts report the version "(devel)".
 func answersStartQueries(record *clusterv1.NodeRecord) bool {
-	hasLeft := record == nil || record.State == clusterv1.NodeState_NODE_STATE_DEAD || record.State == clusterv1.NodeState_NODE_STATE_REMOVED
+	hasLeft := record == nil || record.Phase == clusterv1.NodePhase_NODE_PHASE_STOPPED || record.State == clusterv1.NodeState_NODE_STATE_REMOVED
 	return !hasLeft && record.Version == version.Get()
 }
 

@@ -44,7 +44,7 @@ type Config struct {
 	SendShutdownReport func(hostName, serviceKey string, isRunning bool)
 	// SendStartQuery makes one attempt to call MayHaveRun on the host hostName, and then RecordStartAnswer on this one. It must not block.
 	SendStartQuery func(hostName, serviceKey string, queryID uint64)
-	// AnswersStartQueries is false for a host that is dead, has been removed or runs another release. It must not block.
+	// AnswersStartQueries is false for a host that has shut down, has been removed or reports another version. It must not block.
 	AnswersStartQueries func(hostName string) bool
 	// IsHostReachable reports whether the host accepts a connection before ctx ends.
 	IsHostReachable func(ctx context.Context, hostName string) bool
@@ -76,6 +76,7 @@ type Manager struct {
 	probedHosts       map[string]bool                  // those for which probeHost runs
 	noticeSequence    uint64                           // that of the latest notice to a home
 	startQueries      map[uint64]*startQuery           // by ID
+	unresponsiveHosts map[string]uint64                // by name, the ID of the query that repeatUnansweredQuery sends
 	hosts             map[string]*clusterv1.NodeRecord // the active ones, by name
 	isDraining        bool
 	admissionDeadline time.Duration
@@ -90,7 +91,7 @@ type service struct {
 	hasRunDuringBoot bool
 	// remoteStartCount counts the calls of RecordRemoteStart.
 	remoteStartCount int
-	// admittingHosts has the other hosts that could have started the service since its instance here started or resumed.
+	// admittingHosts has the other hosts that could have run the service since its instance here started or resumed.
 	admittingHosts []string
 	// idleProcess is the service's last instance from MarkIdle or MarkUnhealthy until it has exited or is taken over.
 	idleProcess driver.Suspender
@@ -148,6 +149,7 @@ func New(config Config) *Manager {
 			Help: "Size of the images of suspended instances.",
 		}),
 	}
+	m.unresponsiveHosts = map[string]uint64{}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	m.admissionTimer = time.AfterFunc(time.Hour, func() {
 		m.mutex.Lock()

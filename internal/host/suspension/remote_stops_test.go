@@ -19,6 +19,7 @@ type hostPair struct {
 	other         *fixture
 	dropsMessages atomic.Bool
 	isOtherFenced atomic.Bool
+	isOtherDead   atomic.Bool
 }
 
 func runPairTest(t *testing.T, name string, test func(*hostPair)) {
@@ -28,6 +29,9 @@ func runPairTest(t *testing.T, name string, test func(*hostPair)) {
 		config.HostName, config.Driver, config.Catalog = "other", otherApp, catalog.New("other")
 		p := &hostPair{fixture: f, other: &fixture{f.T, New(config), otherApp}}
 		f.config.GetHostState = func(string) clusterv1.NodeState {
+			if p.isOtherDead.Load() {
+				return clusterv1.NodeState_NODE_STATE_DEAD
+			}
 			if p.isOtherFenced.Load() {
 				return clusterv1.NodeState_NODE_STATE_FENCED
 			}

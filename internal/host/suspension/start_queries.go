@@ -4,17 +4,22 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 )
 
 // A failover cannot wait until its start notice reaches the home. So before each resume, the home queries every host that could have
 // started the service. The query follows the wake's request, and so every start that has answered an earlier request. For such a start,
-// either the home has acknowledged the final notice, or the answer reports it. Only a host that has exited since then has lost that record.
+// either the home has acknowledged the final notice, or the answer reports it.
+// An unanswered query allows the resume. Otherwise one replica's crash would turn each resume into a boot, and overload the home.
 
 // A start counts its queries instead of elapsed time, so a pause of this process is no timeout.
 const (
-	startQueryInterval = 100 * time.Millisecond
-	maxStartQueryCount = 10
+	startQueryInterval = 50 * time.Millisecond
+	maxStartQueryCount = 4
 )
+
+const unresponsiveHostQueryInterval = time.Second
 
 // startQuery is one start's wait for answers. Guarded by Manager.mutex.
 type startQuery struct {
@@ -33,6 +38,7 @@ func (m *Manager) MayHaveRun(key string) (mayHaveRun bool) {
 // RecordStartAnswer takes the result of MayHaveRun on the host hostName. It does not block.
 func (m *Manager) RecordStartAnswer(hostName, key string, queryID uint64, mayHaveRun bool) {
 	m.updateService(key, func(row *service) {
+		delete(m.unresponsiveHosts, hostName)
 		query := m.startQueries[queryID]
 		if query == nil || !slices.Contains(query.pendingHosts, hostName) {
 			return
@@ -48,12 +54,14 @@ func (m *Manager) RecordStartAnswer(hostName, key string, queryID uint64, mayHav
 }
 
 // addAdmittingHostsLocked adds the hosts that may start the service now to row.admittingHosts.
+// It includes fenced hosts, whose instances may still run and store their data.
 func (m *Manager) addAdmittingHostsLocked(row *service, key string) {
 	for _, hostName := range m.listStartingHosts(key) {
 		if hostName == m.config.HostName || slices.Contains(row.admittingHosts, hostName) {
 			continue
 		}
-		if _, mayAdmit := maxProbeFailureCounts[m.config.GetHostState(hostName)]; mayAdmit {
+		state := m.config.GetHostState(hostName)
+		if _, mayAdmit := maxProbeFailureCounts[state]; mayAdmit || state == clusterv1.NodeState_NODE_STATE_FENCED {
 			row.admittingHosts = append(row.admittingHosts, hostName)
 		}
 	}
@@ -67,8 +75,7 @@ func (m *Manager) resetAdmittingHostsLocked(row *service, key string) {
 	m.addAdmittingHostsLocked(row, key)
 }
 
-// stopEntryIfOutdated stops the service's entry if one of service.admittingHosts answers that it may have run the service. It misses a start on a host
-// that does not answer: otherwise one replica's crash would turn every resume into a boot, and overload the home.
+// stopEntryIfOutdated stops the service's entry if one of service.admittingHosts answers that it may have run the service.
 // Before it waits longer than startQueryInterval, it calls onDelay, which may be nil.
 func (m *Manager) stopEntryIfOutdated(key string, onDelay func(time.Duration)) {
 	// A counter would accept an answer to an earlier process of this host.
@@ -92,11 +99,21 @@ func (m *Manager) stopEntryIfOutdated(key string, onDelay func(time.Duration)) {
 	}
 }
 
-// continueStartQuery reports whether it has sent query to any host.
+// continueStartQuery reports whether it has sent query to any host. When sentCount reaches its limit, the pending hosts become unresponsive.
 func (m *Manager) continueStartQuery(key string, queryID uint64, query *startQuery, sentCount int) (isSent bool) {
 	m.updateService(key, func(row *service) {
-		query.pendingHosts = slices.DeleteFunc(query.pendingHosts, func(name string) bool { return !m.config.AnswersStartQueries(name) })
-		if row.entry != nil && len(query.pendingHosts) > 0 && sentCount < maxStartQueryCount {
+		query.pendingHosts = slices.DeleteFunc(query.pendingHosts, func(hostName string) bool {
+			_, isUnresponsive := m.unresponsiveHosts[hostName]
+			return isUnresponsive || !m.canQueryHost(hostName)
+		})
+		switch {
+		case row.entry == nil || len(query.pendingHosts) == 0:
+		case sentCount == maxStartQueryCount:
+			for _, hostName := range query.pendingHosts {
+				m.unresponsiveHosts[hostName] = queryID
+				go m.repeatUnansweredQuery(hostName, key, queryID)
+			}
+		default:
 			isSent = true
 			for _, hostName := range query.pendingHosts {
 				m.config.SendStartQuery(hostName, key, queryID)
@@ -104,4 +121,30 @@ func (m *Manager) continueStartQuery(key string, queryID uint64, query *startQue
 		}
 	})
 	return isSent
+}
+
+func (m *Manager) canQueryHost(hostName string) bool {
+	return m.config.AnswersStartQueries(hostName) && m.config.GetHostState(hostName) != clusterv1.NodeState_NODE_STATE_DEAD
+}
+
+// repeatUnansweredQuery runs while hostName is in m.unresponsiveHosts: until it answers, or canQueryHost becomes false.
+func (m *Manager) repeatUnansweredQuery(hostName, key string, queryID uint64) {
+	for isSent := true; isSent; {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(unresponsiveHostQueryInterval):
+		}
+		m.mutex.Lock()
+		switch {
+		case m.unresponsiveHosts[hostName] != queryID:
+			isSent = false
+		case !m.canQueryHost(hostName):
+			isSent = false
+			delete(m.unresponsiveHosts, hostName)
+		default:
+			m.config.SendStartQuery(hostName, key, queryID)
+		}
+		m.mutex.Unlock()
+	}
 }
