@@ -2,6 +2,7 @@
 
 Each entry records one design decision, run or bug: the problem, the options with their numbers, and what failed. An entry describes the code
 at its time, so a later one can replace it, and packages may have moved. The [manual](../README.md#documentation) describes the present.
+A name such as "the `clients` tester" is the role of a model that tested one part of the system independently of its authors.
 
 ## Requests and routers
 
@@ -728,3 +729,4 @@ at its time, so a later one can replace it, and packages may have moved. The [ma
 - 1421 [One event loop took all delayed closes](1421-one-event-loop-took-all-delayed-closes.md)
 - 1422 [A resumed `cirrus logs -f` skipped new lines](1422-resumed-follow-skipped-lines.md)
 - 1423 [Saved usage was deleted before its report](1423-saved-usage-was-deleted-before-its-report.md)
+- 1460 [A replica's crash overloaded healthy homes](1460-replica-crash-overloaded-healthy-homes.md)
