@@ -190,4 +190,8 @@ func TestUsageDuringAnOutageSurvivesRecover(t *testing.T) {
 		response, _ := api.GetUsage(t.Context(), &cirrusv1.GetUsageRequest{Service: "web"})
 		return response.GetRequestCount() > 0
 	})
+	host.stopProcess(syscall.SIGTERM) // The host sends its remaining reports before it exits.
+	response, err := api.GetUsage(t.Context(), &cirrusv1.GetUsageRequest{Service: "web"})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, response.GetRequestCount())
 }

@@ -187,13 +187,15 @@ func TestVirtualThreadsAreReseededOrSelectBoot(t *testing.T) {
 	build.Dir = spec.ArtifactDirectory
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	for variant, expectedMode := range map[string]driver.StartMode{"thread": driver.StartClone, "local": driver.StartBoot} {
+	for variant, isReseeded := range map[string]bool{"thread": true, "local": false} {
 		spec.Command, spec.StartMode = []string{"runtime/bin/java", "Server", variant}, driver.StartAuto
-		if expectedMode == driver.StartClone {
-			spec.StartMode = expectedMode // The thread draws a value during boot.
-		}
 		built := buildSnapshot(t, d, spec)
-		require.Equal(t, expectedMode, built.Snapshot.GetStartDecision().Mode, built.Snapshot.GetStartDecision().Reason)
+		// In both variants, the thread draws a value during boot.
+		require.Equal(t, driver.StartBoot, built.Snapshot.GetStartDecision().Mode, variant)
+		if isReseeded {
+			spec.StartMode = driver.StartClone
+			built = buildSnapshot(t, d, spec)
+		}
 		first, _ := wakeApp(t, d, built)
 		second, _ := wakeApp(t, d, built)
 		require.NotEqual(t, first, second)
