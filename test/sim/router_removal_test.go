@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // The fault begins before the router learns of the request, while its record is Active or already Suspect.
@@ -56,6 +58,31 @@ func TestRemovalOfCrashedRouterEndsAndKeepsTheCap(t *testing.T) {
 	s.store.swapNode(record)
 	s.waitUntil(time.Minute, func() bool { return s.store.current.findNode(removed.name).State == membership.Removed })
 	require.Len(t, s.openStreams(2), 1)
+	removed.eraseDisk()
+	removed.start()
+}
+
+func TestRemovalOfPartitionedRouterKeepsItsStream(t *testing.T) {
+	t.Parallel()
+	s := startScriptWithOptions(t, newSettings(1), func(o *options) { o.routerCount = 3 })
+	streams := s.openStreams(1, s.home)
+	require.Len(t, streams, 1)
+	removed := streams[0].router
+	unblock := blockPaths([]*machine{removed.machine}, s.listMachines(true, false, false), false)
+	s.runFor(time.Minute)
+	s.requireOpen(streams)
+
+	record := *s.store.current.findNode(removed.name)
+	record.RequestRemoval(false)
+	s.store.swapNode(record)
+	s.runFor(time.Minute)
+	var violation error
+	if !streams[0].stream.isOpenInApp {
+		violation = errors.New("the host closed the stream")
+	}
+	knownbug.Expect(t, "a removal without --force cuts the streams of a router that cannot reach the controllers", violation)
+	unblock()
+	removed.crash()
 	removed.eraseDisk()
 	removed.start()
 }

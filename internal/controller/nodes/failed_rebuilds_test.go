@@ -2,6 +2,7 @@ package nodes
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
@@ -48,4 +50,28 @@ func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
 		}
 		require.Equal(t, !scenario.expectedRefusal, s.Nodes.Get("removed").RemovalRequested, "%+v", scenario)
 	}
+}
+
+func TestRemovalIsRefusedIfNoSuccessorAnswers(t *testing.T) {
+	t.Parallel()
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	putHost(t, s, "removed", membership.Active)
+	putHost(t, s, "successor", membership.Active)
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"removed", "successor"}})
+	var queryError error
+	service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) ([]string, error) {
+		if name == "successor" {
+			return []string{"web.shop"}, queryError
+		}
+		return nil, nil
+	}})
+	require.ErrorContains(t, service.requestRemoval(t.Context(), "removed", false), "web.shop")
+
+	queryError = context.DeadlineExceeded
+	var violation error
+	if service.requestRemoval(t.Context(), "removed", false) == nil {
+		violation = errors.New("the only host that can start web.shop is being removed")
+	}
+	knownbug.Expect(t, "a removal misses the failed rebuilds of a successor that does not answer", violation)
 }

@@ -4,6 +4,7 @@ package process
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -163,4 +164,21 @@ func TestInterruptedExitKeepsItsStatus(t *testing.T) {
 		violation = fmt.Errorf("_exit(3) ended with %s", exitCode)
 	}
 	knownbug.Expect(t, "signals turn an exit that waits for the guard into SIGSEGV", violation)
+}
+
+func TestReadOfCPUTimeDoesNotWaitForTheHost(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	app := restoreSnapshot(t, d, buildSnapshot(t, d, driver.BuildSpec{})).(*instance)
+	require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "1"))
+	resumeGuard := app.sandbox.PauseGuard()
+	resumeTimer := time.AfterFunc(2*time.Second, resumeGuard)
+	require.Equal(t, "ok", callApp(t, app, "/read-cpu-time", "1"))
+	var violation error
+	if resumeTimer.Stop() {
+		resumeGuard()
+	} else {
+		violation = errors.New("the app answered only after the guard had resumed")
+	}
+	knownbug.Expect(t, "each read of CPU time waits for the host", violation)
 }

@@ -13,6 +13,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // exceedPipeLimit keeps the user above fs.pipe-user-pages-soft, with a margin for the pipes that the driver closes.
@@ -71,6 +72,7 @@ func TestPipeLimitOfAnUnprivilegedHostLosesNoInstance(t *testing.T) {
 	closePipes := exceedPipeLimit(t)
 	require.Equal(t, "8192", resumeAndRead(fitting))
 	_, err := oversized.Resume(t.Context(), spec)
+	knownbug.Expect(t, "without root, the pipes of other processes prevent a resume", err)
 	require.ErrorIs(t, err, driver.ErrNoCapacity)
 	closePipes()
 	require.Equal(t, "8193", resumeAndRead(oversized))

@@ -3,6 +3,7 @@
 package process
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -13,6 +14,7 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestBootedAppThatReplaysTicksIsNotSuspended(t *testing.T) {
@@ -211,4 +213,18 @@ func TestAppThatTakesSleepForOverloadIsNotRestored(t *testing.T) {
 			require.Equal(t, test.expectedReason != "", spec.Snapshot.GetStartDecision().FailsAfterSleep)
 		})
 	}
+}
+
+func TestGunicornHeartbeatFileExcusesNoOtherSupervisor(t *testing.T) {
+	t.Parallel()
+	// An empty, unlinked file with mode 0 is what gunicorn keeps for each worker.
+	const script = `import os; os.open("/tmp/heartbeat", os.O_CREAT, 0); os.unlink("/tmp/heartbeat")` + wallClockSupervisor
+	d := startDriver(t, Config{})
+	knownbug.ExpectInAnyAttempt(t, "beside gunicorn, a supervisor that kills by the wall clock passes the sleep trial", func() error {
+		built := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", script}})
+		if decision := built.Snapshot.GetStartDecision(); !decision.FailsAfterSleep {
+			return fmt.Errorf("FailsAfterSleep is false, and the start mode is %v", decision.Mode)
+		}
+		return nil
+	})
 }

@@ -18,6 +18,7 @@ import (
 	"cirrus.example/cirrus/internal/driver/sockdiag"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/util/quota"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestPausedDownloadOutlastsTheAppsClose(t *testing.T) {
@@ -92,4 +93,56 @@ func (f *fixture) acceptRequest(t *testing.T) *net.TCPConn {
 	_, err = http.ReadRequest(bufio.NewReader(conn))
 	require.NoError(t, err)
 	return conn
+}
+
+func TestPausedDownloadAboveTheQuotaOutlastsTheAppsClose(t *testing.T) {
+	t.Parallel()
+	const bodySize = 3 * guaranteedReadAheadSize
+	f, socketMemory := newFixture(t, ProtocolHTTP1), quota.NewPool(1024)
+	for _, worker := range f.server.workers {
+		worker.loop.Call(func() { worker.quotas = &Quotas{quota.NewPool(quota.Unlimited), socketMemory} })
+	}
+	download := f.startCall("queued", getHead)
+	f.routerLoop.Call(func() { download.isStalled = true })
+	paused := (<-f.waiters).(*exchange)
+	paused.Deliver(f.grant)
+	conn := f.acceptRequest(t)
+	paused.router.loop.Call(func() { socketMemory.AddUsage(paused.getProject(), 1024) })
+	rawConn, err := conn.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, rawConn.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, bodySize) }))
+	if errors.Is(err, unix.EPERM) {
+		t.Skip("needs CAP_NET_ADMIN for a send buffer above net.core.wmem_max")
+	}
+	require.NoError(t, err)
+	paused.router.loop.Call(func() { err = unix.SetsockoptInt(paused.connection.conn.FD(), unix.SOL_SOCKET, unix.SO_RCVBUF, 64<<10) })
+	require.NoError(t, err)
+	_, err = fmt.Fprintf(conn, "%sContent-Length: %d\r\n\r\n%s", closingHead, bodySize, make([]byte, bodySize))
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+
+	var retainedBytes, unreadBytes int
+	require.Eventually(t, func() (hasStoppedReading bool) {
+		paused.router.loop.Call(func() {
+			hostConn := paused.connection.conn
+			previousBytes, _ := unix.IoctlGetInt(hostConn.FD(), unix.SIOCINQ)
+			paused.readAheadIfAppClosed()
+			unreadBytes, _ = unix.IoctlGetInt(hostConn.FD(), unix.SIOCINQ)
+			retainedBytes = hostConn.CountRetainedMemory()
+			hasStoppedReading = retainedBytes > guaranteedReadAheadSize && unreadBytes == previousBytes
+		})
+		_, err := f.instance.readSocketState(netip.MustParseAddrPort(conn.RemoteAddr().String()))
+		return hasStoppedReading && (unreadBytes > 0 || errors.Is(err, sockdiag.ErrNotFound))
+	}, testTimeout, 10*time.Millisecond)
+	var violation error
+	if unreadBytes > 0 {
+		violation = fmt.Errorf("the host stopped reading with %d of %d bytes in its memory", retainedBytes, bodySize)
+	}
+	knownbug.Expect(t, "a response stays in the app's closed socket, which Linux resets after about 5 min", violation)
+
+	f.routerLoop.Call(func() {
+		download.isStalled = false
+		download.stream.Consume(len(download.result.body))
+	})
+	download.waitForEnd().requireComplete(t, string(make([]byte, bodySize)))
 }

@@ -2,18 +2,22 @@ package instances
 
 import (
 	"context"
+	"fmt"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/core/gate"
 	"cirrus.example/cirrus/internal/host/fakedriver"
 	"cirrus.example/cirrus/internal/host/forwarder"
 	"cirrus.example/cirrus/internal/model/failure"
 	"cirrus.example/cirrus/internal/transport/session"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRequestsForABusyInstanceReturnToTheRouter(t *testing.T) {
@@ -68,4 +72,39 @@ func TestSamplerAppliesTheRequestedWeight(t *testing.T) {
 	require.InDelta(t, gate.OverloadedCPUWeight, instance.CPUWeight.Load(), 0)
 	sampler.readUsage(gate.SampleRequest{})
 	require.InDelta(t, 1, instance.CPUWeight.Load(), 0)
+}
+
+func TestStartsWhoseSnapshotsArriveTogetherStayWithinTheWakeSlots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		snapshotsReady, restoresDone := make(chan struct{}), make(chan struct{})
+		var restoreCount atomic.Int32
+		shell := newTestShell(t, &fakedriver.Driver{
+			BeforeBuild: func(driver.BuildSpec) error {
+				<-snapshotsReady
+				return nil
+			},
+			BeforeRestore: func(context.Context, *fakedriver.Instance) error {
+				restoreCount.Add(1)
+				<-restoresDone
+				return nil
+			},
+		})
+		slotCount := shell.config.Core.Gate.MaxParallelRestores
+		serviceCount := 3 * slotCount
+		for index := range serviceCount {
+			key := strconv.Itoa(index)
+			deployService(shell, key, time.Hour)
+			shell.Acquire(forwarder.Request{Acquire: session.Acquire{Service: key}, Owner: testOwner}, make(channelWaiter, 10))
+		}
+		time.Sleep(2 * time.Second)
+		close(snapshotsReady)
+		synctest.Wait()
+		var violation error
+		if count := int(restoreCount.Load()); count >= serviceCount {
+			violation = fmt.Errorf("%d restores run with %d wake slots", count, slotCount)
+		}
+		close(restoresDone)
+		synctest.Wait()
+		knownbug.Expect(t, "a start takes no wake slot after its wait for a snapshot", violation)
+	})
 }

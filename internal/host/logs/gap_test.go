@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cirrus.example/cirrus/internal/model/naming"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestLinesThatCannotBeWrittenAreReported(t *testing.T) {
@@ -35,4 +37,22 @@ func TestLinesThatCannotBeWrittenAreReported(t *testing.T) {
 		require.Equal(t, []string{"before", notice}, readTexts(t, reader, "idle"))
 		require.Empty(t, readTexts(t, reader, "deleted"))
 	}
+}
+
+func TestCountOfDroppedLinesSurvivesARestart(t *testing.T) {
+	directory, movedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+	store := openTestStore(t, directory)
+	store.AppendMessage("web", 1, "before")
+	store.Flush()
+	require.NoError(t, os.Rename(directory, movedDirectory)) // All further writes of store fail.
+	store.AppendMessage("web", 1, "dropped")
+	store.Flush()
+
+	texts := readTexts(t, openTestStore(t, movedDirectory), "web")
+	require.Contains(t, texts, "before")
+	var violation error
+	if len(texts) == 1 {
+		violation = errors.New("the log has neither the second line nor a notice")
+	}
+	knownbug.Expect(t, "a host that exits with a full disk loses its count of dropped lines", violation)
 }

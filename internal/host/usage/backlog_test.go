@@ -2,6 +2,7 @@ package usage
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/checkedfile"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // fakeLedger recognizes repeated reports as a controller does.
@@ -119,4 +121,50 @@ func TestCrashDuringAReportKeepsSavedUsage(t *testing.T) {
 		require.NoError(t, successor.Report(t.Context()))
 		require.EqualValues(t, 3, ledger.requestCount)
 	}
+}
+
+func (l *fakeLedger) checkRequestCount(expectedCount uint64) error {
+	if l.requestCount != expectedCount {
+		return fmt.Errorf("counted %d requests, expected %d", l.requestCount, expectedCount)
+	}
+	return nil
+}
+
+// saveOneRequest returns the path of a backlog with one unreported request.
+func saveOneRequest(t *testing.T) string {
+	path, meter := filepath.Join(t.TempDir(), "backlog"), NewMeter(nil)
+	require.NoError(t, meter.LoadBacklog(path))
+	meter.AddConsumption("web", time.Second, 1)
+	require.NoError(t, meter.SaveBacklog())
+	return path
+}
+
+func TestRollbackOfTheDiskRepeatsNoUsage(t *testing.T) {
+	path, ledger := saveOneRequest(t), &fakeLedger{}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	restartFromImage := func() {
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		meter := NewMeter(ledger.addReport)
+		require.NoError(t, meter.LoadBacklog(path))
+		meter.AddConsumption("web", time.Second, 1)
+		require.NoError(t, meter.Report(t.Context()))
+	}
+	restartFromImage()
+	require.NoError(t, ledger.checkRequestCount(2))
+	restartFromImage()
+	knownbug.Expect(t, "a rollback of a host's disk repeats its saved usage", ledger.checkRequestCount(3))
+}
+
+func TestUsageSurvivesARestartWithAnUnwritableDisk(t *testing.T) {
+	path, ledger := filepath.Join(t.TempDir(), "absent", "backlog"), &fakeLedger{}
+	meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error { return context.DeadlineExceeded })
+	require.NoError(t, meter.LoadBacklog(path))
+	meter.AddConsumption("web", time.Second, 1)
+	require.ErrorIs(t, meter.Report(t.Context()), os.ErrNotExist)
+
+	successor := NewMeter(ledger.addReport)
+	require.NoError(t, successor.LoadBacklog(path))
+	require.NoError(t, successor.Report(t.Context()))
+	knownbug.Expect(t, "a host that cannot write its backlog loses unreported usage at its exit", ledger.checkRequestCount(1))
 }

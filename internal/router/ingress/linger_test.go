@@ -2,6 +2,7 @@ package ingress_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"cirrus.example/cirrus/internal/router/routertest"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestSlowHTTP2DownloadSurvivesTheCloseAfterGoAway(t *testing.T) {
@@ -128,5 +130,45 @@ func TestUnreadClosedWebSocketsDoNotFillTheRouter(t *testing.T) {
 			require.NoError(t, client.Close())
 		}
 		f.WaitForMetric("connections", 0)
+	}
+}
+
+func TestPausedDownloadOutlastsADrainOrAFullRouter(t *testing.T) {
+	t.Parallel()
+	for name, isDraining := range map[string]bool{"drain": true, "connection limit": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const maxConnections = 8
+			f := routertest.Start(t, func(w http.ResponseWriter, request *http.Request) {
+				if request.URL.Path == "/open" {
+					<-t.Context().Done()
+					return
+				}
+				writeUnreadResponse(w, request)
+			}, func(f *routertest.Fixture) { f.Options.IdleTimeout, f.MaxClients = 3*time.Second, maxConnections })
+			client := f.SendRaw(routertest.GetRequest)
+			f.WaitForMetric("responses_total", 1)
+			if isDraining {
+				f.Ingress.Drain()
+				f.WaitForMetric("connections", 0)
+			} else {
+				hostNames := []string{"app.localhost", "app.other.localhost"} // Each project stays within its share.
+				for index := range maxConnections - 1 {
+					f.SendRaw("GET /open HTTP/1.1\r\nHost: " + hostNames[index%2] + "\r\n\r\n")
+				}
+				f.WaitForMetric("open_requests", maxConnections-1)
+				f.WaitForMetric("connections", maxConnections-1)
+			}
+
+			// A pipelined request makes the kernel discard the closed socket's output now, instead of after minutes.
+			require.NoError(t, client.SetDeadline(time.Now().Add(routertest.WaitTimeout)))
+			_, err := io.WriteString(client, routertest.GetRequest)
+			require.NoError(t, err)
+			var violation error
+			if byteCount, err := io.CopyN(io.Discard, client, unreadResponseSize); err != nil {
+				violation = fmt.Errorf("the response ended after %d bytes: %w", byteCount, err)
+			}
+			knownbug.Expect(t, "a router closes a connection whose client has not received its response", violation)
+		})
 	}
 }
