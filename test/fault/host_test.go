@@ -117,6 +117,7 @@ func TestHostReachesOnlyRouters(t *testing.T) {
 }
 
 func TestCapOneAcrossRolloutsAndFailover(t *testing.T) {
+	testbed.SkipWithoutClusterCPUs(t)
 	t.Parallel()
 	for name, inject := range map[string]injector{"pause": (*testbed.Cluster).Pause, "drop-output": dropOutput} {
 		t.Run(name, func(t *testing.T) {
@@ -162,6 +163,7 @@ func failHomeOfCapOne(t *testing.T, cluster *testbed.Cluster, inject injector, f
 
 // Homes and replicas move, but nothing fails, so the checker accepts no error and no refusal below a cap.
 func TestHostsDrainInTurn(t *testing.T) {
+	testbed.SkipWithoutClusterCPUs(t)
 	t.Parallel()
 	cluster := startCluster(t, testbed.Options{HostCount: 5, Workload: loadSpreadWorkload(t)})
 	harness.WaitUntil(t, "spread-0 runs on more hosts than its replicas", func() bool {

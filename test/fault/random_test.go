@@ -31,6 +31,7 @@ func TestRandomCrashesDuringRecovery(t *testing.T) {
 
 // A seed repeats the faults and the load, but not the timing of the processes.
 func runRandomSchedules(t *testing.T, roundCount int, runRound func(*randomSchedule)) {
+	testbed.SkipWithoutClusterCPUs(t)
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

@@ -71,6 +71,7 @@ func TestRouterWithDelayedUpdates(t *testing.T) {
 
 // Every host that the router knows for busy-0 hands the service over to others.
 func TestRouterMissesTheMoveOfAllReplicas(t *testing.T) {
+	testbed.SkipWithoutClusterCPUs(t)
 	t.Parallel()
 	cluster := startCluster(t, testbed.Options{HostCount: 6})
 	status, err := cluster.API.GetService(t.Context(), &cirrusv1.GetServiceRequest{Service: "busy-0"})

@@ -74,6 +74,7 @@ func upgradeNodes(t *testing.T, cluster *testbed.Cluster, machines []*testbed.Ma
 
 func startPreviousRelease(t *testing.T) *testbed.Cluster {
 	testbed.SkipWithoutRoot(t)
+	testbed.SkipWithoutClusterCPUs(t)
 	released := harness.BuildRelease(t, harness.SecondRelease)
 	t.Parallel() // The build precedes this call, because the compiler would starve running clusters.
 	return startCluster(t, testbed.Options{HostCount: 5, Workload: loadUpgradeWorkload(t), BuildExecutable: func() string { return released }})
