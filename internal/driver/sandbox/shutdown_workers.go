@@ -88,7 +88,10 @@ func (d *signalDelivery) listPossibleSenders() processTree {
 	return senders
 }
 
+// finishWorkerObservation follows the release of the servers, whose shutdown may need a worker.
 func (d *signalDelivery) finishWorkerObservation() {
+	const maxOverlap = 50 * time.Millisecond
+	d.workers.deadline = time.Now().Add(min(time.Until(d.workers.deadline), maxOverlap))
 	for len(d.workers.paused) > 0 {
 		time.Sleep(time.Millisecond)
 		d.observeWorkers()

@@ -1,0 +1,35 @@
+//go:build linux
+
+package process
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cirrus.example/cirrus/internal/driver"
+)
+
+func TestServerReachesItsSidecarBesideABusyProcess(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	directory := writeArtifact(t, "node", map[string]string{
+		"start.sh": "node sidecar.js & until [ -e started ]; do sleep 0.01; done; node server.js; true",
+		"sidecar.js": `process.on("SIGTERM", () => process.exit());
+require("http").createServer((_, response) => response.end()).listen(9000, () => require("fs").writeFileSync("started", ""));`,
+		"server.js": `const http = require("http");
+http.createServer((_, response) => response.end("served")).listen(process.env.PORT);
+process.on("SIGTERM", () => {
+  const busyProcess = require("child_process").spawn("yes", {stdio: "ignore"});
+  http.get("http://127.0.0.1:9000", () => { console.log("flushed"); busyProcess.kill(); process.exit(); });
+});`,
+	})
+	var output outputTail
+	spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
+	spec.Log = output.writeChunk
+	restored := restoreSnapshot(t, d, spec)
+	require.Equal(t, "served", callApp(t, restored, "/", ""))
+	restored.Stop(100 * testTimeout) // A pause for a sixteenth of this outlasts waitForExit.
+	require.NoError(t, waitForExit(t, restored))
+	require.Contains(t, output.String(), "flushed")
+}
