@@ -207,3 +207,16 @@ func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
 	}
 	knownbug.Expect(t, "a static file server confirms a cached page from a directory that a variable had selected", violation)
 }
+
+func TestPromotedRevisionConfirmsNoPageThatItsPredecessorWrote(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	uploadedDate := deployDatedPage(t, cluster, "1", 0)
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value", "--no-traffic")
+	deployTime := time.Now()
+	harness.WaitUntil(t, "a new file gets a later date", func() bool { return time.Since(deployTime) > 1100*time.Millisecond })
+	writtenDate := time.Now().UTC().Format(http.TimeFormat)
+	cluster.RunCommand(t, "traffic", "site", "r2=100")
+	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, writtenDate))
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, uploadedDate))
+}

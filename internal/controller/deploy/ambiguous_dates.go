@@ -39,10 +39,11 @@ func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.Serv
 		if err != nil || replacesTombstone || mayPrecedePrunedFiles || d.mayChangeCommand(ctx, record, sources, newSpec) {
 			ranges = append(ranges, &clusterv1.DateRange{LastUnixSeconds: now})
 		}
-		// A file that a newer revision wrote at run time is in no artifact, and is newer than target.
+		// A file that another revision wrote at run time is in no artifact, and can be newer than target.
 		firstDate := time.UnixMilli(FindRevision(record, target.Revision).GetCreateTimeUnixMillis()).Unix() + 1
-		isNewer := func(source *clusterv1.TrafficTarget) bool { return source.Revision > target.Revision }
-		if firstDate <= now && slices.ContainsFunc(sources, isNewer) {
+		isOther := func(source *clusterv1.TrafficTarget) bool { return source.Revision != target.Revision }
+		isCreatedNow := newSpec != nil && target.Revision == record.LastRevision
+		if firstDate <= now && !isCreatedNow && slices.ContainsFunc(sources, isOther) {
 			ranges = append(ranges, &clusterv1.DateRange{FirstUnixSeconds: firstDate, LastUnixSeconds: now})
 		}
 		// Clients can keep a copy for longer than record retains its revision.
@@ -56,7 +57,7 @@ func (d *Deployer) addAmbiguousDates(ctx context.Context, record *clusterv1.Serv
 			}
 		}
 		ranges = dateset.MergeRanges(slices.DeleteFunc(ranges, func(dates *clusterv1.DateRange) bool { return dates.LastUnixSeconds == openRangeEnd }))
-		if slices.ContainsFunc(traffic, isNewer) { // The newer revision can write files for as long as the split lasts.
+		if slices.ContainsFunc(traffic, isOther) { // The other revision can write files for as long as the split lasts.
 			ranges = append(ranges, &clusterv1.DateRange{FirstUnixSeconds: now + 1, LastUnixSeconds: openRangeEnd})
 		}
 		result = append(result, &clusterv1.TrafficTarget{Revision: target.Revision, Percent: target.Percent, AmbiguousDates: ranges})
