@@ -3,6 +3,7 @@
 package process
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"sync"
@@ -13,6 +14,8 @@ import (
 
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/driver/sandbox/sandboxtest"
+	"cirrus.example/cirrus/internal/driver/snapshot/checkpoint"
+	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
@@ -89,4 +92,31 @@ func TestAwaitedBuildInBootModeDoesNotWaitForAShutdown(t *testing.T) {
 		violation = errors.New("the build lasted until the end of ShutdownTimeout")
 	}
 	knownbug.Expect(t, "a rebuild in boot mode waits for the shutdown timeout", violation)
+}
+
+func TestGunicornAbortsNoWorkerAfterASlowCheckpoint(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	pool, err := d.getPool()
+	require.NoError(t, err)
+	spec := completeSpec(t, driver.BuildSpec{Command: []string{"gunicorn", "--workers", "4", "--timeout", "3", "wsgiref.simple_server:demo_app"}})
+	b := &build{driver: d, pool: pool, spec: spec, checkpointPath: spec.OutputPath, plan: bootPlan{Command: spec.Command, BootTimeout: defaultBootTimeout}}
+	app, err := b.bootApp(t.Context())
+	if err != nil && strings.Contains(b.output.String(), "WORKER TIMEOUT") {
+		t.Skip("the machine stalled for longer than --timeout during the boot")
+	}
+	require.NoError(t, err)
+	err = b.saveCheckpoint(t.Context(), app.sandbox, nil, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
+		time.Sleep(4 * time.Second) // The app stays paused for longer than --timeout.
+		return nil, nil
+	})
+	b.stopInstance(app)
+	b.waitForStops()
+	require.NoError(t, err)
+	var violation error
+	if strings.Contains(b.output.String(), "WORKER TIMEOUT") {
+		violation = errors.New("the arbiter logged WORKER TIMEOUT")
+	}
+	// The workers can renew their heartbeats before the arbiter runs.
+	knownbug.ExpectIntermittent(t, "gunicorn aborts the workers of a deploy's boot", violation)
 }

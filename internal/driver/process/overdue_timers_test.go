@@ -254,3 +254,43 @@ http.server.HTTPServer(("", 8080), http.server.SimpleHTTPRequestHandler).serve_f
 		}
 	}
 }
+
+func TestWakeDoesNotWaitForAPollerSavedInAGILWait(t *testing.T) {
+	t.Parallel()
+	// A call through PyDLL keeps the GIL, so the poller waits for it until the request for /release.
+	const server = `
+import ctypes, http.server, os, sys, threading, time
+reader, writer = os.pipe()
+def poll():
+    while True:
+        time.sleep(0.1)
+if os.fork() == 0:
+    sys.setswitchinterval(1000)
+    threading.Thread(target=poll).start()
+    ctypes.PyDLL(None).read(reader, ctypes.create_string_buffer(1), 1)
+    threading.Event().wait()
+class Handler(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        if self.path.startswith("/release"):
+            os.write(writer, b"x")
+        self.send_response(200)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+time.sleep(0.3)
+http.server.HTTPServer(("", 8080), Handler).serve_forever(None)`
+	d := startDriver(t, Config{})
+	knownbug.ExpectInAnyAttempt(t, "a wake waits for a poller that was saved while it waited for the GIL", func() error {
+		spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"python3", "-c", server}, StartMode: driver.StartClone})
+		clone := restoreSnapshot(t, d, spec).(*instance)
+		callApp(t, clone, "/release", "")
+		observer, hasStep := clone.newStepObserver(), false
+		require.Eventually(t, func() bool {
+			hasStep = observer.scanThreads()
+			return hasStep || len(observer.isFinished) > 0
+		}, testTimeout, pollInterval)
+		if hasStep {
+			return errors.New("a sleep of the poller counts as a step")
+		}
+		return nil
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -167,4 +168,22 @@ func TestUsageSurvivesARestartWithAnUnwritableDisk(t *testing.T) {
 	require.NoError(t, successor.LoadBacklog(path))
 	require.NoError(t, successor.Report(t.Context()))
 	knownbug.Expect(t, "a host that cannot write its backlog loses unreported usage at its exit", ledger.checkRequestCount(1))
+}
+
+func TestUsageIsSavedWhileAReportIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+		// successor loads the file as a crash at the end of the call leaves it.
+		successor := NewMeter(ledger.addReport)
+		meter := NewMeter(func(context.Context, *clusterv1.ReportUsageRequest) error {
+			time.Sleep(12 * time.Second) // the call timeouts of three controllers
+			require.NoError(t, successor.LoadBacklog(path))
+			return context.DeadlineExceeded
+		})
+		require.NoError(t, meter.LoadBacklog(path))
+		meter.AddConsumption("web", time.Second, 1)
+		require.ErrorIs(t, meter.Report(t.Context()), context.DeadlineExceeded)
+		require.NoError(t, successor.Report(t.Context()))
+		knownbug.Expect(t, "unresponsive controllers delay the save of unreported usage", ledger.checkRequestCount(1))
+	})
 }
