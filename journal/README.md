@@ -554,7 +554,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 846 [A dead host that stayed a recorder blocked deploys](846-dead-recorder-blocked-deploys.md)
 - 850 [A job ran with stopped monotonic clocks](850-job-saw-stopped-clocks.md)
 - 851 [A wake during a delivery keeps lagging clocks](851-wake-during-a-delivery-has-lagging-clocks.md)
-- 852 [The platform's `PYTHONPATH` still hides a default (open)](852-pythonpath-still-hides-a-default.md)
+- 852 [The platform's `PYTHONPATH` still hides a default](852-pythonpath-still-hides-a-default.md)
 - 855 [A server below an init and npm still got two SIGTERMs](855-second-sigterm-below-any-init.md)
 - 856 [Others can continue a server that the host has stopped](856-stopped-server-is-continued-by-others.md)
 - 858 [Slow after-restore hooks on a busy host blocked all wakes](858-slow-restore-hooks-block-all-wakes.md)
@@ -706,7 +706,7 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1311 [Tests of known bugs passed whether or not the bug occurred](1311-known-bug-tests-only-logged.md)
 - 1312 [A slow restore doubled a test's wake count](1312-slow-restore-doubled-a-wake-count.md)
 - 1313 [A test's socket filter needed root](1313-socket-filter-needed-root.md)
-- 1314 [The fault suite saturates two cores (open)](1314-fault-suite-on-two-cores.md)
+- 1314 [The fault suite saturates two cores](1314-fault-suite-on-two-cores.md)
 - 1330 [A lost controller could not be removed after `cirrus recover`](1330-lost-controller-could-not-be-removed.md)
 - 1331 [A removal cut the streams of a router that missed its next renewals](1331-removal-cut-streams-before-the-next-renewal.md)
 - 1332 [A host's restart discarded the usage of a whole outage](1332-restart-discarded-unreported-usage.md)
@@ -730,3 +730,8 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1422 [A resumed `cirrus logs -f` skipped new lines](1422-resumed-follow-skipped-lines.md)
 - 1423 [Saved usage was deleted before its report](1423-saved-usage-was-deleted-before-its-report.md)
 - 1460 [A replica's crash overloaded healthy homes](1460-replica-crash-overloaded-healthy-homes.md)
+- 1470 [A paused sidecar made the server's flush time out](1470-paused-sidecar-failed-a-flush.md)
+- 1471 [A promoted revision confirmed a page that its predecessor wrote](1471-promotion-confirmed-an-old-page.md)
+- 1472 [Unresponsive controllers delay the save of unreported usage (open)](1472-unresponsive-controllers-delay-the-usage-save.md)
+- 1473 [gunicorn aborts the workers of a deploy's boot (open)](1473-gunicorn-aborts-workers-after-a-checkpoint.md)
+- 1474 [A poller that was saved in a wait for the GIL delays a wake (open)](1474-poller-saved-in-a-gil-wait-delays-a-wake.md)
