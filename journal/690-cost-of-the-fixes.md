@@ -81,3 +81,30 @@ The command for wakes, on a new VM. Only the start of each report was kept, so t
 | Their p99 | 122, 113, 100 | 109, 110, 124 |
 | CPU time of a wake, its idle time and its release, ms | 187, 187, 159 | 189, 167, 183 |
 | Warm requests beside wakes, p50 in ms | 1.33, 1.10, 1.08 | 1.07, 0.97, 1.16 |
+
+## At 453e2d62
+
+The command for wakes, on a new VM. No wake failed. Times are in ms.
+
+| | 2161006 | 453e2d62 |
+| --- | --- | --- |
+| Single wakes, p50 | 19.2, 21.7, 19.0 | 43.1, 42.9, 46.2 |
+| Their p99 | 72, 69, 84 | 134, 182, 181 |
+| Seven at once, p50 | 82, 65, 70 | 108, 103, 122 |
+| Their p99 | 180, 151, 174 | 280, 235, 292 |
+| First wakes, p50 | 24, 26, 29 | 43, 42, 39 |
+| Their p99 | 107, 116, 114 | 153, 146, 123 |
+| CPU time of a wake, its idle time and its release | 147, 175, 145 | 185, 179, 194 |
+| Host's CPUs busy | 47, 51, 48% | 58, 55, 57% |
+
+| p50 of | 2161006 | 453e2d62 | 2161006, with a database | 453e2d62, with a database |
+| --- | --- | --- | --- | --- |
+| Go | 9, 9, 8 | 13, 14, 15 | 11, 12, 11 | 21, 20, 23 |
+| Express | 13, 15, 11 | 13, 13, 14 | 19, 19, 18 | 46, 42, 36 |
+| Next.js | 29, 35, 33 | 33, 36, 32 | 32, 41, 39 | 89, 85, 81 |
+| FastAPI | 17, 15, 19 | 22, 33, 55 | 21, 21, 19 | 63, 57, 61 |
+| Django | 16, 18, 16 | 67, 69, 65 | 18, 20, 18 | 81, 83, 75 |
+| Java | 26, 24, 26 | 28, 28, 27 | 25, 29, 28 | 58, 49, 49 |
+
+The median wake takes 2.2 times as long as with 2161006. The p99 of single wakes is 181 ms, against 130 at 235c1b9, but it is the second slowest of 179 wakes, and no run compares those two commits on one VM.
+With both 2161006 and 453e2d62, the report labels Go, Express, FastAPI and Java with a database `boot`, and the rest `clone`. In the third run of 453e2d62, 3 of the 150,833 other requests were reported as cold. The cause was not investigated.
