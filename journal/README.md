@@ -735,3 +735,5 @@ A name such as "the `clients` tester" is the role of a model that tested one par
 - 1472 [Unresponsive controllers delay the save of unreported usage (open)](1472-unresponsive-controllers-delay-the-usage-save.md)
 - 1473 [gunicorn aborts the workers of a deploy's boot (open)](1473-gunicorn-aborts-workers-after-a-checkpoint.md)
 - 1474 [A poller that was saved in a wait for the GIL delays a wake (open)](1474-poller-saved-in-a-gil-wait-delays-a-wake.md)
+- 1475 [A shutdown request left a sidecar paused](1475-shutdown-request-left-a-sidecar-paused.md)
+- 1476 [A deploy confirms a page that was written during its build (open)](1476-deploy-confirms-a-page-written-during-its-build.md)

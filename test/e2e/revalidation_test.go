@@ -220,3 +220,18 @@ func TestPromotedRevisionConfirmsNoPageThatItsPredecessorWrote(t *testing.T) {
 	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, writtenDate))
 	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, uploadedDate))
 }
+
+func TestDeployConfirmsNoPageWrittenDuringItsBuild(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
+	const setupCommand = "cp $SOURCE/page.txt /tmp && cd /tmp && touch -d @$WRITE_TIME page.txt"
+	buildTime := time.Now().Unix()
+	date := deployWithSetup(t, cluster, directory, setupCommand, "--env=SOURCE=maintenance", fmt.Sprint("--env=WRITE_TIME=", buildTime+1))
+	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public", fmt.Sprint("--env=WRITE_TIME=", buildTime))
+	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+	var violation error
+	if revalidatePage(t, cluster, date) == http.StatusNotModified {
+		violation = errors.New("the conditional request got 304")
+	}
+	knownbug.Expect(t, "a new revision confirms a page that its predecessor wrote after the new one's boot", violation)
+}

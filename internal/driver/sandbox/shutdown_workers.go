@@ -88,10 +88,14 @@ func (d *signalDelivery) listPossibleSenders() processTree {
 	return senders
 }
 
-// finishWorkerObservation follows the release of the servers, whose shutdown may need a worker.
-func (d *signalDelivery) finishWorkerObservation() {
+// shortenWorkerPause follows each resume of the servers, whose shutdown may need a worker.
+func (d *signalDelivery) shortenWorkerPause() {
 	const maxOverlap = 50 * time.Millisecond
 	d.workers.deadline = time.Now().Add(min(time.Until(d.workers.deadline), maxOverlap))
+}
+
+func (d *signalDelivery) finishWorkerObservation() {
+	d.shortenWorkerPause()
 	for len(d.workers.paused) > 0 {
 		time.Sleep(time.Millisecond)
 		d.observeWorkers()

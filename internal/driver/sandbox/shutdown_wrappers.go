@@ -185,6 +185,7 @@ func (d *signalDelivery) waitForServerCall(wrapper processTree) {
 	for pid := range d.stopped {
 		d.resumeProcess(pid)
 	}
+	d.shortenWorkerPause()
 	d.pollUntil(shutdownPollInterval, func() bool { return !wrapper.hasThreadOutside("Z", "X") })
 	if len(listListeners(d.initDirectory, d.port)) == 0 {
 		clear(d.stopped)
