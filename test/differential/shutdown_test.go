@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -35,8 +36,10 @@ func TestH2CAppShutsDownAfterItAbandonsAnUpload(t *testing.T) {
 	const bodySize = 40_000
 	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "server.js"), []byte(abandoningServer), 0o644))
+	serviceCount := 0
 	isFlushedAfter := func(status int) bool {
-		service := "status" + strconv.Itoa(status)
+		serviceCount++
+		service := "app" + strconv.Itoa(serviceCount)
 		cluster.Deploy(t, service, directory, []string{"--protocol=h2c", "--idle-timeout=1s", "--suspend=never"}, []string{"node", "server.js"})
 		connection := harness.Connect(t, cluster.GetNode("router-0"))
 		_, err := fmt.Fprintf(connection, "POST /%d HTTP/1.1\r\nHost: %s.localhost\r\nContent-Length: %d\r\n\r\n%s", status, service, bodySize, make([]byte, bodySize))
@@ -53,9 +56,15 @@ func TestH2CAppShutsDownAfterItAbandonsAnUpload(t *testing.T) {
 		return strings.Contains(log, "flushed")
 	}
 	require.True(t, isFlushedAfter(http.StatusUnsupportedMediaType))
-	var violation error
-	if !isFlushedAfter(http.StatusOK) {
-		violation = errors.New("the callback of server.close never ran")
+	nodeVersion, err := exec.Command("/usr/bin/node", "--version").Output() // Instances see only /usr.
+	require.NoError(t, err)
+	if !strings.HasPrefix(string(nodeVersion), "v20.") {
+		t.Skipf("the known bug is confirmed only with Node 20, not with %s", nodeVersion)
 	}
-	knownbug.ExpectIntermittent(t, "Node ignores the close of a connection after GOAWAY", violation) // Other versions of Node may differ.
+	knownbug.ExpectInAnyAttempt(t, "Node ignores the close of a connection after GOAWAY", func() error {
+		if !isFlushedAfter(http.StatusOK) {
+			return errors.New("the callback of server.close never ran")
+		}
+		return nil
+	})
 }

@@ -2,6 +2,7 @@ package protocols
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -13,7 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cirrus.example/cirrus/internal/cli/dev/clusterfile"
+	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // waitForStatus waits until curl prints expectedStatus, since routers learn of domains asynchronously.
@@ -38,6 +42,35 @@ func TestCustomDomainWithASuppliedCertificate(t *testing.T) {
 	waitForStatus(t, "404", router.Address, "http://shop.test/")
 }
 
+// addStoredDomain adds domain with a new certificate, and returns that certificate's file once router has stored it.
+func addStoredDomain(t *testing.T, cluster *harness.Cluster, router clusterfile.Node, service, domain string) string {
+	certificateFile, keyFile := createCertificate(t, "DNS:"+domain)
+	cluster.RunCommand(t, "domain", "add", service, domain, "--certificate", certificateFile, "--key", keyFile)
+	harness.WaitUntil(t, "the router has stored "+domain, func() bool {
+		table, _ := os.ReadFile(filepath.Join(router.DataDir, "routing-table"))
+		return strings.Contains(string(table), domain)
+	})
+	return certificateFile
+}
+
+func restartRouter(t *testing.T, cluster *harness.Cluster, router clusterfile.Node) {
+	cluster.SignalNode(router.Name, syscall.SIGKILL)
+	harness.WaitUntil(t, "the router has restarted", func() bool {
+		return cluster.GetNode(router.Name).PID != router.PID && isListening(router.TLSAddress)
+	})
+}
+
+func isCertificateSelfSigned(t *testing.T, router clusterfile.Node, domain string) bool {
+	var connection *tls.Conn
+	harness.WaitUntil(t, "a handshake for "+domain+" succeeds", func() bool {
+		var err error
+		connection, err = tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: domain, InsecureSkipVerify: true})
+		return err == nil
+	})
+	defer connection.Close()
+	return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
+}
+
 func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t)
@@ -50,13 +83,7 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 		"kept.test": "app", "moved.test": "app", "sibling.test": "app", "released.test": "app",
 		"deleted.test": "deleted", "retired.test": "deleted", "replaced.test": "replaced",
 	} {
-		certificateFile, keyFile := createCertificate(t, "DNS:"+domain)
-		certificateFiles[domain] = certificateFile
-		cluster.RunCommand(t, "domain", "add", service, domain, "--certificate", certificateFile, "--key", keyFile)
-		harness.WaitUntil(t, "the router has stored "+domain, func() bool {
-			table, _ := os.ReadFile(filepath.Join(router.DataDir, "routing-table"))
-			return strings.Contains(string(table), domain)
-		})
+		certificateFiles[domain] = addStoredDomain(t, cluster, router, service, domain)
 	}
 	cluster.SignalNode(router.Name, syscall.SIGSTOP)
 	cluster.RunCommand(t, "domain", "remove", "moved.test")
@@ -71,29 +98,35 @@ func TestStaleRouterPresentsNoCertificateOfAPreviousOwner(t *testing.T) {
 	cluster.RunCommand(t, "domain", "add", "replaced", "replaced.test")
 	cluster.SignalNode("controller-0", syscall.SIGSTOP)
 	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
-	cluster.SignalNode(router.Name, syscall.SIGKILL)
-	harness.WaitUntil(t, "the router has restarted", func() bool {
-		return cluster.GetNode(router.Name).PID != router.PID && isListening(router.TLSAddress)
-	})
+	restartRouter(t, cluster, router)
 
 	waitForStatus(t, "200", router.TLSAddress, "--cacert", certificateFiles["kept.test"], "https://kept.test/")
-	isSelfSigned := func(domain string) bool {
-		var connection *tls.Conn
-		harness.WaitUntil(t, "a handshake for "+domain+" succeeds", func() bool {
-			var err error
-			connection, err = tls.Dial("tcp", router.TLSAddress, &tls.Config{ServerName: domain, InsecureSkipVerify: true})
-			return err == nil
-		})
-		defer connection.Close()
-		return len(connection.ConnectionState().PeerCertificates[0].DNSNames) == 0
-	}
 	for _, domain := range []string{"moved.test", "deleted.test", "replaced.test", "released.test"} {
 		// On a loaded machine, a check can time out.
-		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool { return isSelfSigned(domain) })
+		harness.WaitUntil(t, "the router presents its self-signed certificate for "+domain, func() bool { return isCertificateSelfSigned(t, router, domain) })
 	}
 	for _, domain := range []string{"sibling.test", "retired.test"} {
-		require.False(t, isSelfSigned(domain), "%s moved within its project", domain)
+		require.False(t, isCertificateSelfSigned(t, router, domain), "%s moved within its project", domain)
 	}
+}
+
+func TestStaleRouterWithoutHostsPresentsNoRemovedCertificate(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	router := cluster.GetNode("router-0")
+	addStoredDomain(t, cluster, router, "app", "removed.test")
+	cluster.SignalNode(router.Name, syscall.SIGSTOP)
+	cluster.RunCommand(t, "domain", "remove", "removed.test")
+	for _, node := range append(cluster.ListNodes(pki.RoleController), cluster.ListNodes(pki.RoleHost)...) {
+		cluster.SignalNode(node.Name, syscall.SIGSTOP)
+		t.Cleanup(func() { cluster.SignalNode(node.Name, syscall.SIGCONT) })
+	}
+	restartRouter(t, cluster, router)
+	var violation error
+	if !isCertificateSelfSigned(t, router, "removed.test") {
+		violation = errors.New("the router presented the supplied certificate of removed.test")
+	}
+	knownbug.Expect(t, "a router that reaches no controller or host presents a removed certificate", violation)
 }
 
 func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing.T) {
@@ -128,9 +161,6 @@ func TestACMECertificateIsSharedAndSurvivesARestartWithoutControllers(t *testing
 	cluster.SignalNode("controller-0", syscall.SIGSTOP)
 	defer cluster.SignalNode("controller-0", syscall.SIGCONT)
 	require.Equal(t, issued, fetchCertificates(validating.TLSAddress))
-	cluster.SignalNode(ordering.Name, syscall.SIGKILL)
-	harness.WaitUntil(t, "the router has restarted", func() bool {
-		return cluster.GetNode(ordering.Name).PID != ordering.PID && isListening(ordering.TLSAddress)
-	})
+	restartRouter(t, cluster, ordering)
 	require.Equal(t, issued, fetchCertificates(ordering.TLSAddress))
 }

@@ -181,28 +181,33 @@ func TestServerFinishesItsShutdownAfterItsGroupIsContinued(t *testing.T) {
 	for name, command := range map[string][]string{
 		"GNU timeout above a forwarding wrapper": {"timeout", "1d", "node", "wrapper.js"},
 		"short timeout below an init": {"python3", "init.py", "node", "-e", `const child = require("child_process").spawn("node", ["server.js"], {stdio: "inherit"});
-const isStopped = () => /State:.T/.test(require("fs").readFileSync("/proc/" + child.pid + "/status"));
-process.on("SIGTERM", () => child.kill() && setTimeout(() => isStopped() && child.kill("SIGKILL"), 15))`},
+const isStopped = () => /State:.[Tt]/.test(require("fs").readFileSync("/proc/" + child.pid + "/status"));
+process.on("SIGTERM", () => {
+  child.kill();
+  for (const end = Date.now() + 1000; isStopped();) if (Date.now() > end) return child.kill("SIGKILL");
+})`},
 		"orphaned process group": {"python3", "init.py", "python3", "-c", `import os, subprocess; subprocess.run(["node", "server.js"], preexec_fn=os.setpgrp)`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "init.py": groupInit, "wrapper.js": forwardingWrapper})
-			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: command, ReadinessPath: "/"})
-			spec.Log = output.writeChunk
-			restored := restoreSnapshot(t, d, spec)
-			require.Equal(t, "served", callApp(t, restored, "/", ""))
-			restored.Stop(2 * testTimeout)
-			_ = waitForExit(t, restored) // The wrapper's status depends on how its child ended.
-			var violation error
-			if !strings.Contains(output.String(), "flushed") {
-				violation = fmt.Errorf("output = %q, expected the server's flush", output.String())
+			checkShutdown := func() error {
+				var output outputTail
+				spec.Log = output.writeChunk
+				restored := restoreSnapshot(t, d, spec)
+				require.Equal(t, "served", callApp(t, restored, "/", ""))
+				restored.Stop(2 * testTimeout)
+				_ = waitForExit(t, restored) // The wrapper's status depends on how its child ended.
+				if !strings.Contains(output.String(), "flushed") {
+					return fmt.Errorf("output = %q, expected the server's flush", output.String())
+				}
+				return nil
 			}
 			if name == "short timeout below an init" {
-				knownbug.ExpectIntermittent(t, name, violation)
+				knownbug.ExpectInAnyAttempt(t, name, checkShutdown)
 			} else {
-				require.NoError(t, violation)
+				require.NoError(t, checkShutdown())
 			}
 		})
 	}
@@ -275,22 +280,24 @@ process.on("SIGTERM", () => setTimeout(() => eval(process.argv[2]), 50));`
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			directory := writeArtifact(t, "node", map[string]string{"server.js": slowShutdownServer, "worker.js": slowWorker, "launcher.js": launcher, "start.sh": script})
-			var output outputTail
 			spec := buildSnapshot(t, d, driver.BuildSpec{ArtifactDirectory: directory, Command: []string{"sh", "start.sh"}, ReadinessPath: "/"})
-			spec.Log = output.writeChunk
-			restored := restoreSnapshot(t, d, spec)
-			require.Equal(t, "served", callApp(t, restored, "/", ""))
-			restored.Stop(2 * testTimeout)
-			require.NoError(t, waitForExit(t, restored))
-			require.Contains(t, output.String(), "flushed")
-			var violation error
-			if !strings.Contains(output.String(), "worker 1\n") {
-				violation = fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
+			checkShutdown := func() error {
+				var output outputTail
+				spec.Log = output.writeChunk
+				restored := restoreSnapshot(t, d, spec)
+				require.Equal(t, "served", callApp(t, restored, "/", ""))
+				restored.Stop(2 * testTimeout)
+				require.NoError(t, waitForExit(t, restored))
+				require.Contains(t, output.String(), "flushed")
+				if !strings.Contains(output.String(), "worker 1\n") {
+					return fmt.Errorf("output = %q, expected one shutdown of the worker", output.String())
+				}
+				return nil
 			}
 			if bug, isKnown := bugByCase[name]; isKnown {
-				knownbug.ExpectIntermittent(t, bug, violation)
+				knownbug.ExpectInAnyAttempt(t, bug, checkShutdown)
 			} else {
-				require.NoError(t, violation)
+				require.NoError(t, checkShutdown())
 			}
 		})
 	}
