@@ -58,6 +58,21 @@ func TestRefusalFollowsTheDeliveryAfterASlowRestore(t *testing.T) {
 	require.Less(t, refused.resultLatency, s.home.downloadDelay+50*time.Millisecond)
 }
 
+func TestRefusalDoesNotWaitForASlowRestoreBesideARunningInstance(t *testing.T) {
+	s := startScript(t, settings{maxConcurrency: 2, instanceConcurrency: 1, idleTimeout: time.Second})
+	s.openStreams(1, s.home)
+	for _, h := range s.hosts {
+		h.downloadDelay = 5 * time.Second
+		defer func() { h.downloadDelay = 0 }()
+	}
+	waiting := s.routers[1].startRequest(&request{service: s.service, duration: time.Hour})
+	s.runFor(50 * time.Millisecond)
+	refused := s.sendRequest()
+	require.Equal(t, failure.ConcurrencyLimit, refused.code)
+	require.Less(t, refused.resultLatency, 1100*time.Millisecond)
+	require.Zero(t, waiting.deliveryCount)
+}
+
 func TestStallsBehindOtherWorkCauseNoRefusal(t *testing.T) {
 	t.Parallel()
 	for _, stallDuration := range []time.Duration{900 * time.Millisecond, 3 * time.Second} {

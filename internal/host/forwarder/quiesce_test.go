@@ -49,19 +49,25 @@ func TestQuiesceWaitsForARouterThatPausesAfterItsFirstPong(t *testing.T) {
 	f := newFixture(t, ProtocolHTTP1)
 	f.serveRaw(respondWith(okResponse, false))
 	f.performCall(getHead).requireComplete(t, "ok")
-	// An attempt is repeated if the second ping may have preceded the pause.
-	for isPausedInTime := false; !isPausedInTime; {
-		startTime, quiesced := time.Now(), make(chan struct{})
-		go func() {
-			f.server.Quiesce(t.Context())
-			close(quiesced)
-		}()
-		time.Sleep(quiescePeriod / 4)
-		f.routerLoop.Call(func() {
-			if isPausedInTime = time.Since(startTime) < quiescePeriod/2; isPausedInTime {
-				assert.Never(t, func() bool { return isSignaled(quiesced) }, 3*quiescePeriod, 10*time.Millisecond)
+	paused, resumed := make(chan struct{}), make(chan struct{})
+	var quiesced <-chan struct{}
+	for _, target := range f.server.workers {
+		target.loop.Call(func() {
+			for router := range target.sessions {
+				// The router answers this ping together with the first one of startQuiescing.
+				router.session.Ping(func() {
+					f.routerLoop.Post(func() {
+						close(paused)
+						<-resumed
+					})
+					<-paused
+				})
+				quiesced = router.startQuiescing()
 			}
 		})
-		<-quiesced
 	}
+	<-paused
+	assert.Never(t, func() bool { return isSignaled(quiesced) }, 3*quiescePeriod, 10*time.Millisecond)
+	close(resumed)
+	<-quiesced
 }

@@ -267,6 +267,19 @@ func TestEndedResponseWithoutAWindowIsResetAfterTheUnreadResponseTimeout(t *test
 	}
 }
 
+func TestResetOfAnUnreadResponseDoesNotWaitForTheIdleTimeout(t *testing.T) {
+	t.Parallel()
+	client := newFrameClient(t, routertest.Start(t, routertest.WriteOK, func(f *routertest.Fixture) {
+		f.Options.UnreadResponseTimeout, f.Options.IdleTimeout = time.Second, time.Hour
+	}))
+	require.NoError(t, client.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1}))
+	client.sendHead(1, true)
+	for _, expectedEvent := range []string{"HEADERS 200", "DATA o", "RST_STREAM CANCEL"} {
+		require.Equal(t, expectedEvent, client.readEvent())
+	}
+	client.requireNoEvent()
+}
+
 // Each host's session is on another loop, so a change of the home moves the connection.
 func TestHTTP2StreamsSurviveMovesBetweenLoopsAndCanceledSiblings(t *testing.T) {
 	f := routertest.Start(t, routertest.EchoFullDuplex)
