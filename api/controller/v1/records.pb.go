@@ -781,8 +781,10 @@ type UsageCursor struct {
 	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
 	ReporterId    string                 `protobuf:"bytes,2,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
 	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The cursors of the host's earlier reporter IDs, most recent first. They have only reporter_id and sequence.
+	PreviousCursors []*UsageCursor `protobuf:"bytes,4,rep,name=previous_cursors,json=previousCursors,proto3" json:"previous_cursors,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UsageCursor) Reset() {
@@ -836,6 +838,58 @@ func (x *UsageCursor) GetSequence() uint64 {
 	return 0
 }
 
+func (x *UsageCursor) GetPreviousCursors() []*UsageCursor {
+	if x != nil {
+		return x.PreviousCursors
+	}
+	return nil
+}
+
+// DrainCancellationRecord is rewritten by each cancellation of a drain. Key: the node's name.
+type DrainCancellationRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreRevision int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainCancellationRecord) Reset() {
+	*x = DrainCancellationRecord{}
+	mi := &file_controller_v1_records_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainCancellationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainCancellationRecord) ProtoMessage() {}
+
+func (x *DrainCancellationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_v1_records_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainCancellationRecord.ProtoReflect.Descriptor instead.
+func (*DrainCancellationRecord) Descriptor() ([]byte, []int) {
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DrainCancellationRecord) GetStoreRevision() int64 {
+	if x != nil {
+		return x.StoreRevision
+	}
+	return 0
+}
+
 type AcmeRecord struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	StoreRevision     int64                  `protobuf:"varint,1,opt,name=store_revision,json=storeRevision,proto3" json:"store_revision,omitempty"`
@@ -847,7 +901,7 @@ type AcmeRecord struct {
 
 func (x *AcmeRecord) Reset() {
 	*x = AcmeRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[11]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +913,7 @@ func (x *AcmeRecord) String() string {
 func (*AcmeRecord) ProtoMessage() {}
 
 func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[11]
+	mi := &file_controller_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +926,7 @@ func (x *AcmeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcmeRecord.ProtoReflect.Descriptor instead.
 func (*AcmeRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcmeRecord) GetStoreRevision() int64 {
@@ -907,7 +961,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[12]
+	mi := &file_controller_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +973,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[12]
+	mi := &file_controller_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +986,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LockRecord) GetStoreRevision() int64 {
@@ -974,7 +1028,7 @@ type UnverifiedStartRecord struct {
 
 func (x *UnverifiedStartRecord) Reset() {
 	*x = UnverifiedStartRecord{}
-	mi := &file_controller_v1_records_proto_msgTypes[13]
+	mi := &file_controller_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1040,7 @@ func (x *UnverifiedStartRecord) String() string {
 func (*UnverifiedStartRecord) ProtoMessage() {}
 
 func (x *UnverifiedStartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_v1_records_proto_msgTypes[13]
+	mi := &file_controller_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1053,7 @@ func (x *UnverifiedStartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnverifiedStartRecord.ProtoReflect.Descriptor instead.
 func (*UnverifiedStartRecord) Descriptor() ([]byte, []int) {
-	return file_controller_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_controller_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnverifiedStartRecord) GetStoreRevision() int64 {
@@ -1118,12 +1172,15 @@ const file_controller_v1_records_proto_rawDesc = "" +
 	"wake_count\x18\x03 \x01(\x03R\twakeCount\x12)\n" +
 	"\x10instance_seconds\x18\x04 \x01(\x01R\x0finstanceSeconds\x123\n" +
 	"\x16wake_times_unix_millis\x18\x05 \x03(\x03R\x13wakeTimesUnixMillis\x122\n" +
-	"\x15wake_latencies_micros\x18\x06 \x03(\rR\x13wakeLatenciesMicros\"q\n" +
+	"\x15wake_latencies_micros\x18\x06 \x03(\rR\x13wakeLatenciesMicros\"\xbf\x01\n" +
 	"\vUsageCursor\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12\x1f\n" +
 	"\vreporter_id\x18\x02 \x01(\tR\n" +
 	"reporterId\x12\x1a\n" +
-	"\bsequence\x18\x03 \x01(\x04R\bsequence\"\x86\x01\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12L\n" +
+	"\x10previous_cursors\x18\x04 \x03(\v2!.cirrus.controller.v1.UsageCursorR\x0fpreviousCursors\"@\n" +
+	"\x17DrainCancellationRecord\x12%\n" +
+	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\"\x86\x01\n" +
 	"\n" +
 	"AcmeRecord\x12%\n" +
 	"\x0estore_revision\x18\x01 \x01(\x03R\rstoreRevision\x12!\n" +
@@ -1154,47 +1211,49 @@ func file_controller_v1_records_proto_rawDescGZIP() []byte {
 	return file_controller_v1_records_proto_rawDescData
 }
 
-var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_controller_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_controller_v1_records_proto_goTypes = []any{
-	(*RevisionSpec)(nil),          // 0: cirrus.controller.v1.RevisionSpec
-	(*SpecBlock)(nil),             // 1: cirrus.controller.v1.SpecBlock
-	(*SpecSet)(nil),               // 2: cirrus.controller.v1.SpecSet
-	(*OperationLog)(nil),          // 3: cirrus.controller.v1.OperationLog
-	(*Operation)(nil),             // 4: cirrus.controller.v1.Operation
-	(*ArtifactRecord)(nil),        // 5: cirrus.controller.v1.ArtifactRecord
-	(*ProjectRecord)(nil),         // 6: cirrus.controller.v1.ProjectRecord
-	(*ControllerRecord)(nil),      // 7: cirrus.controller.v1.ControllerRecord
-	(*TokenRecord)(nil),           // 8: cirrus.controller.v1.TokenRecord
-	(*UsageRecord)(nil),           // 9: cirrus.controller.v1.UsageRecord
-	(*UsageCursor)(nil),           // 10: cirrus.controller.v1.UsageCursor
-	(*AcmeRecord)(nil),            // 11: cirrus.controller.v1.AcmeRecord
-	(*LockRecord)(nil),            // 12: cirrus.controller.v1.LockRecord
-	(*UnverifiedStartRecord)(nil), // 13: cirrus.controller.v1.UnverifiedStartRecord
-	nil,                           // 14: cirrus.controller.v1.RevisionSpec.EnvEntry
-	nil,                           // 15: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	nil,                           // 16: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	nil,                           // 17: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
-	(*v1.Settings)(nil),           // 18: cirrus.v1.Settings
-	(*v1.ConfigFileKeys)(nil),     // 19: cirrus.v1.ConfigFileKeys
-	(*v1.Quota)(nil),              // 20: cirrus.v1.Quota
-	(*v1.Token)(nil),              // 21: cirrus.v1.Token
+	(*RevisionSpec)(nil),            // 0: cirrus.controller.v1.RevisionSpec
+	(*SpecBlock)(nil),               // 1: cirrus.controller.v1.SpecBlock
+	(*SpecSet)(nil),                 // 2: cirrus.controller.v1.SpecSet
+	(*OperationLog)(nil),            // 3: cirrus.controller.v1.OperationLog
+	(*Operation)(nil),               // 4: cirrus.controller.v1.Operation
+	(*ArtifactRecord)(nil),          // 5: cirrus.controller.v1.ArtifactRecord
+	(*ProjectRecord)(nil),           // 6: cirrus.controller.v1.ProjectRecord
+	(*ControllerRecord)(nil),        // 7: cirrus.controller.v1.ControllerRecord
+	(*TokenRecord)(nil),             // 8: cirrus.controller.v1.TokenRecord
+	(*UsageRecord)(nil),             // 9: cirrus.controller.v1.UsageRecord
+	(*UsageCursor)(nil),             // 10: cirrus.controller.v1.UsageCursor
+	(*DrainCancellationRecord)(nil), // 11: cirrus.controller.v1.DrainCancellationRecord
+	(*AcmeRecord)(nil),              // 12: cirrus.controller.v1.AcmeRecord
+	(*LockRecord)(nil),              // 13: cirrus.controller.v1.LockRecord
+	(*UnverifiedStartRecord)(nil),   // 14: cirrus.controller.v1.UnverifiedStartRecord
+	nil,                             // 15: cirrus.controller.v1.RevisionSpec.EnvEntry
+	nil,                             // 16: cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	nil,                             // 17: cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	nil,                             // 18: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	(*v1.Settings)(nil),             // 19: cirrus.v1.Settings
+	(*v1.ConfigFileKeys)(nil),       // 20: cirrus.v1.ConfigFileKeys
+	(*v1.Quota)(nil),                // 21: cirrus.v1.Quota
+	(*v1.Token)(nil),                // 22: cirrus.v1.Token
 }
 var file_controller_v1_records_proto_depIdxs = []int32{
-	18, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
-	14, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
-	15, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
-	16, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
-	19, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
-	17, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
+	19, // 0: cirrus.controller.v1.RevisionSpec.settings:type_name -> cirrus.v1.Settings
+	15, // 1: cirrus.controller.v1.RevisionSpec.env:type_name -> cirrus.controller.v1.RevisionSpec.EnvEntry
+	16, // 2: cirrus.controller.v1.RevisionSpec.sealed_secrets:type_name -> cirrus.controller.v1.RevisionSpec.SealedSecretsEntry
+	17, // 3: cirrus.controller.v1.RevisionSpec.secret_versions:type_name -> cirrus.controller.v1.RevisionSpec.SecretVersionsEntry
+	20, // 4: cirrus.controller.v1.RevisionSpec.config_file:type_name -> cirrus.v1.ConfigFileKeys
+	18, // 5: cirrus.controller.v1.SpecSet.specs_by_revision:type_name -> cirrus.controller.v1.SpecSet.SpecsByRevisionEntry
 	4,  // 6: cirrus.controller.v1.OperationLog.operations:type_name -> cirrus.controller.v1.Operation
-	20, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
-	21, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
-	0,  // 9: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	21, // 7: cirrus.controller.v1.ProjectRecord.quota:type_name -> cirrus.v1.Quota
+	22, // 8: cirrus.controller.v1.TokenRecord.token:type_name -> cirrus.v1.Token
+	10, // 9: cirrus.controller.v1.UsageCursor.previous_cursors:type_name -> cirrus.controller.v1.UsageCursor
+	0,  // 10: cirrus.controller.v1.SpecSet.SpecsByRevisionEntry.value:type_name -> cirrus.controller.v1.RevisionSpec
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controller_v1_records_proto_init() }
@@ -1208,7 +1267,7 @@ func file_controller_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_v1_records_proto_rawDesc), len(file_controller_v1_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

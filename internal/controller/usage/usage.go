@@ -118,10 +118,11 @@ func (l *Ledger) AddReport(ctx context.Context, host string, report *clusterv1.R
 	_, err := s.Update(ctx, func(txn *store.Transaction) error {
 		cursor, err := s.UsageCursors.Read(ctx, host)
 		s.UsageCursors.Expect(txn, host, cursor.GetStoreRevision())
-		if err != nil || (cursor.GetReporterId() == report.ReporterId && cursor.GetSequence() >= report.Sequence) {
+		nextCursor, isNew := AdvanceCursor(cursor, report)
+		if err != nil || !isNew {
 			return err
 		}
-		s.UsageCursors.Put(txn, host, &controllerv1.UsageCursor{ReporterId: report.ReporterId, Sequence: report.Sequence})
+		s.UsageCursors.Put(txn, host, nextCursor)
 		records := map[string]*controllerv1.UsageRecord{}
 		for _, increment := range report.Services {
 			key, record := increment.ServiceKey, s.Usage.Get(increment.ServiceKey)

@@ -2,17 +2,25 @@ package usage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/util/atomicfile"
 	"cirrus.example/cirrus/internal/util/checkedfile"
+)
+
+// A pending report causes a save after firstSaveDelay, and then one every saveInterval.
+const (
+	firstSaveDelay = 200 * time.Millisecond
+	saveInterval   = 5 * time.Second
 )
 
 // LoadBacklog queues the reports that an earlier process saved at path, and makes the meter save
@@ -28,7 +36,7 @@ func (m *Meter) LoadBacklog(path string) error {
 		if err := protodelim.UnmarshalFrom(reader, report); err != nil {
 			return err
 		}
-		// A controller recognizes a repetition only under a host's latest reporter ID.
+		// A controller of an earlier release recognizes a repetition only under a host's latest reporter ID.
 		m.reporterID, m.sequence, m.isResumed = report.ReporterId, report.Sequence, true
 		m.unconfirmed = append(m.unconfirmed, report)
 	}
@@ -40,6 +48,23 @@ func (m *Meter) SaveBacklog() error {
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
 	return m.saveBacklogLocked()
+}
+
+// sendAndSaveLocked saves the backlog while send is pending, which takes one call timeout for each unresponsive controller.
+func (m *Meter) sendAndSaveLocked(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
+	result := make(chan error, 1)
+	go func() { result <- m.send(ctx, report) }()
+	for delay := firstSaveDelay; ; delay = saveInterval {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(delay):
+		}
+		if m.CollectUsage != nil {
+			m.CollectUsage()
+		}
+		_ = m.saveBacklogLocked() // If send fails, Report repeats the save and returns its error.
+	}
 }
 
 func (m *Meter) saveBacklogLocked() error {

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
+	controllerusage "cirrus.example/cirrus/internal/controller/usage"
 	"cirrus.example/cirrus/internal/model/naming"
 	"cirrus.example/cirrus/internal/util/checkedfile"
 	"cirrus.example/cirrus/test/harness/knownbug"
@@ -20,13 +23,13 @@ import (
 
 // fakeLedger recognizes repeated reports as a controller does.
 type fakeLedger struct {
-	reporterID             string
-	sequence, requestCount uint64
+	cursor       *controllerv1.UsageCursor
+	requestCount uint64
 }
 
 func (l *fakeLedger) addReport(_ context.Context, report *clusterv1.ReportUsageRequest) error {
-	if report.ReporterId != l.reporterID || report.Sequence > l.sequence {
-		l.reporterID, l.sequence = report.ReporterId, report.Sequence
+	if cursor, isNew := controllerusage.AdvanceCursor(l.cursor, report); isNew {
+		l.cursor = cursor
 		for _, service := range report.Services {
 			l.requestCount += service.RequestCount
 		}
@@ -140,21 +143,39 @@ func saveOneRequest(t *testing.T) string {
 	return path
 }
 
-func TestRollbackOfTheDiskRepeatsNoUsage(t *testing.T) {
-	path, ledger := saveOneRequest(t), &fakeLedger{}
+// captureImage returns a function that restores the current content of path, and starts a meter that reports one new request.
+func captureImage(t *testing.T, path string, ledger *fakeLedger) (restartFromImage func()) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	restartFromImage := func() {
+	return func() {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		meter := NewMeter(ledger.addReport)
 		require.NoError(t, meter.LoadBacklog(path))
 		meter.AddConsumption("web", time.Second, 1)
 		require.NoError(t, meter.Report(t.Context()))
 	}
+}
+
+func TestRollbackOfTheDiskRepeatsNoUsage(t *testing.T) {
+	ledger := &fakeLedger{}
+	restartFromImage := captureImage(t, saveOneRequest(t), ledger)
 	restartFromImage()
 	require.NoError(t, ledger.checkRequestCount(2))
 	restartFromImage()
-	knownbug.Expect(t, "a rollback of a host's disk repeats its saved usage", ledger.checkRequestCount(3))
+	require.NoError(t, ledger.checkRequestCount(3))
+}
+
+func TestRollbackToTheBacklogOfTwoProcessesRepeatsNoUsage(t *testing.T) {
+	path, ledger := saveOneRequest(t), &fakeLedger{}
+	meter := NewMeter(ledger.addReport)
+	require.NoError(t, meter.LoadBacklog(path))
+	meter.AddConsumption("web", time.Second, 1)
+	require.NoError(t, meter.SaveBacklog())
+	restartFromImage := captureImage(t, path, ledger)
+	require.NoError(t, meter.Report(t.Context()))
+	require.NoError(t, ledger.checkRequestCount(2))
+	restartFromImage()
+	knownbug.Expect(t, "a rollback of a host's disk repeats usage that was saved under an earlier reporter ID", ledger.checkRequestCount(3))
 }
 
 func TestUsageSurvivesARestartWithAnUnwritableDisk(t *testing.T) {
@@ -184,6 +205,37 @@ func TestUsageIsSavedWhileAReportIsPending(t *testing.T) {
 		meter.AddConsumption("web", time.Second, 1)
 		require.ErrorIs(t, meter.Report(t.Context()), context.DeadlineExceeded)
 		require.NoError(t, successor.Report(t.Context()))
-		knownbug.Expect(t, "unresponsive controllers delay the save of unreported usage", ledger.checkRequestCount(1))
+		require.NoError(t, ledger.checkRequestCount(1))
 	})
+}
+
+func TestUsageDuringAPendingReportIsCountedOnce(t *testing.T) {
+	for _, hasCrashed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			path, ledger := filepath.Join(t.TempDir(), "backlog"), &fakeLedger{}
+			// successor loads the file as a crash before the delayed reply leaves it.
+			successor, requestCounts := NewMeter(ledger.addReport), make(chan uint64, 1)
+			meter := NewMeter(func(ctx context.Context, report *clusterv1.ReportUsageRequest) error {
+				time.Sleep(8 * time.Second)
+				requestCounts <- 2
+				time.Sleep(10 * time.Second)
+				return errors.Join(ledger.addReport(ctx, report), successor.LoadBacklog(path))
+			})
+			meter.CollectUsage = func() {
+				if len(requestCounts) > 0 {
+					meter.AddConsumption("web", time.Second, <-requestCounts)
+				}
+			}
+			require.NoError(t, meter.LoadBacklog(path))
+			meter.AddConsumption("web", time.Second, 1)
+			require.NoError(t, meter.Report(t.Context()))
+			require.NoFileExists(t, path)
+			meter.send = ledger.addReport
+			if hasCrashed {
+				meter = successor
+			}
+			require.NoError(t, meter.Report(t.Context()))
+			require.NoError(t, ledger.checkRequestCount(3))
+		})
+	}
 }

@@ -25,6 +25,9 @@ const (
 
 // Meter is safe for concurrent use.
 type Meter struct {
+	// CollectUsage, if set, adds the usage that the meter has yet to receive. It runs before each save during a pending report.
+	CollectUsage func()
+
 	send func(context.Context, *clusterv1.ReportUsageRequest) error
 	// backlogPath is empty if the meter stores nothing.
 	backlogPath string
@@ -78,7 +81,7 @@ func (m *Meter) AddWake(service naming.ServiceIdentity, latency time.Duration) {
 	}
 }
 
-// Report sends the increments. After an error, it saves what remains, and the next call sends that.
+// Report sends the increments. While a call is pending and after an error, it saves what remains. The next call sends that.
 func (m *Meter) Report(ctx context.Context) error {
 	m.reportMutex.Lock()
 	defer m.reportMutex.Unlock()
@@ -106,7 +109,7 @@ func (m *Meter) sendUnconfirmedLocked(ctx context.Context) error {
 		return err
 	}
 	for len(m.unconfirmed) > 0 {
-		if err := m.send(ctx, m.unconfirmed[0]); err != nil {
+		if err := m.sendAndSaveLocked(ctx, m.unconfirmed[0]); err != nil {
 			return err
 		}
 		m.unconfirmed = slices.Delete(m.unconfirmed, 0, 1)
