@@ -10,4 +10,4 @@
 
 **Tests.** `TestRemovalKeepsTheOnlyHostThatCanStartAService`, `TestFailedRebuildIsListedUntilTheSnapshotExists`.
 
-**Cost.** Such a removal needs a drain first, also for an awake app that holds a lock. The check needs one reported failure: it misses successors that run an earlier release, do not answer within 2 s, or have just restarted and not yet tried the app.
+**Cost.** Such a removal needs a drain first, also for an awake app that holds a lock. The check needs one reported failure: it misses successors that run an earlier release, do not answer within 2 s, or have just restarted and not yet tried the app. [1521](1521-removal-trusted-a-silent-successor.md) fixes the last two.

@@ -28,6 +28,8 @@ const defaultLeaseLimit = 1000
 // controlService implements hostv1connect.HostServiceHandler. Its methods are documented in host.proto.
 type controlService struct {
 	*host
+	// hasTriedServices means that this process has repeated the rebuilds that failed before its start.
+	hasTriedServices atomic.Bool
 }
 
 func (s *controlService) BuildSnapshot(ctx context.Context, request *connect.Request[hostv1.BuildSnapshotRequest]) (*connect.Response[hostv1.BuildSnapshotResponse], error) {
@@ -160,5 +162,11 @@ func (s *controlService) ReadLogs(ctx context.Context, request *connect.Request[
 }
 
 func (s *controlService) ListFailedRebuilds(context.Context, *connect.Request[hostv1.ListFailedRebuildsRequest]) (*connect.Response[hostv1.ListFailedRebuildsResponse], error) {
+	if s.hasLoadedRecords.Load() && !s.provisioner.HasPendingFirstAttempts() {
+		s.hasTriedServices.Store(true)
+	}
+	if !s.hasTriedServices.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the host is still preparing its snapshots"))
+	}
 	return connect.NewResponse(&hostv1.ListFailedRebuildsResponse{ServiceKeys: s.provisioner.ListFailedRebuilds()}), nil
 }

@@ -107,6 +107,7 @@ func (h *host) createComponents(ctx context.Context, dataKey *seal.Key) error {
 		_, err := clusterclient.Invoke(ctx, h.controllers, clusterv1connect.ClusterServiceClient.ReportUsage, report)
 		return err
 	})
+	h.usage.CollectUsage = func() { h.shell.MeterInstances() }
 	if err := h.usage.LoadBacklog(filepath.Join(h.config.DataDir, "usage-v1")); err != nil {
 		slog.Warn("the unreported usage of the previous process is lost", "error", err)
 	}
@@ -218,7 +219,7 @@ func (h *host) openStorage(ctx context.Context, dataKey *seal.Key) (err error) {
 
 func (h *host) newRPCHandler() http.Handler {
 	mux := http.NewServeMux()
-	path, handler := hostv1connect.NewHostServiceHandler(&controlService{h})
+	path, handler := hostv1connect.NewHostServiceHandler(&controlService{host: h})
 	mux.Handle(path, node.RequireRole(handler, pki.RoleController))
 	path, handler = hostv1connect.NewPeerServiceHandler(&peers.Service{
 		Snapshots:          h.snapshots,

@@ -44,6 +44,7 @@ func (s *Service) expireRemovedNodes(ctx context.Context, now time.Time) error {
 		s.store.Nodes.Expect(txn, record.Name, record.StoreRevision)
 		if record.ExpireTimeUnixMillis != 0 {
 			s.store.Nodes.Delete(txn, record.Name)
+			s.store.DrainCancellations.Delete(txn, record.Name)
 			continue
 		}
 		s.store.UsageCursors.Delete(txn, record.Name)

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 )
 
@@ -18,20 +19,31 @@ const rebuildQueryTimeout = 2 * time.Second
 
 // checkFailedRebuilds returns an error if the named host is in service, and is the only replica that can start a service.
 // A replica of another compatibility class must boot each app, and catches up even if that fails.
+// The error wraps errOnlyCopy if no successor of one of its shards has answered.
 func (s *Service) checkFailedRebuilds(ctx context.Context, hostName string) error {
 	if s.config.ListFailedRebuilds == nil || !store.IsInService(s.store.Nodes.Get(hostName)) {
 		return nil
 	}
 	failuresByHost := s.queryFailedRebuilds(ctx, hostName)
+	isAnsweringSuccessor := func(name string, shard *clusterv1.ShardRecord) bool {
+		_, hasAnswered := failuresByHost[name]
+		return hasAnswered && name != hostName && hasCopy(s.store.Nodes.Get(name), shard)
+	}
+	host := s.store.Nodes.Get(hostName)
+	for _, shard := range s.store.Shards.List() {
+		if hasCopy(host, shard) && !slices.ContainsFunc(shard.Replicas, func(name string) bool { return isAnsweringSuccessor(name, shard) }) {
+			return fmt.Errorf("%w, or have not confirmed that they can start its services", errOnlyCopy)
+		}
+	}
 	serviceKeys := slices.Concat(slices.Collect(maps.Values(failuresByHost))...)
 	slices.Sort(serviceKeys)
 	serviceKeys = slices.DeleteFunc(slices.Compact(serviceKeys), func(serviceKey string) bool {
 		shard := s.store.FindShard(serviceKey)
-		workingReplicas := slices.DeleteFunc(slices.Clone(shard.GetReplicas()), func(name string) bool {
-			failures, hasAnswered := failuresByHost[name]
-			return !hasAnswered || slices.Contains(failures, serviceKey) || !hasCopy(s.store.Nodes.Get(name), shard)
+		hasWorkingSuccessor := slices.ContainsFunc(shard.GetReplicas(), func(name string) bool {
+			return isAnsweringSuccessor(name, shard) && !slices.Contains(failuresByHost[name], serviceKey)
 		})
-		return !slices.Equal(workingReplicas, []string{hostName})
+		// If the named host has not answered, it may be able to start the service.
+		return hasWorkingSuccessor || shard == nil || !hasCopy(host, shard) || slices.Contains(failuresByHost[hostName], serviceKey)
 	})
 	if len(serviceKeys) == 0 {
 		return nil

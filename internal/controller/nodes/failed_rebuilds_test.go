@@ -2,7 +2,6 @@ package nodes
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
@@ -12,7 +11,6 @@ import (
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
-	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
@@ -31,6 +29,8 @@ func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
 		{failingHosts: []string{"first"}},
 		{failingHosts: []string{"first"}, unreachableHost: "second", expectedRefusal: true},
 		{failingHosts: []string{"first", "second"}, expectedRefusal: true},
+		{failingHosts: []string{"first", "second"}, unreachableHost: "removed", expectedRefusal: true},
+		{unreachableHost: "second"},
 		{failingHosts: []string{"first", "second"}, isDrained: true},
 		{failingHosts: []string{"first", "second", "removed"}},
 	} {
@@ -69,9 +69,6 @@ func TestRemovalIsRefusedIfNoSuccessorAnswers(t *testing.T) {
 	require.ErrorContains(t, service.requestRemoval(t.Context(), "removed", false), "web.shop")
 
 	queryError = context.DeadlineExceeded
-	var violation error
-	if service.requestRemoval(t.Context(), "removed", false) == nil {
-		violation = errors.New("the only host that can start web.shop is being removed")
-	}
-	knownbug.Expect(t, "a removal misses the failed rebuilds of a successor that does not answer", violation)
+	require.ErrorIs(t, service.requestRemoval(t.Context(), "removed", false), errOnlyCopy)
+	require.True(t, store.IsInService(s.Nodes.Get("removed")))
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	controllerv1 "cirrus.example/cirrus/api/controller/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/membership"
 	"cirrus.example/cirrus/internal/membership/wire"
@@ -35,29 +36,31 @@ func (s *Service) FindOtherInService(name string) *clusterv1.NodeRecord {
 }
 
 // DrainNode makes a host or router hand over its duties and take no new ones,
-// also after a restart. With draining false it undoes that, and the pending
-// removal of a silent host. A draining host admits nothing, so unless it is the last in service,
+// also after a restart. With draining false it undoes that and the pending removal of a silent host,
+// and fails the calls that wait to begin a drain or removal.
+// A draining host admits nothing, so unless it is the last in service,
 // its drain begins only once each of its shards has a copy on another host. Errors have Connect codes.
 func (s *Service) DrainNode(ctx context.Context, name string, draining bool) error {
-	setDraining := func(_ *store.Transaction, record *membership.Record) error {
+	setDraining := func(txn *store.Transaction, record *membership.Record) error {
 		if record.State == membership.Removed {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("node %q was removed", name))
 		}
 		if !draining && record.RemovalRequested && (record.State == membership.Active || record.Phase != membership.Running) {
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("node %q is shutting down for its removal, which cannot be cancelled; join it again afterwards", name))
 		}
+		if !draining {
+			s.store.DrainCancellations.Put(txn, name, &controllerv1.DrainCancellationRecord{})
+		}
 		record.DrainRequested = draining
 		record.RemovalRequested, record.DeclaredGone = record.RemovalRequested && draining, record.DeclaredGone && draining
 		return nil
 	}
 	if draining {
-		err := s.retryWhileOnlyCopy(ctx, name, "drain", func() error {
-			return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
-				if err := s.expectSuccessors(txn, name); err != nil {
-					return err
-				}
-				return setDraining(txn, record)
-			})
+		err := s.retryWhileOnlyCopy(ctx, name, "drain", func(txn *store.Transaction, record *membership.Record) error {
+			if err := s.expectSuccessors(txn, name); err != nil {
+				return err
+			}
+			return setDraining(txn, record)
 		})
 		if !errors.Is(err, ErrLastInService) {
 			return err
@@ -74,7 +77,7 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 // the node has stopped, for Record.RequestRemoval. Errors have Connect codes.
 func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) error {
 	copyDeadline := time.Now().Add(replicaCopyTimeout)
-	if err := s.retryWhileOnlyCopy(ctx, name, "removal", func() error { return s.requestRemoval(ctx, name, isGone) }); err != nil {
+	if err := s.retryWhileOnlyCopy(ctx, name, "removal", s.newRemovalUpdate(ctx, name, isGone)); err != nil {
 		return err
 	}
 	timing := s.config.Timing
@@ -107,14 +110,32 @@ func (s *Service) RemoveNode(ctx context.Context, name string, isGone bool) erro
 	}
 }
 
-// retryWhileOnlyCopy repeats request while it returns errOnlyCopy, for up to replicaCopyTimeout. operation names it in the error.
-func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string, request func() error) error {
+// retryWhileOnlyCopy repeats updateNode while update returns errOnlyCopy, for up to replicaCopyTimeout or until
+// the node's drain is cancelled. operation names it in the error.
+func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string, update func(*store.Transaction, *membership.Record) error) error {
 	deadline := time.Now().Add(replicaCopyTimeout)
-	err := request()
+	startRevision, err := s.store.Sync(ctx)
+	if err != nil {
+		return convertError(err)
+	}
+	request := func() error {
+		return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
+			cancellation, err := s.store.DrainCancellations.Read(ctx, name)
+			if err != nil {
+				return err
+			}
+			if cancellation.GetStoreRevision() > startRevision {
+				return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the %s of node %q was cancelled before it began", operation, name))
+			}
+			s.store.DrainCancellations.Expect(txn, name, cancellation.GetStoreRevision())
+			return update(txn, record)
+		})
+	}
+	err = request()
 	for errors.Is(err, errOnlyCopy) {
 		if time.Now().After(deadline) || !waitForTimeout(ctx, s.config.Timing.InspectInterval) {
 			return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(
-				"the %s of node %q has not begun, because %w; repeat the command (to skip the copies, first stop the node with SIGTERM, or remove it with --force if it is gone)", operation, name, errOnlyCopy))
+				"the %s of node %q has not begun, because %w; repeat the command (to skip the copies, first stop the node with SIGTERM, or remove it with --force if it is gone)", operation, name, err))
 		}
 		err = request()
 		if errors.Is(err, ErrLastInService) && slices.ContainsFunc(s.store.Nodes.List(), mayHostReturn) {
@@ -124,9 +145,9 @@ func (s *Service) retryWhileOnlyCopy(ctx context.Context, name, operation string
 	return err
 }
 
-// requestRemoval stores the request, which starts the node's drain. It fails like expectSuccessors and checkFailedRebuilds.
-func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) error {
-	return s.updateNode(ctx, name, func(txn *store.Transaction, record *membership.Record) error {
+// newRemovalUpdate returns the update that stores the request, which starts the node's drain. It fails like expectSuccessors and checkFailedRebuilds.
+func (s *Service) newRemovalUpdate(ctx context.Context, name string, isGone bool) func(*store.Transaction, *membership.Record) error {
+	return func(txn *store.Transaction, record *membership.Record) error {
 		if !isGone || record.State == membership.Active {
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
@@ -137,7 +158,7 @@ func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) 
 		}
 		record.RequestRemoval(isGone)
 		return nil
-	})
+	}
 }
 
 // expectSuccessors makes txn conditional on the nodes that take over from the named one.

@@ -190,3 +190,26 @@ func TestRemovalWaitsForAFullDiskOnlyToKeepTwoCopies(t *testing.T) {
 	putHost(t, s, "third", membership.Active)
 	require.True(t, service.hasUncopiedReplicas("removed"), "another host can copy the shard")
 }
+
+// requestRemoval makes one attempt to begin a removal.
+func (s *Service) requestRemoval(ctx context.Context, name string, isGone bool) error {
+	return s.updateNode(ctx, name, s.newRemovalUpdate(ctx, name, isGone))
+}
+
+func TestCancellationEndsTheWaitForACopy(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithOneCopy(t)
+	service, otherController := New(s, Config{}), New(s, Config{})
+	for _, request := range []func(context.Context, string, bool) error{service.DrainNode, service.RemoveNode} {
+		result := make(chan error, 1)
+		go func() { result <- request(t.Context(), "source", true) }()
+		// A cancellation that precedes the request has no effect on it.
+		require.Eventually(t, func() bool {
+			return otherController.DrainNode(t.Context(), "source", false) == nil && len(result) > 0
+		}, time.Minute, 50*time.Millisecond)
+		require.ErrorContains(t, <-result, "was cancelled before it began")
+		require.True(t, store.IsInService(s.Nodes.Get("source")))
+	}
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"source", "successor"}})
+	require.NoError(t, service.DrainNode(t.Context(), "source", true))
+}

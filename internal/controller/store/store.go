@@ -62,6 +62,8 @@ type Store struct {
 	AcmeValues   *DiskTable[*controllerv1.AcmeRecord]
 	AcmeLocks    *DiskTable[*controllerv1.LockRecord]
 
+	DrainCancellations *DiskTable[*controllerv1.DrainCancellationRecord]
+
 	client      *clientv3.Client
 	commitSlots *semaphore.Weighted
 	isLeader    func() bool
@@ -115,6 +117,7 @@ func (s *Store) defineTables() {
 	s.Specs = &SpecTable{blocks: newDiskTable[*controllerv1.SpecBlock](s, "specs-v2"), unpacked: newDiskTable[*controllerv1.RevisionSpec](s, "specs")}
 	s.Operations = newDiskTable[*controllerv1.OperationLog](s, "operations")
 	s.UsageCursors = newDiskTable[*controllerv1.UsageCursor](s, "usage-cursors")
+	s.DrainCancellations = newDiskTable[*controllerv1.DrainCancellationRecord](s, "drain-cancellations")
 	s.AcmeValues = newDiskTable[*controllerv1.AcmeRecord](s, "acme-values")
 	s.AcmeLocks = newDiskTable[*controllerv1.LockRecord](s, "acme-locks")
 }

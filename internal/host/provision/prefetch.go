@@ -86,6 +86,13 @@ func (p *Provisioner) HasPendingSnapshots() bool {
 	return len(p.prefetchQueue.firstAttempts) > 0
 }
 
+// HasPendingFirstAttempts reports whether a service has not ended its first attempt, so that ListFailedRebuilds may lack it.
+func (p *Provisioner) HasPendingFirstAttempts() bool {
+	p.prefetchQueue.mutex.Lock()
+	defer p.prefetchQueue.mutex.Unlock()
+	return len(p.prefetchQueue.firstAttempts) > 0
+}
+
 // takeNext returns "" when the queue is empty, and the calling worker must then end.
 func (q *prefetchQueue) takeNext() string {
 	q.mutex.Lock()
