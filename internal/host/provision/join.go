@@ -23,6 +23,8 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	for {
 		var retry <-chan time.Time
 		lacksDiskSpace := false
+		// The previous result says nothing about a long pass, whose copies may only be slow.
+		expiry := time.AfterFunc(joinRetryInterval, func() { p.lacksDiskSpace.Store(false) })
 		for index, serviceKeys := range p.config.Catalog.ListJoiningShards() {
 			if err := p.prepareShard(serviceKeys); err == nil {
 				confirmReplica(index)
@@ -31,6 +33,7 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 				lacksDiskSpace = lacksDiskSpace || IsDiskFull(err)
 			}
 		}
+		expiry.Stop()
 		p.lacksDiskSpace.Store(lacksDiskSpace)
 		select {
 		case <-ctx.Done():
@@ -42,6 +45,7 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 }
 
 // LacksDiskSpace reports whether a full disk made a copy fail in the last pass over the joining shards.
+// It is false once the next pass has run for joinRetryInterval.
 func (p *Provisioner) LacksDiskSpace() bool { return p.lacksDiskSpace.Load() }
 
 // prepareShard ignores an app that no longer boots and a lost revision. No other host could

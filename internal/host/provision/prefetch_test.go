@@ -106,6 +106,30 @@ func TestSnapshotOfAnArtifactWithALostManifestIsNotPending(t *testing.T) {
 	}
 }
 
+// blockingBuildDriver ends no build before ctx.
+type blockingBuildDriver struct {
+	driver.Driver
+	ctx context.Context
+}
+
+func (d blockingBuildDriver) BuildSnapshot(context.Context, driver.BuildSpec) error {
+	<-d.ctx.Done()
+	return d.ctx.Err()
+}
+
+func TestSlowCopyAfterAFullDiskIsNotReportedAsAFullDisk(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("c", &fakedriver.Driver{})
+	failing := &failingBuildDriver{Driver: blockingBuildDriver{provisioner.config.Driver, t.Context()}, buildError: syscall.ENOSPC}
+	provisioner.config.Driver = failing
+	var loop sync.WaitGroup
+	t.Cleanup(loop.Wait)
+	loop.Go(func() { provisioner.Run(t.Context(), func(...uint32) {}) })
+	require.Eventually(t, provisioner.LacksDiskSpace, time.Minute, time.Millisecond)
+	failing.isRepaired.Store(true)
+	provisioner.HandleCatalogChange(nil)
+	require.Eventually(t, func() bool { return !provisioner.LacksDiskSpace() }, time.Minute, time.Millisecond)
+}
+
 func TestFailedRebuildIsListedUntilTheSnapshotExists(t *testing.T) {
 	provisioner := newTestCluster(t).addHost("c", &fakedriver.Driver{})
 	failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: errDatabaseDown}
