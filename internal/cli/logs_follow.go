@@ -23,6 +23,10 @@ type logCursor struct {
 	startTime time.Time
 	// lastTimes has, by host, the time of the last received entry.
 	lastTimes map[string]time.Time
+	// missedTailTimes has the time of the first tail for each host that did not answer it, if that tail was empty.
+	missedTailTimes map[string]time.Time
+	// unusedTailLength is the number of earlier entries that those hosts may still add.
+	unusedTailLength int
 }
 
 // followLogs prints entries until ctx ends. After an interruption, it requests the longest tail and skips what it has printed.
@@ -35,15 +39,21 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 		}
 		return err
 	}
-	cursor := logCursor{lastTimes: map[string]time.Time{}}
+	cursor := logCursor{lastTimes: map[string]time.Time{}, missedTailTimes: map[string]time.Time{}, unusedTailLength: int(request.Tail)}
 	isRepeated := func(*cirrusv1.LogEntry) bool { return false }
 	err := receiveTail()
 	if err == nil {
+		// The client's clock may be wrong, so tailTime is the controller's. The zero time skips nothing.
+		tailTime, _ := http.ParseTime(batches.ResponseHeader().Get("Date"))
 		if entries := batches.Msg().GetEntries(); len(entries) > 0 {
 			cursor.startTime = entries[0].GetTime().AsTime()
+		} else {
+			for _, host := range batches.Msg().GetUnreachableHosts() {
+				cursor.missedTailTimes[host] = tailTime
+			}
 		}
 		if request.Tail == 0 { // The API reads 0 as its default.
-			isRepeated = cursor.skipTail(batches.Msg(), batches.ResponseHeader())
+			isRepeated = cursor.skipTail(batches.Msg(), tailTime)
 		}
 	}
 	for err == nil {
@@ -51,6 +61,7 @@ func followLogs(ctx context.Context, call *invocation, request *cirrusv1.GetLogs
 			batch := batches.Msg()
 			batch.Entries = slices.DeleteFunc(batch.Entries, isRepeated)
 			cursor.recordEntries(batch)
+			cursor.trimMissedTail(batch)
 			err = call.printLogs(batch)
 		}
 		err = cmp.Or(err, batches.Err())
@@ -74,12 +85,31 @@ func (c *logCursor) recordEntries(batch *cirrusv1.GetLogsResponse) {
 	}
 }
 
+// trimMissedTail limits the entries that precede missedTailTimes to the last unusedTailLength, since a resumed
+// stream has the longest tail. It trims only a host's first batch, since that host's clock can step back.
+func (c *logCursor) trimMissedTail(batch *cirrusv1.GetLogsResponse) {
+	var entries []*cirrusv1.LogEntry
+	for _, entry := range slices.Backward(batch.Entries) {
+		if entry.GetTime().AsTime().Before(c.missedTailTimes[entry.GetHost()]) {
+			if c.unusedTailLength == 0 {
+				continue
+			}
+			c.unusedTailLength--
+		}
+		entries = append(entries, entry)
+	}
+	for _, entry := range batch.Entries {
+		delete(c.missedTailTimes, entry.GetHost())
+	}
+	slices.Reverse(entries)
+	batch.Entries = entries
+}
+
 // skipTail removes the entries of tail, and returns a predicate for the earlier entries that its
-// unreachable hosts send when they return. It uses the controller's clock, from header, since the client's may be wrong.
-func (c *logCursor) skipTail(tail *cirrusv1.GetLogsResponse, header http.Header) func(*cirrusv1.LogEntry) bool {
+// unreachable hosts send when they return.
+func (c *logCursor) skipTail(tail *cirrusv1.GetLogsResponse, tailTime time.Time) func(*cirrusv1.LogEntry) bool {
 	c.recordEntries(tail)
 	tail.Entries = nil
-	tailTime, _ := http.ParseTime(header.Get("Date")) // The zero time skips nothing.
 	for _, host := range tail.UnreachableHosts {
 		c.lastTimes[host] = tailTime
 	}
