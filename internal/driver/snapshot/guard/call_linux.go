@@ -27,6 +27,8 @@ type blockedCall struct {
 	// What must happen before the call executes.
 	regions []region      // to convert, in a restored process
 	gaps    []image.Range // to reserve, in any other process
+	// imageAreas are the whole areas of the mapped parts of regions.
+	imageAreas []procfs.Area
 	// canGrowInPlace is set for an mremap that the kernel will not move although it may.
 	canGrowInPlace bool
 
@@ -129,6 +131,7 @@ func (c *blockedCall) inspectAddressSpace() error {
 	}
 	areas, err := finder.FindAreas(addresses)
 	c.regions = selectRegions(areas, addresses, markers[0].File, c.number == unix.SYS_MREMAP)
+	c.imageAreas = slices.DeleteFunc(areas, func(area procfs.Area) bool { return area.Shared || area.File != markers[0].File })
 	if err == nil && len(c.regions) > 0 && c.number == unix.SYS_MREMAP && c.arguments[3] == unix.MREMAP_MAYMOVE {
 		areas, err = finder.FindAreas(image.Range{Start: addresses.End, End: addresses.Start + c.arguments[2]})
 		c.canGrowInPlace = len(areas) == 0
@@ -174,18 +177,17 @@ func (c *blockedCall) emulateCall(thread *tracee.Thread) (err error) {
 			return err
 		}
 	}
-	convert := copyToAnonymous
 	if c.discardsContent() {
-		convert = replaceWithZeros
-	}
-	for _, region := range c.regions {
-		if err := convert(thread, region); err != nil {
+		if isComplete, err := c.discardPages(thread); err != nil || isComplete {
+			thread.Registers.Rax = 0
 			return err
 		}
-	}
-	if c.discardsContent() && c.arguments[2] != image.AdviceGuardInstall && c.regions[0].Range == c.getAddresses() {
-		thread.Registers.Rax = 0 // nothing is left to discard
-		return nil
+	} else {
+		for _, region := range c.regions {
+			if err := copyToAnonymous(thread, region); err != nil {
+				return err
+			}
+		}
 	}
 	thread.Registers.Rax, err = thread.Syscall(syscallvm.SyscallAddress, int(c.number), c.arguments[:]...)
 	if err == nil && c.hasCPUTimeOffset() {

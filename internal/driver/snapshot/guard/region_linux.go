@@ -45,7 +45,12 @@ func selectRegions(areas []procfs.Area, addresses image.Range, imageFile procfs.
 
 const anonymousFlags = unix.MAP_PRIVATE | unix.MAP_ANON | unix.MAP_NORESERVE
 
-func replaceWithZeros(thread *tracee.Thread, r region) error {
+// syscallInjector is implemented by tracee.Thread.
+type syscallInjector interface {
+	Syscall(address uint64, number int, arguments ...uint64) (uint64, error)
+}
+
+func replaceWithZeros(thread syscallInjector, r region) error {
 	_, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MMAP, r.Start, r.Size(), uint64(r.protection), anonymousFlags|unix.MAP_FIXED)
 	return err
 }
@@ -73,7 +78,7 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 		sources = append(sources, pages.Private...)
 	}
 	slices.SortFunc(sources, func(left, right image.Range) int { return cmp.Compare(left.Start, right.Start) })
-	if err := replacePages(thread, memory, r, sources); err != nil {
+	if err := replacePages(thread, memory, r, sources, areas); err != nil {
 		return err
 	}
 	return repeatAdvice(thread, areas, r.Range)
@@ -82,8 +87,9 @@ func copyToAnonymous(thread *tracee.Thread, r region) error {
 // replacePages maps anonymous memory over r, and keeps the content of the sorted ranges
 // sources. It maps chunks in ascending order, so that the kernel merges each into its predecessor.
 // Writes through memory ignore r.protection, so a read-only region never counts against RLIMIT_DATA.
-func replacePages(thread *tracee.Thread, memory *procfs.Memory, r region, sources []image.Range) error {
+func replacePages(thread syscallInjector, memory *procfs.Memory, r region, sources []image.Range, areas []procfs.Area) error {
 	const chunkSize = 2 << 20
+	protection := selectTemporaryProtection(r, areas)
 	content := make([]byte, 0, min(chunkSize, r.Size()))
 	var pageAddresses []uint64 // of the pages in content
 	remaining := r.Range
@@ -97,7 +103,7 @@ func replacePages(thread *tracee.Thread, memory *procfs.Memory, r region, source
 			}); err != nil {
 				return err
 			}
-			if err := replaceWithZeros(thread, region{Range: image.Range{Start: remaining.Start, End: chunk.End}, protection: r.protection}); err != nil {
+			if err := replaceWithZeros(thread, region{Range: image.Range{Start: remaining.Start, End: chunk.End}, protection: protection}); err != nil {
 				return err
 			}
 			remaining.Start = chunk.End
@@ -108,23 +114,23 @@ func replacePages(thread *tracee.Thread, memory *procfs.Memory, r region, source
 			}
 		}
 	}
-	if remaining.Size() == 0 {
-		return nil
-	}
-	return replaceWithZeros(thread, region{Range: remaining, protection: r.protection})
-}
-
-// repeatAdvice gives each part of addresses the advice of the area that it has replaced.
-func repeatAdvice(thread *tracee.Thread, replaced []procfs.Area, addresses image.Range) error {
-	for _, area := range replaced {
-		for _, flag := range area.Flags {
-			if advice, found := procfs.AdviceByFlag[flag]; found && area.Overlaps(addresses) {
-				part := area.Intersect(addresses)
-				if _, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MADVISE, part.Start, part.Size(), uint64(advice)); err != nil {
-					return err
-				}
-			}
+	if remaining.Size() > 0 {
+		if err := replaceWithZeros(thread, region{Range: remaining, protection: protection}); err != nil {
+			return err
 		}
 	}
-	return nil
+	_, err := thread.Syscall(syscallvm.SyscallAddress, unix.SYS_MPROTECT, r.Start, r.Size(), uint64(r.protection))
+	return err
+}
+
+// selectTemporaryProtection returns a protection with which no chunk of r can merge into the memory after it.
+// Linux 6.1 to 6.11 prefers that merge, and no kernel joins two areas that have received their pages separately.
+func selectTemporaryProtection(r region, areas []procfs.Area) int {
+	protection := r.protection ^ unix.PROT_READ
+	if slices.ContainsFunc(areas, func(area procfs.Area) bool {
+		return area.Start == r.End && area.Protection == protection && area.File.Inode == 0
+	}) {
+		return r.protection ^ unix.PROT_EXEC
+	}
+	return protection
 }

@@ -636,6 +636,65 @@ def check_advice_after_mremap():
     assert (memory[0], wait_for_exit(start_child(lambda: memory[0]))) == (42, 0)
 
 
+def read_area_flags(memory, page_index):
+    address = ctypes.addressof(ctypes.c_char.from_buffer(memory)) + page_index * mmap.PAGESIZE
+    start = end = 0
+    for key, *values in map(str.split, Path("/proc/self/smaps").read_text().splitlines()):
+        if not key.endswith(":"):
+            start, end = (int(bound, 16) for bound in key.split("-"))
+        elif key == "VmFlags:" and start <= address < end:
+            return values
+    raise LookupError(f"address {address:#x} is not mapped")
+
+
+def map_nonzero_pages(page_count):
+    memory = mmap.mmap(-1, page_count * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+    memory.write(b"x" * len(memory))
+    return memory
+
+
+def check_advice_after_discard():
+    page_count, discarded_ranges = 12, [(0, 1), (2, 1), (1, 1), (5, 2), (4, 4), (10, 2)]
+    plain, excluded, excluded_later, included_later, huge = buffers = [map_nonzero_pages(page_count) for _ in range(5)]
+    excluded.madvise(mmap.MADV_DONTFORK)
+    included_later.madvise(mmap.MADV_DONTFORK)
+    get_errno(huge.madvise, mmap.MADV_HUGEPAGE)  # fails without CONFIG_TRANSPARENT_HUGEPAGE
+    yield
+    excluded_later.madvise(mmap.MADV_DONTFORK)
+    included_later.madvise(mmap.MADV_DOFORK)
+    for memory in buffers:
+        for index, count in discarded_ranges:
+            memory.madvise(mmap.MADV_DONTNEED, index * mmap.PAGESIZE, count * mmap.PAGESIZE)
+    for memory, expected in (plain, False), (excluded, True), (excluded_later, True), (included_later, False), (huge, False):
+        is_excluded = ["dc" in read_area_flags(memory, index) for index in range(page_count)]
+        assert is_excluded == [expected] * page_count, is_excluded
+        memory.resize(1 << 20)
+        assert memory[::mmap.PAGESIZE].rstrip(b"\0") == b"\0\0\0x\0\0\0\0xx"
+
+
+def lock_memory(memory):
+    assert libc.mlock(ctypes.byref(ctypes.c_char.from_buffer(memory)), ctypes.c_size_t(len(memory))) == 0
+
+
+def check_lock_after_mremap():
+    memory = map_nonzero_pages(4)
+    yield
+    lock_memory(memory)
+    memory.madvise(mmap.MADV_DONTDUMP)
+    memory.resize(2 * len(memory))
+    assert {"lo", "dd"} <= set(read_area_flags(memory, 0))
+
+
+def check_discard_of_locked_memory():
+    memory = map_nonzero_pages(4)
+    yield
+    lock_memory(memory)
+    assert get_errno(memory.madvise, mmap.MADV_DONTNEED) == errno.EINVAL
+    assert memory[0] == ord("x")
+    memory.madvise(24)  # MADV_DONTNEED_LOCKED
+    assert memory[0] == 0 and "lo" in read_area_flags(memory, 0)
+
+
 def check_mremap_near_limits():
     size = 32 << 20
     memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
