@@ -10,4 +10,6 @@
 - Freezing the whole instance while the host is silent does not stop its clocks, so a supervisor's timeout can still expire at the thaw. It also stops apps that survive a pause today.
 - Loading all pages after a wake gives up the memory that lazy loading saves, and the kernel can evict them again.
 
+`cirrus-pager` keeps running during the pause, but cannot take over. It executes a fixed list of system calls, has no key, and cannot decrypt or decompress a page. Its only means is to abort the connection, which would turn each waiting fault into SIGBUS.
+
 **Test.** `TestCloneReadsItsMemoryWhileItsHostIsPaused`, marked as a known bug.

@@ -13,3 +13,4 @@
 **Cost.** Two more system calls for each such process, whose threads no longer resume before their leader.
 
 **Limit.** A signal between that test and the repeated call is still missed, as is one just before any blocking call of CPython. So a stop still waits until wrappers have repeated their calls.
+`TestSignalAtTheEndOfARestoreInterruptsTheSavedCall` signals the leader at its `rt_sigreturn`, and is marked as a known bug. No fix was built: that call unblocks signals and returns to user space, and Linux cannot unblock them and enter an arbitrary call in one step. A tracer could, at the price of attaching to each such process at every wake.

@@ -246,6 +246,8 @@ func (b *build) saveCheckpoint(ctx context.Context, box *sandbox.Sandbox, suspen
 		ScratchDirectories: []string{rootfs.ScratchDirectory},
 		ResetsConnections:  b.spec.StartMode == driver.StartClone,
 		PauseGuard:         box.PauseGuard,
+		IsGuardBusy:        box.IsGuardBusy,
+		BeforeParentsRun:   box.RenewHeartbeatFiles,
 		Suspension:         suspension,
 		LeavesRunning:      true,
 		WhileStopped: func(processes []checkpoint.StoppedProcess) ([]image.Patch, error) {

@@ -5,6 +5,7 @@ package process
 import (
 	"context"
 	"errors"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -94,29 +95,83 @@ func TestAwaitedBuildInBootModeDoesNotWaitForAShutdown(t *testing.T) {
 	knownbug.Expect(t, "a rebuild in boot mode waits for the shutdown timeout", violation)
 }
 
-func TestGunicornAbortsNoWorkerAfterASlowCheckpoint(t *testing.T) {
-	t.Parallel()
-	d := startDriver(t, Config{})
+// arbiterConfig makes gunicorn check its workers' heartbeats immediately after a pause, and at no other time.
+const arbiterConfig = `
+import time
+from gunicorn.arbiter import Arbiter
+check_heartbeats, previous_time = Arbiter.murder_workers, float("inf")
+def check_after_pause(arbiter):
+    global previous_time
+    now = time.monotonic()
+    if now - previous_time >= 4:
+        check_heartbeats(arbiter)
+        print("heartbeats checked", flush=True)
+    previous_time = now
+Arbiter.murder_workers, Arbiter.sleep = check_after_pause, lambda _: time.sleep(0.25)
+def pre_fork(arbiter, worker):
+    global previous_time
+    previous_time = min(previous_time, time.monotonic())
+`
+
+const (
+	gunicorn25Command      = "python3 -m gunicorn"
+	syncWorkerArguments    = " wsgiref.simple_server:demo_app"
+	uvicornWorkerArguments = " --worker-class uvicorn.workers.UvicornWorker app:app"
+)
+
+// runSlowCheckpoint returns an error if the gunicorn of command aborts a worker after the checkpoint of its boot.
+func runSlowCheckpoint(t *testing.T, d *Driver, command string) error {
 	pool, err := d.getPool()
 	require.NoError(t, err)
-	spec := completeSpec(t, driver.BuildSpec{Command: []string{"gunicorn", "--workers", "4", "--timeout", "3", "wsgiref.simple_server:demo_app"}})
+	directory := writeArtifact(t, "gunicorn", map[string]string{"gunicorn.conf.py": arbiterConfig, "app.py": `
+async def app(scope, receive, send):
+    await send({"type": "http.response.start", "status": 200})
+    await send({"type": "http.response.body"})`})
+	if strings.HasPrefix(command, gunicorn25Command) {
+		source := os.DirFS(os.Getenv("CIRRUS_TOOLS") + "/gunicorn/lib/python3.11/site-packages/gunicorn")
+		if err := os.CopyFS(directory+"/gunicorn", source); err != nil {
+			t.Skip(err)
+		}
+	}
+	spec := completeSpec(t, driver.BuildSpec{ArtifactDirectory: directory, Command: strings.Fields(command + " --workers 4 --timeout 3")})
 	b := &build{driver: d, pool: pool, spec: spec, checkpointPath: spec.OutputPath, plan: bootPlan{Command: spec.Command, BootTimeout: defaultBootTimeout}}
 	app, err := b.bootApp(t.Context())
-	if err != nil && strings.Contains(b.output.String(), "WORKER TIMEOUT") {
+	if strings.Contains(b.output.String(), "WORKER TIMEOUT") {
 		t.Skip("the machine stalled for longer than --timeout during the boot")
 	}
 	require.NoError(t, err)
-	err = b.saveCheckpoint(t.Context(), app.sandbox, nil, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
+	require.NoError(t, b.saveCheckpoint(t.Context(), app.sandbox, nil, func(context.Context, []checkpoint.StoppedProcess) ([]image.Patch, error) {
 		time.Sleep(4 * time.Second) // The app stays paused for longer than --timeout.
 		return nil, nil
-	})
+	}))
+	require.Eventually(t, func() bool { return strings.Contains(b.output.String(), "heartbeats checked") }, testTimeout, 10*time.Millisecond)
 	b.stopInstance(app)
 	b.waitForStops()
-	require.NoError(t, err)
-	var violation error
 	if strings.Contains(b.output.String(), "WORKER TIMEOUT") {
-		violation = errors.New("the arbiter logged WORKER TIMEOUT")
+		return errors.New("the arbiter logged WORKER TIMEOUT")
 	}
-	// The workers can renew their heartbeats before the arbiter runs.
-	knownbug.ExpectIntermittent(t, "gunicorn aborts the workers of a deploy's boot", violation)
+	return nil
+}
+
+func TestGunicornAbortsNoWorkerAfterASlowCheckpoint(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	for name, command := range map[string]string{
+		"sync worker":    "gunicorn" + syncWorkerArguments,
+		"uvicorn worker": "gunicorn" + uvicornWorkerArguments,
+		"gunicorn 25":    gunicorn25Command + syncWorkerArguments,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, runSlowCheckpoint(t, d, command))
+		})
+	}
+}
+
+func TestWorkerThatCountsTicksSurvivesASlowCheckpoint(t *testing.T) {
+	t.Parallel()
+	d := startDriver(t, Config{})
+	knownbug.ExpectInAnyAttempt(t, "gunicorn 25 aborts uvicorn's workers after a checkpoint", func() error {
+		return runSlowCheckpoint(t, d, gunicorn25Command+uvicornWorkerArguments)
+	})
 }

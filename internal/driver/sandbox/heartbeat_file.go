@@ -3,6 +3,7 @@
 package sandbox
 
 import (
+	"os"
 	"strconv"
 	"strings"
 
@@ -14,25 +15,45 @@ import (
 // HasHeartbeatFile reports whether a process of the app has an empty, unlinked file open that its owner
 // may neither read nor write. gunicorn 20 updates the change time by setting the mode to 0 or 1.
 // It misses a heartbeat that sets another mode, or is in a file that has a name.
-func (s *Sandbox) HasHeartbeatFile() bool {
+func (s *Sandbox) HasHeartbeatFile() bool { return len(s.listHeartbeatFiles()) > 0 }
+
+// RenewHeartbeatFiles gives the files of HasHeartbeatFile a new change time, as a restore does.
+func (s *Sandbox) RenewHeartbeatFiles() {
+	for _, path := range s.listHeartbeatFiles() {
+		// The app may have replaced its descriptor, so check the file that this one refers to.
+		if descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0); err == nil {
+			if isHeartbeatFile(os.Getpid(), descriptor) {
+				_ = unix.Fchownat(descriptor, "", -1, -1, unix.AT_EMPTY_PATH) // needs no permission
+			}
+			unix.Close(descriptor)
+		}
+	}
+}
+
+// listHeartbeatFiles returns paths in /proc.
+func (s *Sandbox) listHeartbeatFiles() (paths []string) {
 	initPID, err := s.ReadInitPID()
 	if err != nil {
-		return false
+		return nil
 	}
 	for pids, _ := procfs.ListChildren(initPID); len(pids) > 0; {
 		numbers, _ := procfs.ListNumbers(pids[0], "fd")
 		for _, number := range numbers {
-			if !strings.HasSuffix(readDescriptorLink(pids[0], number), " (deleted)") { // A restore recreates the file as a memfd.
-				continue
-			}
-			var status unix.Stat_t
-			err := unix.Stat(procfs.FormatPath(pids[0], "fd/"+strconv.Itoa(number)), &status)
-			if err == nil && status.Mode&unix.S_IFMT == unix.S_IFREG && status.Size == 0 && status.Mode&0o600 == 0 {
-				return true
+			if isHeartbeatFile(pids[0], number) {
+				paths = append(paths, procfs.FormatPath(pids[0], "fd/"+strconv.Itoa(number)))
 			}
 		}
 		children, _ := procfs.ListChildren(pids[0])
 		pids = append(pids[1:], children...)
 	}
-	return false
+	return paths
+}
+
+func isHeartbeatFile(pid, descriptor int) bool {
+	if !strings.HasSuffix(readDescriptorLink(pid, descriptor), " (deleted)") { // A restore recreates the file as a memfd.
+		return false
+	}
+	var status unix.Stat_t
+	err := unix.Stat(procfs.FormatPath(pid, "fd/"+strconv.Itoa(descriptor)), &status)
+	return err == nil && status.Mode&unix.S_IFMT == unix.S_IFREG && status.Size == 0 && status.Mode&0o600 == 0
 }

@@ -65,6 +65,10 @@ type Options struct {
 	ResetsConnections bool
 	// PauseGuard is Pause of the sandbox's guard, if it has one. A thread can have only one tracer.
 	PauseGuard func() (resume func())
+	// IsGuardBusy is IsBusy of that guard.
+	IsGuardBusy func() bool
+	// BeforeParentsRun, if set, runs before each stage but the first when the app continues in stages.
+	BeforeParentsRun func()
 	// WhileStopped, if set, runs before memory is saved. Every restore applies
 	// the patches that it returns.
 	WhileStopped func([]StoppedProcess) ([]image.Patch, error)

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"cmp"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -10,15 +11,17 @@ import (
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
+const maxTimeoutSeconds = 1 << 32 // A longer wait, as of `sleep infinity`, never ends.
+
 // saveRemainingTimes finds the remaining time that the kernel has written for each interrupted
 // relative wait. An app that continues with that value would not count the time asleep.
 func (s *saver) saveRemainingTimes(p *process) error {
-	const maxSeconds, nanosecondsPerMicrosecond = 1 << 32, 1000 // A longer wait, as of `sleep infinity`, never ends.
+	const nanosecondsPerMicrosecond = 1000
 	for index := range p.Threads {
 		thread := &p.Threads[index]
 		output := image.RemainingTime{Address: p.locateRemainingTime(&thread.Registers), HasMicroseconds: thread.Registers.Orig_rax == unix.SYS_SELECT}
 		remaining, isValid := p.readDuration(output.Address)
-		if !isValid || remaining.Sec > maxSeconds {
+		if !isValid || remaining.Sec > maxTimeoutSeconds {
 			continue
 		}
 		if output.HasMicroseconds {
@@ -94,5 +97,30 @@ func (p *process) dropConstantTimeouts() {
 		if output := &p.Threads[index].RemainingTime; output.Address != 0 && !p.IsWritable(image.Range{Start: output.Address, End: output.Address + 16}) {
 			output.Address = 0
 		}
+	}
+}
+
+// shortenTimeouts subtracts pause from the timeout of each interrupted select and ppoll of a process that continues.
+// The kernel restarts these calls with the time that remained at the stop, whereas other waits keep their deadlines or fail.
+func (p *process) shortenTimeouts(pause time.Duration) {
+	for _, thread := range p.threads {
+		registers := image.Registers(thread.Registers)
+		if -registers.Rax != restartIfNoHandler || registers.Orig_rax == unix.SYS_RESTART_SYSCALL {
+			continue
+		}
+		unit := time.Nanosecond
+		if registers.Orig_rax == unix.SYS_SELECT {
+			unit = time.Microsecond
+		}
+		// Unlike p.memory, these calls leave a read-only timeout unchanged.
+		var timeout unix.Timespec
+		local := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&timeout)), Len: uint64(unsafe.Sizeof(timeout))}}
+		remote := []unix.RemoteIovec{{Base: uintptr(p.locateRemainingTime(&registers)), Len: int(local[0].Len)}}
+		if _, err := unix.ProcessVMReadv(p.hostPID, local, remote, 0); err != nil || timeout.Sec > maxTimeoutSeconds {
+			continue
+		}
+		remaining := max(time.Duration(timeout.Sec)*time.Second+time.Duration(timeout.Nsec)*unit-pause, 0)
+		timeout = unix.Timespec{Sec: int64(remaining / time.Second), Nsec: int64(remaining % time.Second / unit)}
+		_, _ = unix.ProcessVMWritev(p.hostPID, local, remote, 0)
 	}
 }

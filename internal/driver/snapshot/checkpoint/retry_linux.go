@@ -27,6 +27,6 @@ func (s *saver) stopAndRunCallbacks() error {
 			return err
 		}
 		s.resumeTree()
-		s.processes = nil
+		s.processes, s.stopTime = nil, time.Time{}
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"unsafe"
 
-	"golang.org/x/sys/unix"
-
 	"cirrus.example/cirrus/internal/driver/snapshot/image"
 	"cirrus.example/cirrus/internal/driver/snapshot/plan"
 	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
@@ -59,19 +57,6 @@ func (s *saver) checkAbortAt(position uint64) error {
 		return nil
 	}
 	return s.checkAbort()
-}
-
-// resumeTree reverts prepareInjection and lets the app run.
-func (s *saver) resumeTree() {
-	for _, p := range slices.Backward(s.processes) {
-		if p.hasOutputPage {
-			_, _ = p.threads[0].Syscall(p.syscallAddress, unix.SYS_MUNMAP, outputAddress, image.PageSize) // fails if it was killed
-		}
-		for _, thread := range slices.Backward(p.threads) {
-			thread.Detach()
-		}
-		p.threads = nil
-	}
 }
 
 func (s *saver) checkRestoreComplete() error {

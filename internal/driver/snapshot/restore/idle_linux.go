@@ -2,6 +2,7 @@ package restore
 
 import (
 	"maps"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,8 @@ const (
 // idleScanner observes the threads of a restored app.
 type idleScanner struct {
 	procDirectory int
-	isGuardBusy   func() bool // may be nil
+	isGuardBusy   func() bool     // may be nil
+	listPIDs      func() []string // in procDirectory
 	// initialTicks is the CPU time of each thread when it was first busy, which includes its share of the restore.
 	initialTicks map[threadDirectory]uint64
 
@@ -36,7 +38,27 @@ type idleScanner struct {
 }
 
 func newIdleScanner(procDirectory int, isGuardBusy func() bool) *idleScanner {
-	return &idleScanner{procDirectory: procDirectory, isGuardBusy: isGuardBusy, initialTicks: map[threadDirectory]uint64{}}
+	return &idleScanner{
+		procDirectory: procDirectory, isGuardBusy: isGuardBusy, initialTicks: map[threadDirectory]uint64{},
+		listPIDs: func() []string { return listDirectory(procDirectory, ".") },
+	}
+}
+
+// WaitUntilIdle waits for processes of the caller's pid namespace as a restore waits for a stage.
+// It returns at once if it cannot open /proc. isGuardBusy may be nil.
+func WaitUntilIdle(pids []int, isGuardBusy func() bool) {
+	procDirectory, err := unix.Open("/proc", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(procDirectory)
+	var names []string
+	for _, pid := range pids {
+		names = append(names, strconv.Itoa(pid))
+	}
+	scanner := newIdleScanner(procDirectory, isGuardBusy)
+	scanner.listPIDs = func() []string { return names }
+	scanner.waitUntilIdle(backgroundPollInterval)
 }
 
 // waitUntilIdle returns when two consecutive scans have equal results, or at a timeout. A scan
@@ -65,7 +87,7 @@ func (s *idleScanner) waitUntilIdle(minPollInterval time.Duration) {
 func (s *idleScanner) scanApp() map[threadDirectory]threadSample {
 	s.hasWaited = false
 	sleeping := map[threadDirectory]threadSample{}
-	for _, pid := range listDirectory(s.procDirectory, ".") {
+	for _, pid := range s.listPIDs() {
 		if isNumber := pid[0] >= '1' && pid[0] <= '9'; !isNumber || pid == "1" {
 			continue
 		}

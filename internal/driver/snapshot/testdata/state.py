@@ -749,6 +749,23 @@ def check_reader_during_mremap_in_place():
     assert results == {0}, results
 
 
+def check_signal_before_repeated_call():
+    reader, writer = os.pipe()
+    signal.signal(signal.SIGUSR1, lambda *_: os.write(writer, b"x"))
+    if os.fork():
+        while True:
+            signal.pause()
+
+    def wait_for_blocked_parent():
+        while Path("/proc/2/stat").read_text().split()[2] != "S":
+            time.sleep(0.001)
+
+    wait_for_blocked_parent()
+    yield
+    wait_for_blocked_parent()
+    yield None if select.select([reader], [], [], 0)[0] else "missed"
+
+
 def check_remaining_time():
     """Each thread repeats its call with the remaining time, as sleep(1) does."""
     def wait(seconds, number, build_arguments):

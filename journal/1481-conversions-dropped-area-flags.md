@@ -1,0 +1,15 @@
+# 1481: The guard's conversions dropped an area's flags
+
+**Found by** the `leads` tester, by reading. In a restored app, `MADV_DONTNEED` cleared `MADV_DONTFORK`, so a child inherited the range. A discard also zeroed and unlocked locked memory instead of failing, and `mremap` dropped a lock and `MADV_DONTDUMP`.
+
+**Cause.** A discard mapped new memory with only the old protection. A copy repeated only the three flags that a restore keeps.
+
+**Fix.** A copy repeats locks and hints too. A discard keeps `MADV_DONTFORK` and locks, and leaves a locked area to the kernel's refusal. It finds a lock with `msync(MS_INVALIDATE)`, and `MADV_DONTFORK` by whether `MADV_DOFORK` on a discarded page divides the area. It reads `smaps` only for a locked area or one of a single page.
+
+**Rejected, not built.** Reading `smaps` at each discard walks all page tables, and a garbage collector discards many small ranges.
+
+**Limit.** A discard still drops hints, which affect only speed and core dumps. A copy applies each hint to its whole range, so that this cannot make `mremap` fail.
+
+**Test.** `TestStateSurvivesRestore`: `advice_after_discard`, `lock_after_mremap` and `discard_of_locked_memory`.
+
+**Cost.** The first discard of a range takes two or three more injected calls and one more lookup for each area. Before Linux 6.11, that lookup reads `maps`.
