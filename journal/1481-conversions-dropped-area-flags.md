@@ -12,4 +12,4 @@
 
 **Test.** `TestStateSurvivesRestore`: `advice_after_discard`, `lock_after_mremap` and `discard_of_locked_memory`.
 
-**Cost.** The first discard of a range takes two or three more injected calls and one more lookup for each area. Before Linux 6.11, that lookup reads `maps`.
+**Cost.** The first discard of a range takes two or three more injected calls and one more lookup for each area. Before Linux 6.11, that lookup reads `maps`. On a loaded machine, 500 discards of 8 KiB in a clone took 204, 210 and 439 µs each, against 90, 129 and 413 µs before.
