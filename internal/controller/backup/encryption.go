@@ -29,7 +29,10 @@ func CreateKeyFile(path string) error {
 		return err
 	}
 	_, err = fmt.Fprintln(file, identity)
-	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(path)))
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path)) // A later backup would take the partial file for an existing key.
+	}
+	return atomicfile.SyncDirectory(filepath.Dir(path))
 }
 
 // LoadKey reads a file that CreateKeyFile or age-keygen wrote.
