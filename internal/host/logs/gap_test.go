@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +39,19 @@ func TestLinesThatCannotBeWrittenAreReported(t *testing.T) {
 		require.Equal(t, []string{"before", notice}, readTexts(t, reader, "idle"))
 		require.Empty(t, readTexts(t, reader, "deleted"))
 	}
+}
+
+func TestNoticeIsWrittenWithoutFurtherOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, movedDirectory := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+		store := openTestStore(t, directory)
+		require.NoError(t, os.Rename(store.directory, movedDirectory))
+		store.AppendMessage("web", 1, "one\ntwo")
+		time.Sleep(time.Minute)
+		require.NoError(t, os.Rename(movedDirectory, store.directory))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"dropped 2 lines: the host could not write them to its disk"}, readTexts(t, openTestStore(t, directory), "web"))
+	})
 }
 
 func TestCountOfDroppedLinesSurvivesARestart(t *testing.T) {

@@ -25,6 +25,8 @@ const (
 	// the backlog of each follower.
 	segmentSize = 512 << 10
 	flushDelay  = 100 * time.Millisecond
+	// noticeRetryDelay separates the attempts to write the notices of dropped output.
+	noticeRetryDelay = 5 * time.Second
 
 	formatDirectory = "v1"
 	currentSuffix   = ".log"
@@ -38,6 +40,8 @@ type Store struct {
 
 	// flushMutex makes Flush wait for the output that an earlier call has taken.
 	flushMutex sync.Mutex
+	// noticeRetryTimer repeats Flush while gaps has entries. flushMutex guards it.
+	noticeRetryTimer *time.Timer
 	// fileMutex is held while files are read or changed, and is taken before mutex.
 	fileMutex sync.Mutex
 	// gaps has the services whose files do not yet report a failed write. fileMutex guards it.
@@ -107,16 +111,25 @@ func (s *Store) Flush() {
 	}
 	if lastError != nil {
 		s.warnings.Do(func() { slog.Warn("dropped service output that could not be written", "error", lastError) })
+		s.scheduleNoticeRetry()
 		return
 	}
 	s.fileMutex.Lock()
 	defer s.fileMutex.Unlock()
 	for service, pending := range s.gaps {
 		if s.appendToFileLocked(service, pending.encodeNotice()) != nil {
+			s.scheduleNoticeRetry()
 			return
 		}
 		delete(s.gaps, service)
 	}
+}
+
+func (s *Store) scheduleNoticeRetry() {
+	if s.noticeRetryTimer != nil {
+		s.noticeRetryTimer.Stop()
+	}
+	s.noticeRetryTimer = time.AfterFunc(noticeRetryDelay, s.Flush)
 }
 
 func (s *Store) flushService(service naming.ServiceIdentity) error {
