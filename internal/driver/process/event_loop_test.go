@@ -40,3 +40,15 @@ server.serve_forever()`
 		require.Equal(t, test.expected, restoreSnapshot(t, d, buildSnapshot(t, d, spec)).HasEventLoop(), name)
 	}
 }
+
+func TestServerThatAWarmUpRequestStartsRulesOutAnEventLoop(t *testing.T) {
+	t.Parallel()
+	const script = `let started;
+		http.createServer(async (_, response) => {
+			await (started ??= events.once(child_process.spawn("python3", ["-u", "-m", "http.server", "9000"]).stdout, "data"));
+			response.end();
+		}).listen(8080)`
+	d := startDriver(t, Config{})
+	spec := buildSnapshot(t, d, driver.BuildSpec{Command: []string{"node", "-e", script}, WarmupPaths: []string{"/"}})
+	require.False(t, restoreSnapshot(t, d, spec).HasEventLoop())
+}

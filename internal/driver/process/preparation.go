@@ -45,7 +45,14 @@ func (b *build) prepareApp(ctx context.Context, app *instance) error {
 		return err
 	}
 	b.hasBootTraffic = app.sandbox.ReadEgressActivity().EventCount > 0 // The first boot has a new network namespace.
-	b.plan.HasEventLoop = app.detectEventLoop(ctx, b.spec.ArtifactDirectory)
+	if err := b.warmUpUntilQuiescent(ctx, app); err != nil {
+		return err
+	}
+	b.plan.HasEventLoop = app.detectEventLoop(ctx, b.spec.ArtifactDirectory) // A warm-up request may start another server.
+	return nil
+}
+
+func (b *build) warmUpUntilQuiescent(ctx context.Context, app *instance) error {
 	ctx, cancel := b.plan.applyBootTimeout(ctx)
 	defer cancel()
 	b.plan.IsForkingServer = app.detectForkingServer(ctx)
