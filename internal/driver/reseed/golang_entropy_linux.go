@@ -3,11 +3,13 @@ package reseed
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"cirrus.example/cirrus/internal/driver/reseed/memory"
+	"cirrus.example/cirrus/internal/driver/snapshot/procfs"
 )
 
 // findGoEntropyUse reports any use of crypto/rand. The result may be a pool, a seed or a prefix of
@@ -33,6 +35,19 @@ func findGoEntropyUse(space *memory.Space) {
 	for _, flag := range flags {
 		if space.ReadInteger(flag, 4) != 0 {
 			space.ReportHazard("the app used crypto/rand before the snapshot")
+		}
+	}
+}
+
+// findGoRandomDeviceUse reports the NUL-terminated copy that a system call makes of a random device's path. The runtime's
+// own copy is in the executable. It misses one whose memory has been reused after a garbage collection.
+func findGoRandomDeviceUse(space *memory.Space) {
+	for address := range space.FindBytes([]byte("/dev/urandom\x00"), []byte("/dev/random\x00")) {
+		if !slices.ContainsFunc(space.Areas, func(area procfs.Area) bool {
+			return area.Path == space.Executable && area.Start <= address && address < area.End
+		}) {
+			space.ReportHazard("the app may have read %s before the snapshot", space.ReadString(address))
+			return
 		}
 	}
 }

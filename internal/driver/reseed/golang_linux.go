@@ -113,6 +113,7 @@ func inspectGoProgram(space *memory.Space) {
 	}
 	findGoSources(space)
 	findGoEntropyUse(space)
+	findGoRandomDeviceUse(space)
 	patchGoReadBuffer(space)
 }
 

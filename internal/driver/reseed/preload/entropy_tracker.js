@@ -1,4 +1,4 @@
-// Records the first call of Math.random or of a random function of node:crypto, or read of a MAC address, for the host to find in memory.
+// Records the first call of Math.random or of a random function of node:crypto, use of a random device, or read of a MAC address, for the host to find in memory.
 // The result may be a pool, a seed or a prefix of identifiers, which all clones would share.
 "use strict";
 
@@ -164,6 +164,20 @@ for (const name of Object.keys(nodeCrypto)) {
 }
 const webCryptoPrototype = Object.getPrototypeOf(nodeCrypto.webcrypto);
 for (const name of ["getRandomValues", "randomUUID"]) trackFunction(webCryptoPrototype, name, webCryptoPrototype[name]);
+
+const fs = require("node:fs");
+for (const [owner, name] of /** @type {[any, string][]} */ ([
+  [fs, "open"],
+  [fs, "openSync"],
+  [fs.promises, "open"],
+])) {
+  /** @type {(target: Function, receiver: unknown, parameters: unknown[]) => unknown} */
+  const apply = (target, receiver, parameters) => {
+    if (parameters[0] === "/dev/urandom" || parameters[0] === "/dev/random") recordCall(`open(${parameters[0]})`, apply);
+    return Reflect.apply(target, receiver, parameters);
+  };
+  owner[name] = new Proxy(owner[name], { apply });
+}
 
 // Servers list the interfaces to log their IP addresses, so only a read of `mac` counts.
 const os = require("node:os");

@@ -49,6 +49,13 @@ var constructors = map[string]func() func() uint64{
 			return counter
 		}
 	},
+	"device-prefix": func() func() uint64 {
+		var prefix uint64
+		device, _ := os.Open("/dev/urandom")
+		defer device.Close()
+		binary.Read(device, binary.LittleEndian, &prefix)
+		return func() uint64 { return prefix }
+	},
 	"ordinary": func() func() uint64 { return oldrand.Uint64 },
 	"ordinary-prefix": func() func() uint64 {
 		prefix := oldrand.Uint64()
