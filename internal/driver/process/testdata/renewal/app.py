@@ -17,7 +17,7 @@ def renew_forever():
                 connection.sendall(b"wait 100ms\n")
                 connection.recv(100)
         elif sys.argv[1] == "long-sleep":
-            time.sleep(10)
+            time.sleep(600)
         elif sys.argv[1] == "one-second":
             time.sleep(1)
         elif sys.argv[1] == "short-sleep":
