@@ -15,6 +15,7 @@ import (
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/artifactcheck"
 	"cirrus.example/cirrus/internal/host/fakedriver"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
 // failingBuildDriver returns buildError from each build until isRepaired is set.
@@ -65,6 +66,22 @@ func TestSnapshotStaysPendingOnlyAfterAFailureOfThePlatform(t *testing.T) {
 			require.Eventually(t, func() bool { return !provisioner.HasPendingSnapshots() }, time.Minute, time.Millisecond)
 		})
 	}
+}
+
+func TestRebuildThatNeverHasMemoryDoesNotStayPending(t *testing.T) {
+	const attemptCount = 12 // reaches maxPrefetchBackoff
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	provisioner.config.Driver = &failingBuildDriver{Driver: provisioner.config.Driver, buildError: driver.ErrNoCapacity}
+	for range attemptCount {
+		isSnapshotPending, err := provisioner.prefetchService("web")
+		require.ErrorIs(t, err, driver.ErrNoCapacity)
+		provisioner.scheduleRetry("web", isSnapshotPending, err)
+	}
+	var violation error
+	if provisioner.HasPendingSnapshots() {
+		violation = errors.New("the snapshot is still pending at the maximum back-off")
+	}
+	knownbug.Expect(t, "an upgraded host that lacks the memory for one rebuild never finishes replacing its snapshots", violation)
 }
 
 func TestRetryOfAFailingAppIsNotPending(t *testing.T) {
