@@ -6,6 +6,8 @@
 
 **Fix.** A timed wait for a futex in the interpreter's initialized data is recorded like a running thread. The app's own locks are on the heap or a stack, so a renewal that waits on an `Event` is still awaited.
 
+**Failed attempt.** My first version ran `saveSleeps` after `saveSignals`, which rewinds interrupted calls. Every thread then looked running, and six cases of `TestFirstRequestFollowsTheWorkOfOverdueTimers` failed.
+
 **Left.** Before CPython 3.11 the GIL should be in `.bss`, which the mappings do not tell from the heap. Only 3.11 was tested. A poller that was saved in a wait for its own lock is the open case of [1403](1403-poller-shortened-the-wait-for-a-renewal.md): its calls equal those of a renewal, so only a further guess could narrow it.
 
 **Test.** `TestWakeDoesNotWaitForAPollerSavedInAGILWait` holds the GIL during the checkpoint. The tester's 1,370 wakes were not repeated.

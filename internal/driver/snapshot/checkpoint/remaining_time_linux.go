@@ -36,8 +36,8 @@ func (s *saver) saveRemainingTimes(p *process) error {
 	return nil
 }
 
-// saveSleeps follows saveRemainingTimes.
-func (s *saver) saveSleeps(p *process, areas []procfs.Area) {
+// saveSleeps follows saveRemainingTimes, and precedes saveSignals, after which no thread looks blocked.
+func (s *saver) saveSleeps(p *process, areas []procfs.Area) error {
 	for index := range p.Threads {
 		thread := &p.Threads[index]
 		registers, sleep := &thread.Registers, image.Sleep{ThreadID: thread.ID}
@@ -52,6 +52,7 @@ func (s *saver) saveSleeps(p *process, areas []procfs.Area) {
 		}
 		s.state.Sleeps = append(s.state.Sleeps, sleep)
 	}
+	return nil
 }
 
 var pythonFileName = regexp.MustCompile(`^(lib)?python3`)
