@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -14,6 +15,18 @@ import (
 	"cirrus.example/cirrus/test/harness"
 	"cirrus.example/cirrus/test/harness/knownbug"
 )
+
+// entityTagServerCommand runs a file server that treats a quoted date in If-None-Match like
+// If-Modified-Since. It confirms an outdated copy unless the host removes both fields.
+var entityTagServerCommand = []string{"sh", "-c", `exec /usr/bin/python3 -c '
+import http.server, os
+class Handler(http.server.SimpleHTTPRequestHandler):
+    def send_head(self):
+        if tag := self.headers["If-None-Match"]:
+            del self.headers["If-None-Match"], self.headers["If-Modified-Since"]
+            self.headers["If-Modified-Since"] = tag[1:-1]
+        return super().send_head()
+http.server.test(Handler, port=int(os.environ["PORT"]), bind="0.0.0.0")'`}
 
 func writeDatedPage(t *testing.T, directory, content string, offsetSeconds int64) {
 	t.Helper()
@@ -28,15 +41,26 @@ func deployDatedPage(t *testing.T, cluster *harness.Cluster, content string, off
 	t.Helper()
 	directory := t.TempDir()
 	writeDatedPage(t, directory, content, offsetSeconds)
-	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
+	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
 	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 }
 
+// revalidatePage sends both validators, as a browser does.
 func revalidatePage(t *testing.T, cluster *harness.Cluster, lastModified string) (status int) {
+	t.Helper()
+	return fetchPageStatus(t, cluster, http.Header{"If-Modified-Since": {lastModified}, "If-None-Match": {strconv.Quote(lastModified)}})
+}
+
+func revalidatePageByDate(t *testing.T, cluster *harness.Cluster, lastModified string) (status int) {
+	t.Helper()
+	return fetchPageStatus(t, cluster, http.Header{"If-Modified-Since": {lastModified}})
+}
+
+func fetchPageStatus(t *testing.T, cluster *harness.Cluster, header http.Header) int {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, harness.FormatURL("site", "/page.txt"), nil)
 	require.NoError(t, err)
-	request.Header.Set("If-Modified-Since", lastModified)
+	request.Header = header
 	response, err := cluster.NewHTTPClient().Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -98,7 +122,7 @@ func TestRunningRevisionConfirmsNoPageOfItsCanary(t *testing.T) {
 // deployWithSetup runs setupCommand before the file server, and returns the Last-Modified of the page.
 func deployWithSetup(t *testing.T, cluster *harness.Cluster, directory, setupCommand string, flags ...string) string {
 	t.Helper()
-	cluster.Deploy(t, "site", directory, flags, []string{"sh", "-c", setupCommand + " && " + fileServerCommand[2]})
+	cluster.Deploy(t, "site", directory, flags, []string{"sh", "-c", setupCommand + " && " + entityTagServerCommand[2]})
 	return cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")
 }
 
@@ -147,9 +171,9 @@ func TestCachedPageOfARestoredPathIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), writeAlternativePages(t)
 	date := deployDatedPage(t, cluster, "2", 10)
-	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
+	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
 	writeDatedPage(t, directory, "1", 0)
-	cluster.Deploy(t, "site", directory, nil, fileServerCommand)
+	cluster.Deploy(t, "site", directory, nil, entityTagServerCommand)
 	require.Equal(t, http.StatusOK, revalidatePage(t, cluster, date))
 	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, cluster.Get(t, "site", "/page.txt").Header.Get("Last-Modified")))
 }
@@ -201,11 +225,7 @@ func TestCachedPageOfAnUncomparedSourceIsReplaced(t *testing.T) {
 	date := deployWithSetup(t, cluster, writeAlternativePages(t), "cd $SOURCE", "--env=SOURCE=maintenance")
 	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public")
 	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
-	var violation error
-	if revalidatePage(t, cluster, date) == http.StatusNotModified {
-		violation = errors.New("the conditional request got 304")
-	}
-	knownbug.Expect(t, "a static file server confirms a cached page from a directory that a variable had selected", violation)
+	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
 }
 
 func TestPromotedRevisionConfirmsNoPageThatItsPredecessorWrote(t *testing.T) {
@@ -229,9 +249,40 @@ func TestDeployConfirmsNoPageWrittenDuringItsBuild(t *testing.T) {
 	date := deployWithSetup(t, cluster, directory, setupCommand, "--env=SOURCE=maintenance", fmt.Sprint("--env=WRITE_TIME=", buildTime+1))
 	cluster.RunCommand(t, "update", "site", "--env=SOURCE=public", fmt.Sprint("--env=WRITE_TIME=", buildTime))
 	require.Equal(t, "public", cluster.Get(t, "site", "/page.txt").Body)
+	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
+}
+
+func TestChangeKeepsValidationByEntityTagAndByLaterDate(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	cluster.RunCommand(t, "update", "site", "--env=NAME=value")
+	cluster.RunCommand(t, "traffic", "site", "r2=100")
+	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
+	require.Equal(t, http.StatusNotModified, revalidatePage(t, cluster, date))
+	require.Equal(t, http.StatusNotModified, revalidatePageByDate(t, cluster, time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)))
+}
+
+func TestDomainWithAnUnknownHistoryConfirmsNoEarlierDate(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1})
+	date := deployDatedPage(t, cluster, "1", 0)
+	require.Equal(t, http.StatusNotModified, revalidatePageByDate(t, cluster, date))
+	cluster.RunCommand(t, "domain", "add", "site", "shop.test")
+	require.Equal(t, http.StatusOK, revalidatePageByDate(t, cluster, date))
+}
+
+func TestCachedPageWithAnEqualSizeAndTimeIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster, directory := harness.StartCluster(t, harness.Options{Controllers: 1, Routers: 1, Hosts: 1}), t.TempDir()
+	writeDatedPage(t, filepath.Join(directory, "a"), "a", 0)
+	writeDatedPage(t, filepath.Join(directory, "b"), "b", 0)
+	date := deployWithSetup(t, cluster, directory, "cd $SOURCE", "--env=SOURCE=a")
+	cluster.RunCommand(t, "update", "site", "--env=SOURCE=b")
+	require.Equal(t, "b", cluster.Get(t, "site", "/page.txt").Body)
 	var violation error
 	if revalidatePage(t, cluster, date) == http.StatusNotModified {
 		violation = errors.New("the conditional request got 304")
 	}
-	knownbug.Expect(t, "a new revision confirms a page that its predecessor wrote after the new one's boot", violation)
+	knownbug.Expect(t, "a variable selects another file, for which the server derives the same ETag", violation)
 }
