@@ -71,8 +71,8 @@ const (
 type answer struct {
 	state nodeState
 	err   error
-	// isFiltered means that a router's cluster port refuses connections, and a firewall may be the
-	// cause: the router is on another machine, or its port for clients does not refuse them.
+	// isFiltered means that a node's cluster port refuses connections, and a firewall may be the cause: the
+	// port has a listener, or the node is a router on another machine or with an open port for clients.
 	isFiltered bool
 }
 
@@ -115,13 +115,18 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 		} else if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeFailedPrecondition {
 			last.state = stateRefused
 		}
-		isRefused := errors.Is(err, syscall.ECONNREFUSED)
-		if isRefused && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && !a.hasDialedLocalAddress(err) {
+		isRefused, localAddress := errors.Is(err, syscall.ECONNREFUSED), a.findDialedLocalAddress(err)
+		if isRefused && record.Node.Role == clusterv1.NodeRole_NODE_ROLE_ROUTER && localAddress == nil {
 			isRefused, last.isFiltered = false, true
 			last.err = fmt.Errorf("%w, so the router is stopped or a firewall rejects this controller; start it, allow this controller, or run cirrus node remove", err)
 		} else if address := record.Node.ClientAddress; isRefused && address != "" && !isRefusingConnections(ctx, address) {
 			isRefused, last.isFiltered = false, true
 			last.err = fmt.Errorf("%w, but %s does not refuse connections, so a firewall may reject this controller", err, address)
+		} else if isRefused && localAddress != nil {
+			if listenerErr := checkNoListener(localAddress); listenerErr != nil {
+				isRefused, last.isFiltered = false, true
+				last.err = fmt.Errorf("%w, but %w, so a firewall may reject this controller", err, listenerErr)
+			}
 		}
 		a.answers.Store(name, last)
 		if err == nil { // The node is about to restart or to register.
@@ -143,18 +148,20 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 	}
 }
 
-// hasDialedLocalAddress reports whether dialErr is the failure of a connection to this machine.
-func (a *Announcer) hasDialedLocalAddress(dialErr error) bool {
+// findDialedLocalAddress returns nil unless dialErr is the failure of a connection to this machine.
+func (a *Announcer) findDialedLocalAddress(dialErr error) *net.TCPAddr {
 	var opErr *net.OpError
 	if !errors.As(dialErr, &opErr) {
-		return false
+		return nil
 	}
 	isLocal := a.isLocalIP
 	if isLocal == nil {
 		isLocal = isLocalIP
 	}
-	address, isTCP := opErr.Addr.(*net.TCPAddr)
-	return isTCP && isLocal(address.IP)
+	if address, isTCP := opErr.Addr.(*net.TCPAddr); isTCP && isLocal(address.IP) {
+		return address
+	}
+	return nil
 }
 
 func isLocalIP(ip net.IP) bool {

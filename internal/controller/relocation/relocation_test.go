@@ -98,13 +98,13 @@ func TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped(t *testing.T) {
 	t.Parallel()
 	s, ip := storetest.Open(t), controllertest.NewLoopbackIP()
 	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
-	// A port without a listener gives the same ECONNREFUSED as a firewall's reject rule.
+	// A port without a listener looks like one that NAT forwards to another network namespace, and that a firewall rejects.
 	storetest.Put(t, s, s.FormerNodes, "filtered", &clusterv1.FormerNodeRecord{Node: &clusterv1.NodeEndpoint{
 		Name: "filtered", Role: clusterv1.NodeRole_NODE_ROLE_ROUTER, ClusterAddress: ip + ":1", ClientAddress: ip + ":2",
 	}})
 	announcer := &Announcer{Store: s, Identity: pkitest.NewIssuer(t)(pki.RoleController, "controller"), ListControllers: func() []string { return nil }}
 	go func() { _ = announcer.Run(t.Context()) }()
-	knownbug.ExpectInAnyAttempt(t, "a local router whose firewall rejects both ports counts as stopped", func() error {
+	knownbug.ExpectInAnyAttempt(t, "a local router behind NAT whose firewall rejects both ports counts as stopped", func() error {
 		for deadline := time.Now().Add(3 * membership.DefaultTiming().FenceDelay()); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
 			if s.FormerNodes.Get("filtered").IsStopped {
 				return errors.New("IsStopped is set without any evidence but ECONNREFUSED")
