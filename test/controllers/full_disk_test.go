@@ -1,10 +1,12 @@
 package controllers_test
 
 import (
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -77,4 +79,35 @@ func TestHostIsUpgradedOnAFullDisk(t *testing.T) {
 	site.executable = ""
 	host.startProcess()
 	host.waitUntilReady()
+}
+
+func TestRouterWithAFullDiskRenewsItsCertificate(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	router := site.createJoinedMachine(pki.RoleRouter, "router-0")
+	fillDisk := router.moveToSmallDisk()
+	authority, err := pki.LoadAuthority(site.controllers[0].dataDir)
+	require.NoError(t, err)
+	identity, err := pki.Load(router.dataDir)
+	require.NoError(t, err)
+	key, err := pki.GenerateKey()
+	require.NoError(t, err)
+	certificatePEM, err := authority.Sign(identity.Peer, key.Public(), 4*time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, identity.Replace(certificatePEM, key))
+	// The first start allocates the router's files. Without a controller it cannot renew.
+	killMachines(site.controllers[0])
+	router.startProcess()
+	harness.WaitUntil(t, "the router answers", func() bool { return router.readReadiness() != "" })
+	fillDisk()
+
+	site.controllers[0].startProcess()
+	harness.WaitUntil(t, "the stored certificate is renewed", func() bool {
+		keyPair, err := tls.LoadX509KeyPair(pki.KeyPairPath(router.dataDir), pki.KeyPairPath(router.dataDir))
+		return err == nil && time.Until(keyPair.Leaf.NotAfter) > pki.CertificateLifetime/2
+	})
+	killMachines(router)
+	fillDisk()
+	_, err = pki.Load(router.dataDir)
+	require.NoError(t, err)
 }

@@ -121,13 +121,23 @@ func (i *Identity) Certificate() *x509.Certificate {
 	return i.keyPair.Load().Leaf
 }
 
-// Replace stores a renewed key pair. Configurations returned earlier use it for new handshakes.
+// Replace stores a renewed key pair. Configurations returned earlier use it
+// for new handshakes, also if the write fails.
 func (i *Identity) Replace(certificatePEM []byte, key crypto.Signer) error {
 	keyPair, err := writeKeyPair(i.dataDir, certificatePEM, key)
-	if err == nil {
+	if keyPair != nil {
 		i.keyPair.Store(keyPair)
 	}
 	return err
+}
+
+// OverwriteKeyPair stores a key pair for which Replace has found no space. It is not atomic.
+func (i *Identity) OverwriteKeyPair(certificatePEM []byte, key crypto.Signer) error {
+	keyPEM, err := encodeKey(key)
+	if err != nil {
+		return err
+	}
+	return checkedfile.OverwriteText(KeyPairPath(i.dataDir), slices.Concat(certificatePEM, keyPEM))
 }
 
 // ErrRoleNotAllowed is the handshake error for a valid node of the wrong role.

@@ -3,7 +3,9 @@ package renewal
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -12,6 +14,9 @@ import (
 const (
 	checkInterval = time.Hour
 	retryInterval = 5 * time.Second
+	// overwritePeriod is the last part of the stored certificate's lifetime. Only then is
+	// it overwritten in place on a full disk, since a power loss can tear that write.
+	overwritePeriod = 30 * 24 * time.Hour
 )
 
 // SignFunc returns the node's PEM certificate for a public key in PKIX form.
@@ -19,12 +24,15 @@ type SignFunc func(ctx context.Context, publicKey []byte) ([]byte, error)
 
 // Run keeps the certificate of identity valid, and returns nil when ctx ends. Open connections are not affected.
 func Run(ctx context.Context, identity *pki.Identity, sign SignFunc) error {
+	stored := identity.Certificate() // After a failed write, identity has a newer certificate than the disk.
 	for {
-		delay, certificate := checkInterval, identity.Certificate()
-		if time.Until(certificate.NotAfter) < certificate.NotAfter.Sub(certificate.NotBefore)/2 {
-			if err := renewCertificate(ctx, identity, sign); err != nil {
-				slog.Warn("cannot renew the node's certificate", "expiry", certificate.NotAfter, "error", err)
+		delay := checkInterval
+		if time.Until(stored.NotAfter) < stored.NotAfter.Sub(stored.NotBefore)/2 {
+			if err := renewCertificate(ctx, identity, sign, stored.NotAfter); err != nil {
+				slog.Warn("cannot renew the node's certificate", "expiry", stored.NotAfter, "error", err)
 				delay = retryInterval
+			} else {
+				stored = identity.Certificate()
 			}
 		}
 		select {
@@ -35,7 +43,7 @@ func Run(ctx context.Context, identity *pki.Identity, sign SignFunc) error {
 	}
 }
 
-func renewCertificate(ctx context.Context, identity *pki.Identity, sign SignFunc) error {
+func renewCertificate(ctx context.Context, identity *pki.Identity, sign SignFunc, storedExpiry time.Time) error {
 	key, publicKey, err := pki.GenerateKeyPair()
 	if err != nil {
 		return err
@@ -44,5 +52,9 @@ func renewCertificate(ctx context.Context, identity *pki.Identity, sign SignFunc
 	if err != nil {
 		return err
 	}
-	return identity.Replace(certificatePEM, key)
+	err = identity.Replace(certificatePEM, key)
+	if (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) && time.Until(storedExpiry) < overwritePeriod {
+		return identity.OverwriteKeyPair(certificatePEM, key)
+	}
+	return err
 }
