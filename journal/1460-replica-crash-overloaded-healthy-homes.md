@@ -8,6 +8,8 @@
 
 **Not tried.** Refusing a resume only after a possible failover needs evidence from each router.
 
-**Tests.** `TestFailedReplicaDelaysAtMostOneResume`. `TestWakeDoesNotOvertakeADelayedStartNotice` now ends each partition before the wake.
+**Tests.** `TestFailedReplicaDelaysAtMostOneResume`. `TestWakeDoesNotOvertakeADelayedStartNotice` now ends each partition before the wake. `TestSuspendedInstanceResumesAfterAReplicasCrash` kills a real host, and fails at the commit before the fix.
+
+Five parts of the fix were disabled one at a time. The unit tests caught four: the resume without an answer, the single wait, the skipping of dead hosts and the repeated query. A wait of 1 s passed, because the test derived its expectation from the constant. It now expects 200 ms.
 
 **Cost.** The first wakes after a replica's failure wait up to 200 ms. Two bugs are open again, and marked as known: `TestWakeDoesNotMissAStartOnAnUnreachableHost` and `TestWakeDoesNotMissAStartOnAHostThatHasExited`.

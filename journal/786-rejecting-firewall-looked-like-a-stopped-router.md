@@ -12,4 +12,6 @@
 
 **Cost.** After a restore or recovery, a stopped router on another machine is treated like one whose machine is off. It blocks changes until it starts or is removed. If a host is missing too, the hosts that have moved wait.
 
-**Open.** Refusals from the controller's own machine still count, so that a restore on a single machine needs no removals. A firewall that rejects local connections defeats that: `TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped`. Reading the kernel's list of listeners was not tried.
+**Third fix.** Refusals from the controller's own machine still count, so that a restore on a single machine needs no removals. A firewall that rejected local connections defeated that. Now a local node is not stopped while `/proc/self/net/tcp` or `tcp6` has a listener for its cluster address, or cannot be read. A trial `bind` was not used, since it could make a starting node fail. `TestLocalRouterWithAListenerIsNotStopped` fails without the fix. Its listeners refuse connections because they are bound to an absent interface.
+
+**Open.** Those tables cover only the controller's network namespace, and only Linux has them. A router in another namespace, whose local ports NAT forwards and a firewall rejects, still looks stopped: `TestRefusedConnectionsAloneDoNotProveThatARouterHasStopped`.

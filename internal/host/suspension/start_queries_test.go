@@ -97,7 +97,7 @@ func TestStartQueryAllowsAResume(t *testing.T) {
 	})
 }
 
-const startQueryTimeout = maxStartQueryCount * startQueryInterval
+const startQueryTimeout = 200 * time.Millisecond
 
 // restartOtherHost discards the state of the other host.
 func (p *hostPair) restartOtherHost() {
