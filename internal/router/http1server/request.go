@@ -88,6 +88,7 @@ func (c *connection) startExchange(request *http1.Request, route routing.Route, 
 	c.request = requestFlags{
 		isHTTP10:       request.MinorVersion == 0,
 		isHead:         request.IsHead(),
+		isWebSocket:    bytes.EqualFold(request.GetValue(http1.FieldUpgrade), []byte("websocket")),
 		isLast:         request.Close,
 		awaitsContinue: request.ExpectContinue,
 	}

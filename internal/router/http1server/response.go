@@ -47,6 +47,9 @@ func (c *connection) writeHeadText(text []byte) {
 func (c *connection) startTunnel() {
 	c.state, c.framing, c.body = stateTunnel, framingIdentity, http1.NewCloseDelimitedDecoder()
 	c.request.closesConnection = true
+	if !c.request.isWebSocket { // A missing close frame shows a truncation, and a reset could discard that frame.
+		c.setResetOnClose(true)
+	}
 	c.conn.ResumeRead()
 	if c.isEOF {
 		c.exchange.EndBody(nil)
@@ -79,7 +82,7 @@ func (c *connection) shouldCloseAfterResponse() bool {
 }
 
 // setResetOnClose has the kernel reset the connection if this process dies. Its
-// usual FIN would make a truncated close-delimited body look complete.
+// usual FIN would make a truncated close-delimited body or tunnel look complete.
 func (c *connection) setResetOnClose(isEnabled bool) {
 	c.resetsOnClose = isEnabled
 	var linger unix.Linger

@@ -35,11 +35,13 @@ type Closer struct {
 
 // Close takes over conn, on its loop, and closes it once the client has acknowledged its
 // output. If expectsInput, it also waits for the client's FIN. onSent, which may be nil,
-// runs before the close if the kernel has accepted all output. projectCharge is released at the close.
+// runs as soon as the kernel has accepted all output. projectCharge is released at the close.
 func (c *Closer) Close(conn *reactor.Conn, projectCharge quota.Charge, expectsInput bool, onSent func()) {
 	closing := &connection{closer: c, conn: conn, projectCharge: projectCharge, onSent: onSent, expectsInput: expectsInput, startTime: conn.Loop().Now()}
 	conn.SetHandler(closing)
-	if conn.Flush(); expectsInput {
+	conn.Flush()
+	closing.reportSent()
+	if expectsInput {
 		conn.CloseWrite()
 	}
 	conn.ResumeRead()
@@ -88,6 +90,7 @@ type connection struct {
 }
 
 func (c *connection) closeOrWait() {
+	c.reportSent()
 	if !c.expectsInput && c.conn.Buffered() == 0 {
 		c.awaitAcknowledgement()
 		return
@@ -106,7 +109,6 @@ func (c *connection) awaitAcknowledgement() {
 	}
 	if c.sentTime == 0 {
 		c.sentTime = loop.Now()
-		c.reportSent()
 		c.conn.CloseWrite()
 	}
 	loop.StartTimer(&c.timer, min(max(loop.Now()-c.sentTime, minPollInterval), maxPollInterval), reactor.TimerFunc(c.closeOrWait))
@@ -117,7 +119,7 @@ func (c *connection) mayExtendTimeout() bool {
 }
 
 func (c *connection) reportSent() {
-	if c.onSent != nil {
+	if c.onSent != nil && c.conn.Buffered() == 0 && !c.conn.IsClosed() {
 		c.onSent()
 		c.onSent = nil
 	}
