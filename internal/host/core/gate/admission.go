@@ -19,7 +19,7 @@ const relayCPUTime = 100 * time.Microsecond
 func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Decision {
 	lease := g.leases.allocate()
 	lease.service = service
-	lease.session, lease.stream = request.Session, request.Stream
+	lease.session, lease.stream, lease.domain = request.Session, request.Stream, request.Domain
 	lease.requestedRevision, lease.isPreview = request.Revision, request.IsPreview
 	lease.arrivedAt, lease.acquiredAt = now-request.Age, now
 	g.countArrivals(service, &request, now)
@@ -27,7 +27,7 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	if !g.CanAdmit(now) {
 		return g.rejectLease(lease, failure.Unavailable, now)
 	}
-	if request.Domain != "" && !service.Record.Domains[request.Domain] {
+	if lease.hasUnlistedDomain() {
 		// Either the router or this host is stale. The router retries, and resolves the domain again.
 		return g.rejectLease(lease, failure.Unavailable, now)
 	}
@@ -63,6 +63,10 @@ func (g *Gate) Acquire(service *Service, request Request, now time.Duration) Dec
 	}
 	g.waiterCount++
 	return g.startWaiting(lease, now)
+}
+
+func (l *lease) hasUnlistedDomain() bool {
+	return l.domain != "" && !l.service.Record.Domains[l.domain]
 }
 
 // chooseRevision returns nil if no revision may serve the request.
@@ -190,6 +194,17 @@ func (g *Gate) detachLease(lease *lease) {
 func (g *Gate) rejectAll(waiters *leaseList, code failure.Code, now time.Duration) {
 	for waiters.head != nil {
 		g.rejectWaiter(waiters.head, code, now)
+	}
+}
+
+// rejectUnlistedDomains returns to their routers the waiters whose custom domain the service has lost.
+func (g *Gate) rejectUnlistedDomains(waiters *leaseList, now time.Duration) {
+	for lease := waiters.head; lease != nil; {
+		next := lease.next
+		if lease.hasUnlistedDomain() {
+			g.rejectWaiter(lease, failure.Unavailable, now)
+		}
+		lease = next
 	}
 }
 

@@ -19,6 +19,7 @@ type lease struct {
 
 	session           SessionID
 	stream            uint64
+	domain            string // session.Acquire.Domain
 	requestedRevision naming.Revision
 	isRamped          bool // applyRamp chose requestedRevision, which therefore does not count as superseded
 	isPreview         bool

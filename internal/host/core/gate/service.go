@@ -61,8 +61,14 @@ func (g *Gate) SetRecord(service *Service, record Record, now time.Duration) {
 	service.grant.IsWholeCap = service.grant.IsWholeCap && service.grant.Slots == record.Cap
 	isRecreated := record.FirstRevision != service.Record.FirstRevision
 	service.Record = record
-	if isRecreated && service.activity != nil {
-		service.releaseOrphanedSlots()
+	if activity := service.activity; activity != nil {
+		if isRecreated {
+			service.releaseOrphanedSlots()
+		}
+		g.rejectUnlistedDomains(&activity.slotQueue, now)
+		for _, pool := range activity.pools {
+			g.rejectUnlistedDomains(&pool.waiters, now)
+		}
 	}
 	g.startRamp(service, now)
 	g.updateService(service, now)

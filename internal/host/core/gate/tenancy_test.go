@@ -2,6 +2,7 @@ package gate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,33 @@ func TestGateAdmitsOnlyListedDomains(t *testing.T) {
 	for _, request := range []Request{{Acquire: session.Acquire{Domain: "moved.test"}}, {Acquire: session.Acquire{Domain: "moved.test", Revision: 1}}} {
 		require.Equal(t, failure.Unavailable, f.Acquire(f.service, request, f.now).Code)
 	}
+}
+
+func TestRemovalOfADomainRejectsItsWaitingRequests(t *testing.T) {
+	f := newFixture(t, 3, 10)
+	f.service.Record.QueueTimeout = time.Minute
+	f.service.Record.Domains = map[string]bool{"moved.test": true, "shop.test": true}
+	for range 2 { // The first three requests wait for an instance, and the others for a slot.
+		for _, domain := range []string{"", "moved.test", "shop.test"} {
+			require.Equal(t, Pending, f.Acquire(f.service, Request{Acquire: session.Acquire{Domain: domain}}, f.now).Status)
+		}
+	}
+	record := f.service.Record
+	record.Generation, record.Domains = 2, map[string]bool{"shop.test": true}
+	f.SetRecord(f.service, record, f.now)
+	f.requireRejections(2, failure.Unavailable)
+
+	f.finishRestores(failure.None)
+	var leasedDomains []string
+	for len(f.output.Decisions) > 0 {
+		for _, decision := range f.takeDecisions() {
+			require.Equal(t, Leased, decision.Status)
+			leasedDomains = append(leasedDomains, f.leases.find(decision.Lease).domain)
+			f.Release(decision.Lease, Completed, f.now)
+		}
+	}
+	require.Equal(t, []string{"", "shop.test", "", "shop.test"}, leasedDomains)
+	f.requireDormant()
 }
 
 func TestRecreatedServiceHasItsOwnCap(t *testing.T) {
