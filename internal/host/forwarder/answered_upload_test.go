@@ -106,8 +106,11 @@ func TestUploadThatAnH2CAppRefusesAndLeavesOpenEnds(t *testing.T) {
 		upload.writeBody(make([]byte, h2cDefaultWindow+1))
 	}
 	finished.endBody("")
+	paused := f.startCall("app", chunkedHead)
+	paused.writeBody([]byte("a")) // within the app's window, so the host waits only for the client
 	finished.waitForEnd().requireComplete(t, "")
 	unfinished.waitForEnd().requireComplete(t, "")
+	paused.waitForEnd().requireComplete(t, "")
 }
 
 // serveUploadsWithoutClosing answers each upload at its end, and only reports a GOAWAY.
