@@ -10,4 +10,4 @@
 
 **Test.** `TestJoinSkipsARevisionOnlyIfNoNodeHasIt`.
 
-**Cost.** The removal of a host that still has such a revision waits for a new deploy, the service's deletion or SIGTERM.
+**Cost.** The removal of a host that still has such a revision waits for a new deploy, the service's deletion or SIGTERM. [1603](1603-corrupt-blob-blocked-a-removal.md) limits that to shards with fewer than two other copies.

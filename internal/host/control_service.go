@@ -168,5 +168,6 @@ func (s *controlService) ListFailedRebuilds(context.Context, *connect.Request[ho
 	if !s.hasTriedServices.Load() {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the host is still preparing its snapshots"))
 	}
-	return connect.NewResponse(&hostv1.ListFailedRebuildsResponse{ServiceKeys: s.provisioner.ListFailedRebuilds()}), nil
+	failedKeys, uncopiedKeys := s.provisioner.ListMissingServices()
+	return connect.NewResponse(&hostv1.ListFailedRebuildsResponse{ServiceKeys: failedKeys, UncopiedServiceKeys: uncopiedKeys}), nil
 }

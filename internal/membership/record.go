@@ -102,7 +102,7 @@ type Record struct {
 	DrainsForProblem bool
 	// LacksSnapshots means that the host is still replacing the snapshots that it lost before its start.
 	LacksSnapshots bool
-	// LacksDiskSpace means that the host's last attempt to copy a shard failed because its disk is full.
+	// LacksDiskSpace means that the host's last attempt to copy a shard failed because its disk is full, or because no controller has a blob.
 	LacksDiskSpace bool
 	// DrainRequested and RemovalRequested are set by an operator and outlive the process.
 	DrainRequested   bool

@@ -2066,10 +2066,13 @@ func (*ListFailedRebuildsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListFailedRebuildsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ServiceKeys   []string               `protobuf:"bytes,1,rep,name=service_keys,json=serviceKeys,proto3" json:"service_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The services whose app has failed to boot.
+	ServiceKeys []string `protobuf:"bytes,1,rep,name=service_keys,json=serviceKeys,proto3" json:"service_keys,omitempty"`
+	// The services whose copy is in progress or has failed for another reason, such as a full disk.
+	UncopiedServiceKeys []string `protobuf:"bytes,2,rep,name=uncopied_service_keys,json=uncopiedServiceKeys,proto3" json:"uncopied_service_keys,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ListFailedRebuildsResponse) Reset() {
@@ -2105,6 +2108,13 @@ func (*ListFailedRebuildsResponse) Descriptor() ([]byte, []int) {
 func (x *ListFailedRebuildsResponse) GetServiceKeys() []string {
 	if x != nil {
 		return x.ServiceKeys
+	}
+	return nil
+}
+
+func (x *ListFailedRebuildsResponse) GetUncopiedServiceKeys() []string {
+	if x != nil {
+		return x.UncopiedServiceKeys
 	}
 	return nil
 }
@@ -2288,9 +2298,10 @@ const file_host_v1_host_proto_rawDesc = "" +
 	"\x13compatibility_class\x18\x05 \x01(\tR\x12compatibilityClass\"Q\n" +
 	"\x17RebuildSnapshotResponse\x126\n" +
 	"\afailure\x18\x01 \x01(\v2\x1c.cirrus.host.v1.BuildFailureR\afailure\"\x1b\n" +
-	"\x19ListFailedRebuildsRequest\"?\n" +
+	"\x19ListFailedRebuildsRequest\"s\n" +
 	"\x1aListFailedRebuildsResponse\x12!\n" +
-	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys2\xe1\x06\n" +
+	"\fservice_keys\x18\x01 \x03(\tR\vserviceKeys\x122\n" +
+	"\x15uncopied_service_keys\x18\x02 \x03(\tR\x13uncopiedServiceKeys2\xe1\x06\n" +
 	"\vHostService\x12\\\n" +
 	"\rBuildSnapshot\x12$.cirrus.host.v1.BuildSnapshotRequest\x1a%.cirrus.host.v1.BuildSnapshotResponse\x12h\n" +
 	"\x11ReplicateSnapshot\x12(.cirrus.host.v1.ReplicateSnapshotRequest\x1a).cirrus.host.v1.ReplicateSnapshotResponse\x12k\n" +

@@ -106,17 +106,17 @@ func (p *Pool) SelectActive(names []string) []*hostv1.Peer {
 	return peers
 }
 
-// ListFailedRebuilds returns the services whose app the named host cannot boot. A host of an earlier release reports none.
-func (p *Pool) ListFailedRebuilds(ctx context.Context, name string) (serviceKeys []string, err error) {
+// ListFailedRebuilds returns the services whose files the named host lacks. A host of an earlier release reports none.
+func (p *Pool) ListFailedRebuilds(ctx context.Context, name string) (report *hostv1.ListFailedRebuildsResponse, err error) {
 	err = p.Call(ctx, name, func(ctx context.Context, client Client) error {
 		response, err := client.ListFailedRebuilds(ctx, connect.NewRequest(&hostv1.ListFailedRebuildsRequest{}))
 		if err == nil {
-			serviceKeys = response.Msg.ServiceKeys
+			report = response.Msg
 		}
 		return err
 	})
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return nil, nil
 	}
-	return serviceKeys, err
+	return report, err
 }

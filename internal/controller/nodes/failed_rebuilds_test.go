@@ -3,11 +3,14 @@ package nodes
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/internal/controller/store"
 	"cirrus.example/cirrus/internal/controller/store/storetest"
 	"cirrus.example/cirrus/internal/membership"
@@ -35,12 +38,12 @@ func TestRemovalKeepsTheOnlyHostThatCanStartAService(t *testing.T) {
 		{failingHosts: []string{"first", "second", "removed"}},
 	} {
 		putHost(t, s, "removed", membership.Active)
-		service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) ([]string, error) {
+		service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) (*hostv1.ListFailedRebuildsResponse, error) {
 			if name == scenario.unreachableHost {
 				return nil, context.DeadlineExceeded
 			}
 			if slices.Contains(scenario.failingHosts, name) {
-				return []string{"web.shop"}, nil
+				return &hostv1.ListFailedRebuildsResponse{ServiceKeys: []string{"web.shop"}}, nil
 			}
 			return nil, nil
 		}})
@@ -60,9 +63,9 @@ func TestRemovalIsRefusedIfNoSuccessorAnswers(t *testing.T) {
 	putHost(t, s, "successor", membership.Active)
 	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), &clusterv1.ShardRecord{Replicas: []string{"removed", "successor"}})
 	var queryError error
-	service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) ([]string, error) {
+	service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) (*hostv1.ListFailedRebuildsResponse, error) {
 		if name == "successor" {
-			return []string{"web.shop"}, queryError
+			return &hostv1.ListFailedRebuildsResponse{ServiceKeys: []string{"web.shop"}}, queryError
 		}
 		return nil, nil
 	}})
@@ -71,4 +74,51 @@ func TestRemovalIsRefusedIfNoSuccessorAnswers(t *testing.T) {
 	queryError = context.DeadlineExceeded
 	require.ErrorIs(t, service.requestRemoval(t.Context(), "removed", false), errOnlyCopy)
 	require.True(t, store.IsInService(s.Nodes.Get("removed")))
+}
+
+// openStoreWithShard returns a store that has only shard, and an active host for each of its replicas.
+func openStoreWithShard(t *testing.T, shard *clusterv1.ShardRecord) *store.Store {
+	s := storetest.Open(t)
+	require.NoError(t, s.CreateCluster(t.Context(), "localhost", 1))
+	for _, name := range shard.Replicas {
+		putHost(t, s, name, membership.Active)
+	}
+	storetest.Put(t, s, s.Shards, store.FormatShardKey(0), shard)
+	return s
+}
+
+func TestDrainAndRemovalWaitForASuccessorThatMissedADeploy(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithShard(t, &clusterv1.ShardRecord{Replicas: []string{"source", "full"}})
+	var hasCopied atomic.Bool
+	var queryCount atomic.Int32
+	service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) (*hostv1.ListFailedRebuildsResponse, error) {
+		if name != "full" || hasCopied.Load() {
+			return &hostv1.ListFailedRebuildsResponse{}, nil
+		}
+		queryCount.Add(1)
+		return &hostv1.ListFailedRebuildsResponse{UncopiedServiceKeys: []string{"web.shop"}}, nil
+	}})
+	err := service.requestRemoval(t.Context(), "source", false)
+	require.ErrorIs(t, err, errOnlyCopy)
+	require.ErrorContains(t, err, "web.shop")
+
+	result := make(chan error, 1)
+	go func() { result <- service.DrainNode(t.Context(), "source", true) }()
+	require.Eventually(t, func() bool { return queryCount.Load() >= 3 || len(result) > 0 }, time.Minute, time.Millisecond)
+	require.True(t, store.IsInService(s.Nodes.Get("source")))
+	hasCopied.Store(true)
+	require.NoError(t, <-result)
+}
+
+func TestRemovalWaitsForAMissedDeployOnlyToKeepTwoCopies(t *testing.T) {
+	t.Parallel()
+	s := openStoreWithShard(t, &clusterv1.ShardRecord{Replicas: []string{"source", "full", "other"}})
+	service := New(s, Config{ListFailedRebuilds: func(_ context.Context, name string) (*hostv1.ListFailedRebuildsResponse, error) {
+		return &hostv1.ListFailedRebuildsResponse{UncopiedServiceKeys: map[string][]string{"full": {"web.shop"}}[name]}, nil
+	}})
+	require.ErrorIs(t, service.requestRemoval(t.Context(), "source", false), errOnlyCopy)
+	require.NoError(t, service.checkFailedRebuilds(t.Context(), "full"), "the full host has no copy to lose")
+	putHost(t, s, "spare", membership.Active)
+	require.NoError(t, service.requestRemoval(t.Context(), "source", false))
 }

@@ -60,6 +60,9 @@ func (s *Service) DrainNode(ctx context.Context, name string, draining bool) err
 			if err := s.expectSuccessors(txn, name); err != nil {
 				return err
 			}
+			if _, err := s.checkServiceCopies(ctx, name, 1); err != nil {
+				return err
+			}
 			return setDraining(txn, record)
 		})
 		if !errors.Is(err, ErrLastInService) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
@@ -32,6 +33,7 @@ const (
 // placementLoop applies placement.Plan for one term of leadership.
 type placementLoop struct {
 	*Service
+	verifier  *moveVerifier
 	histories map[string]*hostHistory
 	// hosts is the input of the last plan, and nodeRevisions the revision of each host's record in it.
 	hosts         []placement.Host
@@ -42,29 +44,34 @@ type placementLoop struct {
 	nextBalanceTime time.Time
 }
 
-func (s *Service) observePlacementInputs() {
-	wakeLoop := func() {
-		select {
-		case s.placementSignal <- struct{}{}:
-		default:
-		}
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
-	s.store.Nodes.Observe(func(string, *clusterv1.NodeRecord, *clusterv1.NodeRecord) { wakeLoop() })
+}
+
+func (s *Service) observePlacementInputs() {
+	s.store.Nodes.Observe(func(string, *clusterv1.NodeRecord, *clusterv1.NodeRecord) { sendSignal(s.placementSignal) })
 	s.store.Shards.Observe(func(_ string, previous, current *clusterv1.ShardRecord) {
 		// Homes change holders often, and that never calls for a new plan.
 		if previous.GetHome() != current.GetHome() || previous.GetStandby() != current.GetStandby() || previous.GetLeaving() != current.GetLeaving() ||
 			!slices.Equal(previous.GetReplicas(), current.GetReplicas()) || !slices.Equal(previous.GetJoining(), current.GetJoining()) {
 			s.hasShardChanged.Store(true)
-			wakeLoop()
+			sendSignal(s.placementSignal)
 		}
 	})
 }
 
 func newPlacementLoop(s *Service) *placementLoop {
-	return &placementLoop{Service: s, histories: map[string]*hostHistory{}, nodeRevisions: map[string]int64{}}
+	verifier := &moveVerifier{Service: s, movesChanged: make(chan struct{}, 1)}
+	return &placementLoop{Service: s, verifier: verifier, histories: map[string]*hostHistory{}, nodeRevisions: map[string]int64{}}
 }
 
 func (l *placementLoop) run(ctx context.Context) {
+	var verification sync.WaitGroup
+	defer verification.Wait()
+	verification.Go(func() { l.verifier.run(ctx) })
 	for ctx.Err() == nil {
 		start := time.Now()
 		planDuration, err := l.updatePlacement(ctx)
@@ -115,6 +122,7 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 	}
 	start = time.Now()
 	records := l.listShards()
+	l.verifier.setShards(records)
 	shards := make([]placement.Shard, len(records))
 	joiningCounts := map[string]int{}
 	for index, record := range records {
@@ -123,7 +131,7 @@ func (l *placementLoop) updatePlacement(ctx context.Context) (planDuration time.
 		}
 		shards[index] = placement.Shard{
 			Index: uint32(index), Replicas: record.GetReplicas(), Home: record.GetHome(), Standby: record.GetStandby(),
-			Joining: record.GetJoining(), Leaving: record.GetLeaving(), Holders: record.GetHolders(),
+			Joining: record.GetJoining(), Leaving: record.GetLeaving(), KeepsLeaving: l.verifier.mustKeepLeaving(record), Holders: record.GetHolders(),
 		}
 	}
 	for name, history := range l.histories {

@@ -48,7 +48,8 @@ func (s *Service) ConfirmReplicas(ctx context.Context, request *connect.Request[
 
 // hasUncopiedReplicas reports whether the named host has a caught-up replica of a shard that the hosts in
 // service have yet to copy. It also holds before the placement has chosen the new replicas.
-// A host that lacks the disk space for its copy counts only towards minRedundantCopyCount.
+// A host that lacks the disk space or a blob for its copy counts only towards minRedundantCopyCount.
+// If the host that replaces it fails too, the placement tries no third, so that count suffices.
 func (s *Service) hasUncopiedReplicas(hostName string) bool {
 	isInService, lacksDiskSpace, minCopyCount := map[string]bool{}, map[string]bool{}, 0
 	for _, record := range s.store.Nodes.List() {
@@ -59,12 +60,12 @@ func (s *Service) hasUncopiedReplicas(hostName string) bool {
 		}
 	}
 	for _, shard := range s.store.Shards.List() {
-		isSource, copyCount, targetCount := false, 0, len(isInService)
+		isSource, copyCount, failedCount := false, 0, 0
 		for _, name := range shard.Replicas {
 			switch {
 			case slices.Contains(shard.Joining, name):
-				if lacksDiskSpace[name] && targetCount > minRedundantCopyCount {
-					targetCount--
+				if lacksDiskSpace[name] {
+					failedCount++
 				}
 			case name == hostName:
 				isSource = true
@@ -72,6 +73,11 @@ func (s *Service) hasUncopiedReplicas(hostName string) bool {
 				copyCount++
 			}
 		}
+		capableCount := len(isInService) - failedCount
+		if failedCount > 1 && failedCount == len(shard.Joining) {
+			capableCount = 0
+		}
+		targetCount := max(capableCount, min(len(isInService), minRedundantCopyCount))
 		if isSource && copyCount < min(placement.ReplicaCount, max(targetCount, minCopyCount)) {
 			return true
 		}

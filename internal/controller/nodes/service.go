@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	hostv1 "cirrus.example/cirrus/api/host/v1"
 	"cirrus.example/cirrus/api/membership/v1/membershipv1connect"
 	"cirrus.example/cirrus/internal/cluster/node"
 	"cirrus.example/cirrus/internal/cluster/pki"
@@ -31,8 +32,8 @@ type Config struct {
 	ListPeers func() []string
 	// CheckRegistration, if set, returns an error while the named host must not register.
 	CheckRegistration func(hostName string) error
-	// ListFailedRebuilds, if set, returns the keys of the services whose app the named host cannot boot.
-	ListFailedRebuilds func(ctx context.Context, hostName string) ([]string, error)
+	// ListFailedRebuilds, if set, returns the services whose files the named host lacks. A nil response lists none.
+	ListFailedRebuilds func(ctx context.Context, hostName string) (*hostv1.ListFailedRebuildsResponse, error)
 	// IsUpgradeComplete, if set, reports whether every controller runs this release.
 	IsUpgradeComplete func(context.Context) bool
 	// Metrics may be nil.

@@ -68,6 +68,8 @@ type Shard struct {
 	Joining []string
 	// Leaving, unless empty, is the replica to drop once Joining is empty.
 	Leaving string
+	// KeepsLeaving is only an input. It postpones the drop of Leaving, which may have a service that another replica lacks.
+	KeepsLeaving bool
 	// Holders lists the hosts outside Replicas that may have grants or open
 	// requests. Plan adds dropped replicas, and removes only hosts that are
 	// Dead, Removed or replicas again.

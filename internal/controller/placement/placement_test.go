@@ -368,3 +368,32 @@ func BenchmarkPlan(b *testing.B) {
 	}
 	b.Run("500-fenced", measure)
 }
+
+func TestKeptLeavingReplicaDelaysNoRepair(t *testing.T) {
+	restarting := Host{Condition: Fenced, MayReturn: true}
+	for name, scenario := range map[string]struct {
+		// hosts has the states of host-0, which is leaving, and of the replicas after it.
+		hosts             []Host
+		expectedKept      bool
+		expectedLiveCount int
+	}{
+		"healthy":                 {expectedKept: true, expectedLiveCount: 4},
+		"restart":                 {hosts: []Host{restarting}, expectedKept: true, expectedLiveCount: 3},
+		"drain":                   {hosts: []Host{{Condition: Draining}}, expectedLiveCount: 3},
+		"two other replicas dead": {hosts: []Host{{}, {Condition: Dead}, {Condition: Dead}}, expectedKept: true, expectedLiveCount: 3},
+		"three failures":          {hosts: []Host{restarting, restarting, restarting}, expectedLiveCount: 2},
+	} {
+		c := newTestCluster(40, 1, 1)
+		c.shards[0] = Shard{Replicas: []string{"host-0", "host-1", "host-2", "host-3"}, Home: "host-1", Standby: "host-2", Leaving: "host-0"}
+		for index, host := range scenario.hosts {
+			c.hosts[index].Condition, c.hosts[index].MayReturn = host.Condition, host.MayReturn
+		}
+		for range 2 {
+			c.shards[0].KeepsLeaving = true
+			c.applyPlan()
+		}
+		replicas := c.shards[0].Replicas
+		require.Equal(t, scenario.expectedKept, slices.Contains(replicas, "host-0"), name)
+		require.Len(t, slices.DeleteFunc(replicas, func(name string) bool { return c.getHost(name).Condition != Available }), scenario.expectedLiveCount, name)
+	}
+}

@@ -54,6 +54,8 @@ type shard struct {
 	duties    [dutyCount]*host
 	leaving   *host
 	isChanged bool
+	// keptHost is the leaving host of the input, if Shard.KeepsLeaving is set.
+	keptHost *host
 }
 
 func newPlanner(hosts []Host, shards []Shard) *planner {
@@ -95,6 +97,9 @@ func newPlanner(hosts []Host, shards []Shard) *planner {
 			case input.Standby:
 				shard.assignDuty(standbyDuty, host)
 			}
+		}
+		if input.KeepsLeaving {
+			shard.keptHost = shard.leaving
 		}
 		shard.isChanged = false
 	}

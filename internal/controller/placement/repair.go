@@ -122,12 +122,17 @@ func (p *planner) markSurplus(s *shard) {
 	}
 }
 
+// isDropPostponed applies Shard.KeepsLeaving. A restarting replica is kept too, unless that would block replaceSecondFailure.
+func (p *planner) isDropPostponed(s *shard, r replica) bool {
+	return r.host == s.keptHost && !r.isJoining && (r.isLive() || (r.mayReturn && (!p.isMostlyLive || s.countLive() > 1)))
+}
+
 func (p *planner) dropReplicas(s *shard) {
 	isCatchingUp := slices.ContainsFunc(s.replicas, func(r replica) bool { return r.isJoining && s.isStaying(r) })
 	for {
 		worstIndex := -1
 		for index, r := range s.replicas {
-			if !s.isStaying(r) && (worstIndex < 0 || r.condition > s.replicas[worstIndex].condition) {
+			if !s.isStaying(r) && !p.isDropPostponed(s, r) && (worstIndex < 0 || r.condition > s.replicas[worstIndex].condition) {
 				worstIndex = index
 			}
 		}

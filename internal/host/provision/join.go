@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"cirrus.example/cirrus/internal/driver"
 )
 
@@ -30,7 +32,7 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 				confirmReplica(index)
 			} else {
 				retry = time.After(joinRetryInterval)
-				lacksDiskSpace = lacksDiskSpace || IsDiskFull(err)
+				lacksDiskSpace = lacksDiskSpace || IsDiskFull(err) || connect.CodeOf(err) == connect.CodeNotFound
 			}
 		}
 		expiry.Stop()
@@ -44,7 +46,8 @@ func (p *Provisioner) Run(ctx context.Context, confirmReplica func(shardIndexes 
 	}
 }
 
-// LacksDiskSpace reports whether a full disk made a copy fail in the last pass over the joining shards.
+// LacksDiskSpace reports whether a copy failed, in the last pass over the joining shards, for a reason that
+// only an operator can remove: a full disk, or a blob that no controller has intact.
 // It is false once the next pass has run for joinRetryInterval.
 func (p *Provisioner) LacksDiskSpace() bool { return p.lacksDiskSpace.Load() }
 

@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -34,4 +35,17 @@ func TestJoinSkipsARevisionOnlyIfNoNodeHasIt(t *testing.T) {
 		acquireAndRelease(t, source)
 		require.False(t, isPrepared(), "replica b of class %q can serve the revision", sourceClass)
 	}
+}
+
+func TestJoiningReplicaReportsACopyThatALostBlobBlocks(t *testing.T) {
+	cluster := newTestCluster(t)
+	acquireAndRelease(t, cluster.addHost("a", &fakedriver.Driver{}))
+	joining := cluster.addHost("c", &fakedriver.Driver{})
+	joining.config.Controllers = controllersWithoutBlobs{cluster}
+	var loop sync.WaitGroup
+	t.Cleanup(loop.Wait)
+	loop.Go(func() {
+		joining.Run(t.Context(), func(...uint32) { t.Error("host c confirmed a shard without its files") })
+	})
+	require.Eventually(t, joining.LacksDiskSpace, time.Minute, time.Millisecond)
 }

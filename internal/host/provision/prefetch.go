@@ -3,7 +3,9 @@ package provision
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -86,7 +88,7 @@ func (p *Provisioner) HasPendingSnapshots() bool {
 	return len(p.prefetchQueue.firstAttempts) > 0
 }
 
-// HasPendingFirstAttempts reports whether a service has not ended its first attempt, so that ListFailedRebuilds may lack it.
+// HasPendingFirstAttempts reports whether a service has not ended its first attempt.
 func (p *Provisioner) HasPendingFirstAttempts() bool {
 	p.prefetchQueue.mutex.Lock()
 	defer p.prefetchQueue.mutex.Unlock()
@@ -132,7 +134,7 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 				lastError = fmt.Errorf("%w: %w", errRevisionLost, err)
 			}
 			if DescribeBuildFailure(err) != nil {
-				p.failedPrefetches.Store(serviceKey, request)
+				p.failedPrefetches.Store(serviceKey, request.SnapshotKey)
 			}
 			// A build needs the controllers' blobs also for an extracted artifact, if that is corrupt or has no local manifest.
 			isArtifactUsable := p.hasArtifact(request) && connect.CodeOf(err) != connect.CodeNotFound
@@ -147,15 +149,42 @@ func (p *Provisioner) prefetchService(serviceKey string) (isSnapshotPending bool
 	return isSnapshotPending, lastError
 }
 
-// ListFailedRebuilds returns the keys of the services that lack a snapshot because their app has failed to boot.
-func (p *Provisioner) ListFailedRebuilds() (serviceKeys []string) {
-	for _, value := range p.failedPrefetches.Range {
-		// A wake may have built the snapshot since.
-		if request := value.(Request); p.verifySnapshot(request.SnapshotKey) != nil {
-			serviceKeys = append(serviceKeys, request.ServiceKey)
+// ListMissingServices returns the keys of the replicated services that lack the files of a revision with traffic:
+// in failedKeys if its app has failed to boot, and otherwise in uncopiedKeys.
+func (p *Provisioner) ListMissingServices() (failedKeys, uncopiedKeys []string) {
+	serviceKeys := p.prefetchQueue.listServices()
+	for serviceKey := range p.failedPrefetches.Range {
+		serviceKeys = append(serviceKeys, serviceKey.(string))
+	}
+	slices.Sort(serviceKeys)
+	for _, serviceKey := range slices.Compact(serviceKeys) {
+		// Since the last prefetch, a wake may have obtained the files, or the service may have been deleted.
+		snapshotKeys := p.listUnusableSnapshots(serviceKey)
+		if failedKey, hasFailed := p.failedPrefetches.Load(serviceKey); hasFailed && slices.Contains(snapshotKeys, failedKey.(string)) {
+			failedKeys = append(failedKeys, serviceKey)
+		} else if len(snapshotKeys) > 0 {
+			uncopiedKeys = append(uncopiedKeys, serviceKey)
 		}
 	}
-	return serviceKeys
+	return failedKeys, uncopiedKeys
+}
+
+func (q *prefetchQueue) listServices() []string {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.AppendSeq(slices.Collect(maps.Keys(q.retries)), maps.Keys(q.firstAttempts))
+}
+
+// listUnusableSnapshots returns the snapshot keys of a replicated service's revisions that have traffic, and lack the snapshot or the artifact.
+func (p *Provisioner) listUnusableSnapshots(serviceKey string) (snapshotKeys []string) {
+	revisions, shard := p.config.Catalog.FindService(serviceKey)
+	for _, revision := range revisions {
+		request := newPrefetchRequest(serviceKey, revision)
+		if revision.HasTraffic() && p.config.Catalog.IsReplica(shard) && (!p.hasArtifact(request) || p.verifySnapshot(request.SnapshotKey) != nil) {
+			snapshotKeys = append(snapshotKeys, request.SnapshotKey)
+		}
+	}
+	return snapshotKeys
 }
 
 func (p *Provisioner) hasArtifact(request Request) bool {

@@ -12,6 +12,8 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	clusterv1 "cirrus.example/cirrus/api/cluster/v1"
+	clusterclient "cirrus.example/cirrus/internal/cluster/client"
 	"cirrus.example/cirrus/internal/driver"
 	"cirrus.example/cirrus/internal/host/artifactcheck"
 	"cirrus.example/cirrus/internal/host/fakedriver"
@@ -152,8 +154,37 @@ func TestFailedRebuildIsListedUntilTheSnapshotExists(t *testing.T) {
 	failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: errDatabaseDown}
 	provisioner.config.Driver = failing
 	require.NoError(t, provisioner.prepareShard([]string{"web"}))
-	require.Equal(t, []string{"web"}, provisioner.ListFailedRebuilds())
+	requireMissingServices(t, provisioner, []string{"web"}, nil)
 	failing.isRepaired.Store(true)
 	require.NoError(t, provisioner.buildSnapshot(testRequest))
-	require.Empty(t, provisioner.ListFailedRebuilds())
+	requireMissingServices(t, provisioner, nil, nil)
+}
+
+func requireMissingServices(t *testing.T, provisioner *Provisioner, expectedFailedKeys, expectedUncopiedKeys []string) {
+	t.Helper()
+	failedKeys, uncopiedKeys := provisioner.ListMissingServices()
+	require.Equal(t, expectedFailedKeys, failedKeys)
+	require.Equal(t, expectedUncopiedKeys, uncopiedKeys)
+}
+
+func TestFailedRebuildOfADeletedServiceIsNotListed(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("c", &fakedriver.Driver{})
+	provisioner.config.Driver = &failingBuildDriver{Driver: provisioner.config.Driver, buildError: errDatabaseDown}
+	require.NoError(t, provisioner.prepareShard([]string{"web"}))
+	requireMissingServices(t, provisioner, []string{"web"}, nil)
+	provisioner.config.Catalog.Apply(&clusterclient.Update{Services: []*clusterv1.ServiceRecord{{Key: "web", Deleted: true}}})
+	requireMissingServices(t, provisioner, nil, nil)
+}
+
+func TestServiceIsListedAsUncopiedWhileTheDiskIsFull(t *testing.T) {
+	provisioner := newTestCluster(t).addHost("a", &fakedriver.Driver{})
+	failing := &failingBuildDriver{Driver: provisioner.config.Driver, buildError: syscall.ENOSPC}
+	provisioner.config.Driver = failing
+	provisioner.enqueuePrefetch("web")
+	requireMissingServices(t, provisioner, nil, []string{"web"})
+	require.Eventually(t, func() bool { return !provisioner.HasPendingFirstAttempts() }, time.Minute, time.Millisecond)
+	requireMissingServices(t, provisioner, nil, []string{"web"})
+	failing.isRepaired.Store(true)
+	require.Eventually(t, func() bool { return !provisioner.HasPendingSnapshots() }, time.Minute, time.Millisecond)
+	requireMissingServices(t, provisioner, nil, nil)
 }

@@ -79,7 +79,7 @@ type Provisioner struct {
 	snapshotFlights singleflight.Group
 	rebuildFlights  singleflight.Group
 	rebuildFailures rebuildFailures
-	// failedPrefetches has, by service key, the Request of a revision whose app failed to boot since the last successful prefetch.
+	// failedPrefetches has, by service key, the snapshot key of a revision whose app failed to boot since the last successful prefetch.
 	failedPrefetches sync.Map
 	rejectedKeys     sync.Map
 	buildSlots       *fairqueue.Queue

@@ -83,7 +83,7 @@ type HostServiceClient interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
-	// Returns the services whose snapshot the host lacks because their app has failed to boot.
+	// Returns the services that the host replicates, but whose snapshot or artifact it lacks.
 	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
@@ -235,7 +235,7 @@ type HostServiceHandler interface {
 	// ReplicateSnapshot makes the artifact and the snapshot durable on this host
 	// by copying. A host of another compatibility class builds its own snapshot.
 	ReplicateSnapshot(context.Context, *connect.Request[v1.ReplicateSnapshotRequest]) (*connect.Response[v1.ReplicateSnapshotResponse], error)
-	// Returns the services whose snapshot the host lacks because their app has failed to boot.
+	// Returns the services that the host replicates, but whose snapshot or artifact it lacks.
 	ListFailedRebuilds(context.Context, *connect.Request[v1.ListFailedRebuildsRequest]) (*connect.Response[v1.ListFailedRebuildsResponse], error)
 	// PrefetchArtifact makes an artifact durable on this host while another builds its snapshot.
 	PrefetchArtifact(context.Context, *connect.Request[v1.PrefetchArtifactRequest]) (*connect.Response[v1.PrefetchArtifactResponse], error)
