@@ -2,6 +2,7 @@ package forwarder
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -40,11 +41,14 @@ type h2cConn struct {
 	encoder    *hpack.Encoder
 	fieldBlock reactor.Buffer // the output of encoder
 
+	coalescingTimer coalescingTimer
+
 	streamID             uint32 // of the latest stream; zero before the preface
 	initialSendWindow    int64
 	connectionSendWindow int64
 	// connectionCredit counts the received bytes that no WINDOW_UPDATE has returned.
 	connectionCredit uint32
+	goAwayCode       http2.ErrCode // of a GOAWAY that does not by itself fail the exchange
 	hasGoAway        bool
 }
 
@@ -152,6 +156,7 @@ func (c *h2cConn) handleFrame(frame http2.Frame) error {
 		if c.exchange != nil && frame.LastStreamID < c.streamID {
 			return fmt.Errorf("the app sent GOAWAY with %v before it processed the request", frame.ErrCode)
 		}
+		c.goAwayCode = cmp.Or(c.goAwayCode, frame.ErrCode)
 	case *http2.PushPromiseFrame:
 		return errors.New("the app sent PUSH_PROMISE although push is disabled")
 	case *http2.WindowUpdateFrame:
@@ -203,6 +208,8 @@ func (c *h2cConn) OnError(err error) {
 		c.finishExchange()
 	} else if reset, isReset := errors.AsType[streamResetError](err); isReset {
 		c.failResetStream(reset)
+	} else if c.goAwayCode != http2.ErrCodeNo {
+		c.handleFailure(fmt.Errorf("the app sent GOAWAY with %v: %w", c.goAwayCode, err))
 	} else {
 		c.handleFailure(err)
 	}
@@ -240,6 +247,7 @@ func (c *h2cConn) finishExchange() {
 		!c.conn.HasPendingInput() && c.unconsumedBytes == 0
 	trailers := c.responseTrailers
 	c.requestBody.Reset()
+	c.stopCoalescingTimer()
 	c.h2cStream = h2cStream{}
 	c.completeExchange(trailers, isReusable)
 }

@@ -149,3 +149,17 @@ func TestUpgradeToAnAppWithoutHTTP1IsNotItsFailure(t *testing.T) {
 	require.Contains(t, response.cause, "accepts HTTP/1.1 beside h2c")
 	f.requireOutcome(OutcomeCanceled)
 }
+
+func TestH2CFailureNamesTheAppsGoAwayCode(t *testing.T) {
+	f := newFixture(t, ProtocolH2C)
+	started := f.startCall("app", getHead)
+	conn, err := f.instance.listener.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = io.ReadFull(conn, make([]byte, len(http2.ClientPreface)))
+	framer := http2.NewFramer(conn, nil)
+	require.NoError(t, errors.Join(err, framer.WriteSettings(), framer.WriteGoAway(1, http2.ErrCodeEnhanceYourCalm, nil), conn.(*net.TCPConn).CloseWrite()))
+	response := started.waitForEnd()
+	require.Equal(t, failure.InstanceFailed, response.resetCode)
+	require.Contains(t, response.cause, "GOAWAY with ENHANCE_YOUR_CALM")
+}

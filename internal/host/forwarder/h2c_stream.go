@@ -49,12 +49,18 @@ type h2cStream struct {
 	// forgotten the stream. Go's server takes such trailers for a connection error.
 	mayEndConnection bool
 	isAcknowledging  bool
+
+	previousFrameSize     int64 // of the request's latest DATA frame; zero before the first
+	dataFrameCount        int64 // of the request
+	hasRequestLength      bool
+	hasCoalescingTimedOut bool
 }
 
 // sendHead splits the head that the router has validated and formatted. With the
 // router's own fields, it may exceed the limits of http1.Request.Parse.
 func (c *h2cConn) sendHead(head *session.RequestHead) {
 	c.phase, c.isHeadMethod, c.isRequestClosed = phaseHead, head.IsHeadMethod, head.Framing == session.BodyNone
+	c.hasRequestLength = head.Framing == session.BodySized
 	method, rest, _ := strings.Cut(string(head.Text), " ")
 	target, rest, _ := strings.Cut(rest, " HTTP/1.1\r\nHost: ")
 	authority, fieldLines, _ := strings.Cut(rest, "\r\n")
@@ -122,12 +128,21 @@ func (c *h2cConn) writeRequestBody() {
 		if size <= 0 {
 			return
 		}
-		_ = c.framer.WriteData(c.streamID, false, c.requestBody.Bytes()[:size])
+		if c.shouldDelayFrame(size) {
+			c.startCoalescingTimer()
+			return
+		}
+		c.stopCoalescingTimer()
+		c.previousFrameSize = size
+		c.dataFrameCount++
+		// Servers accept a tiny frame that has END_STREAM.
+		c.isRequestClosed = c.hasRequestEnded && len(c.requestTrailers) == 0 && size == int64(c.requestBody.Len())
+		_ = c.framer.WriteData(c.streamID, c.isRequestClosed, c.requestBody.Bytes()[:size])
 		c.requestBody.Discard(int(size))
 		c.sendWindow, c.connectionSendWindow = c.sendWindow-size, c.connectionSendWindow-size
 		c.unconsumedBytes += int32(size)
 	}
-	if !c.hasRequestEnded {
+	if !c.hasRequestEnded || c.isRequestClosed {
 		return
 	}
 	c.isRequestClosed = true

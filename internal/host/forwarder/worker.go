@@ -22,6 +22,7 @@ type worker struct {
 	timeouts session.Timeouts
 
 	handlerLingerTimeout time.Duration
+	h2cCoalescingTimeout time.Duration
 
 	sessions       map[*routerSession]struct{}
 	isClosing      bool
@@ -66,6 +67,7 @@ func newWorker(loop *reactor.Loop, config Config, idleCount *atomic.Int32, linge
 		scratch:        make([]byte, 0, 1024),
 
 		handlerLingerTimeout: handlerLingerTimeout,
+		h2cCoalescingTimeout: h2cCoalescingTimeout,
 	}
 }
 
