@@ -90,6 +90,8 @@ type Exchange struct {
 	isPooled    bool // the client is a pooling proxy
 	isSent      bool
 	shouldClose bool
+	// hasNewRevision means that the last lease chose revision, instead of confirming it.
+	hasNewRevision bool
 }
 
 // Begin copies the request head. The caller then passes any part of the body

@@ -124,6 +124,7 @@ func (p *pendingRequest) handleLease(leased *session.Leased) {
 		return // the request travels during the restore, and stays in the buffer until it ends
 	}
 	e.session.optimisticDeadline = d.loop.Now() + optimisticPeriod
+	e.hasNewRevision = e.revision != leased.Revision
 	e.revision, e.shouldClose = leased.Revision, leased.IsSuperseded && !e.isPreview
 	p.lease = rewrite.Lease{Revision: leased.Revision, Instance: leased.Instance, WakeDuration: leased.WakeDuration}
 	e.client.OnLeased()

@@ -29,10 +29,11 @@ func (p *Pins) Get(route routing.Route) naming.Revision {
 	return p.others[route.Service]
 }
 
-// Add pins the service of an exchange that has got a lease.
+// Add pins the service of an exchange that has got a lease. It ignores one that has kept the
+// pin of its start, because another HTTP/2 stream may since have removed or replaced that pin.
 func (p *Pins) Add(exchange *Exchange) {
 	switch {
-	case !exchange.isPinned():
+	case !exchange.isPinned() || !exchange.hasNewRevision:
 	case p.firstService == "" || p.firstService == exchange.service:
 		p.firstService, p.firstRevision = exchange.service, exchange.revision
 	case p.others == nil:
