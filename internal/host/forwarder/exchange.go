@@ -184,6 +184,10 @@ func (e *exchange) startRelay(head *session.RequestHead) {
 	}
 	var err error
 	pool := e.router.getPool(e.endpoint)
+	// Some clients offer TLS (RFC 2817) with ordinary requests. A server may ignore the offer, and h2cConn.sendHead drops its fields.
+	if head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C && bytes.Contains(head.Text, []byte("\r\nUpgrade: TLS/")) {
+		head.Framing = session.BodyNone
+	}
 	// HTTP/2 has no Upgrade. Servers that offer WebSockets beside h2c accept HTTP/1.1 on the same port.
 	e.isProtocolOverridden = head.Framing == session.BodyUpgrade && e.endpoint.protocol == ProtocolH2C
 	if e.isProtocolOverridden {
