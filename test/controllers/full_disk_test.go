@@ -1,35 +1,46 @@
 package controllers_test
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cirrusv1 "cirrus.example/cirrus/api/cirrus/v1"
 	"cirrus.example/cirrus/internal/cluster/controllerlist"
 	"cirrus.example/cirrus/internal/cluster/pki"
 	"cirrus.example/cirrus/test/harness"
+	"cirrus.example/cirrus/test/harness/knownbug"
 )
 
-// moveToSmallDisk gives a node that has not started a file system of 16 MiB. It returns a function that takes all free blocks.
+// moveToSmallDisk gives a node that is not running a file system of 16 MiB, or 256 MiB for a controller.
+// It returns a function that takes all free blocks.
 func (m *machine) moveToSmallDisk() (fillDisk func()) {
 	t := m.site.t
 	if os.Geteuid() != 0 {
 		t.Skip("mounting a small file system needs root")
 	}
+	diskSize := 16 << 20
+	if m.role == pki.RoleController {
+		diskSize = 256 << 20 // etcd preallocates two log segments of 64 MB
+	}
 	require.NoError(t, os.Rename(m.dataDir, m.dataDir+".joined"))
 	require.NoError(t, os.Mkdir(m.dataDir, 0o700))
-	require.NoError(t, syscall.Mount("tmpfs", m.dataDir, "tmpfs", 0, "size=16m,mode=0700"))
+	require.NoError(t, syscall.Mount("tmpfs", m.dataDir, "tmpfs", 0, fmt.Sprintf("size=%d,mode=0700", diskSize)))
 	t.Cleanup(func() { require.NoError(t, syscall.Unmount(m.dataDir, syscall.MNT_DETACH)) })
 	require.NoError(t, os.CopyFS(m.dataDir, os.DirFS(m.dataDir+".joined")))
 	filler, err := os.Create(filepath.Join(m.dataDir, "filler"))
 	require.NoError(t, err)
 	t.Cleanup(func() { filler.Close() })
-	zeros := make([]byte, 16<<20)
+	zeros := make([]byte, diskSize)
 	return func() {
 		_, err := filler.Write(zeros)
 		require.ErrorIs(t, err, syscall.ENOSPC)
@@ -110,4 +121,25 @@ func TestRouterWithAFullDiskRenewsItsCertificate(t *testing.T) {
 	fillDisk()
 	_, err = pki.Load(router.dataDir)
 	require.NoError(t, err)
+}
+
+func TestControllerWithAFullDiskBecomesUnhealthy(t *testing.T) {
+	t.Parallel()
+	site := installCluster(t, "8")
+	controller := site.controllers[0]
+	controller.stopProcess(syscall.SIGTERM)
+	fillDisk := controller.moveToSmallDisk()
+	controller.startProcess()
+	controller.waitUntilReady()
+	fillDisk()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // four intervals of the disk probe
+	defer cancel()
+	_, err := site.newClient().CreateToken(ctx, &cirrusv1.CreateTokenRequest{Scope: "join-host"})
+	<-ctx.Done()
+	var violation error
+	if readiness := controller.readReadiness(); !strings.Contains(readiness, syscall.ENOSPC.Error()) {
+		violation = errors.Join(fmt.Errorf("/readyz returned %q, expected the disk's error", readiness), err)
+	}
+	knownbug.Expect(t, "a controller with a full disk stays ready or exits", violation)
 }
