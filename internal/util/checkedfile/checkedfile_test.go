@@ -80,3 +80,16 @@ func TestScrubberRepairsUnreadFile(t *testing.T) {
 		requireContent(t, os.ReadFile, path, token)
 	})
 }
+
+func TestScrubberRewritesTheSpareCopyAfterAnOverwrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "token")
+		require.NoError(t, WriteText(path, []byte("old")))
+		require.NoError(t, OverwriteText(path, []byte(token)))
+		go RunScrubber(t.Context(), filepath.Dir(path))
+		time.Sleep(scrubInterval)
+		synctest.Wait()
+		require.NoError(t, os.Truncate(path, 3))
+		requireContent(t, ReadText, path, token)
+	})
+}

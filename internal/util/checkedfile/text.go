@@ -45,11 +45,11 @@ func WriteText(path string, content []byte) error {
 }
 
 // OverwriteText is WriteText for a full disk. It reuses the blocks of an existing file, pads content with
-// newlines to that file's size, and deletes the spare copy. It is not atomic.
+// newlines to that file's size, and empties the spare copy, which RunScrubber rewrites. It is not atomic.
 func OverwriteText(path string, content []byte) error {
 	textMutex.Lock()
 	defer textMutex.Unlock()
-	if err := os.Remove(getSparePath(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := truncateFile(getSparePath(path)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
@@ -62,6 +62,15 @@ func OverwriteText(path string, content []byte) error {
 		_, err = file.Write(slices.Concat(content, padding))
 	}
 	return errors.Join(err, file.Sync(), file.Close(), atomicfile.SyncDirectory(filepath.Dir(path)))
+}
+
+// truncateFile durably frees the blocks of the file at path.
+func truncateFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // ReadText returns the content of a text file. It restores a corrupt file from the
