@@ -61,3 +61,11 @@ func TestLocalRouterWithAListenerIsNotStopped(t *testing.T) {
 		harness.WaitUntil(t, "the problem names the listener", func() bool { return strings.Contains(announcer.DescribeProblem(name), "a process listens on") })
 	}
 }
+
+func TestListenerOnAnotherAddressOfTheHostnameIsFound(t *testing.T) {
+	t.Parallel()
+	port := openRefusingListener(t, "tcp4", "127.0.0.1")
+	dialedAddress, err := net.ResolveTCPAddr("tcp", "[::1]:"+port)
+	require.NoError(t, err)
+	require.ErrorContains(t, checkNoListener(t.Context(), "localhost:"+port, dialedAddress), "a process listens on 127.0.0.1:"+port)
+}

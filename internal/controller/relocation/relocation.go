@@ -123,7 +123,7 @@ func (a *Announcer) relocateNode(ctx context.Context, name string) {
 			isRefused, last.isFiltered = false, true
 			last.err = fmt.Errorf("%w, but %s does not refuse connections, so a firewall may reject this controller", err, address)
 		} else if isRefused && localAddress != nil {
-			if listenerErr := checkNoListener(localAddress); listenerErr != nil {
+			if listenerErr := checkNoListener(ctx, record.Node.ClusterAddress, localAddress); listenerErr != nil {
 				isRefused, last.isFiltered = false, true
 				last.err = fmt.Errorf("%w, but %w, so a firewall may reject this controller", err, listenerErr)
 			}
